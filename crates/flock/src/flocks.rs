@@ -57,6 +57,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
+    transfer::parting::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
@@ -67,6 +68,7 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(transfer::parting::run(flocks.clone())));
     tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
     flocks
 }

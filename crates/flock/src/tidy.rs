@@ -79,7 +79,8 @@ impl Flocks {
             }
         }
         self.prune_twins(now).await?;
-        self.recount_projects().await
+        self.recount_projects().await?;
+        crate::transfer::parting::ask(self).await.map(drop)
     }
 
     fn sight(&self, leases: &[(String, Lease)], now: Instant) -> Sightings {

@@ -277,17 +277,9 @@ async fn has_ended_here(tx: &Txn, job: &Job, me: &Name) -> Result<bool> {
     Ok(flock?.is_none() && last?.is_some_and(|Remnant(term)| term.home == *me))
 }
 
-/// A refused hand-over is not over until the source has started the flock again, and says so.
 fn shown_outcome(job: &Job) -> Option<&Outcome> {
-    let is_returning = matches!(
-        job.task,
-        Task::Receive(Incoming {
-            arrival: Some(Arrival::Refused),
-            stopped: Some(_),
-            parted: false,
-            ..
-        })
-    );
+    let is_returning =
+        matches!(&job.task, Task::Receive(task) if transfer::parting::is_awaited(task));
     job.outcome.as_ref().filter(|_| !is_returning)
 }
 

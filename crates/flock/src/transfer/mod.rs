@@ -22,6 +22,7 @@ pub mod incoming;
 mod live;
 pub mod map;
 pub mod outgoing;
+pub mod parting;
 mod prepare;
 mod recheck;
 pub mod releases;
