@@ -196,6 +196,7 @@ struct Status {
     /// None if the node has no record.
     peer: Option<Peer>,
     up: bool,
+    went_down: Option<Instant>,
     failed: Option<Instant>,
     replied: Option<Instant>,
     refused_claims: Option<Instant>,
@@ -218,6 +219,9 @@ impl Remote {
 
     pub fn update(&self, peer: Option<Peer>, up: bool) {
         let mut status = self.status.lock();
+        if status.up && !up {
+            status.went_down = Some(Instant::now());
+        }
         (status.peer, status.up) = (peer, up);
     }
 
@@ -261,8 +265,10 @@ impl Remote {
         asked.is_none_or(|asked| replied.unwrap_or(asked).max(asked).elapsed() < limit)
     }
 
-    pub(super) fn has_replied_within(&self, limit: Duration) -> bool {
-        self.status.lock().replied.is_some_and(|replied| replied.elapsed() < limit)
+    /// Whether it has replied since it last failed or went down.
+    pub(super) fn has_returned(&self) -> bool {
+        let status = self.status.lock();
+        status.replied > status.failed.max(status.went_down)
     }
 
     /// The cost of the questions that are waiting for a call.
