@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
+use rpc::RpcError;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -108,8 +109,14 @@ impl Lane {
         let stream = Some(in_stream(errand, &flight.wants, &outlook, turn, disk));
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
         let asked = timed(class, "ask", remote.carry(prompt, false, outlook.link_bytes, &ask));
-        let (reply, traffic) =
-            broken.run_until_cancelled(asked).await.ok_or(Refusal::StreamBroke)?;
+        // One refused request breaks the stream for the rest, and any of them may be reported.
+        let why_broken = || match remote.refusal.lock().clone() {
+            Some(refusal) => pairing.unreachable(refusal),
+            None => Refusal::StreamBroke.into(),
+        };
+        let (reply, traffic) = broken.run_until_cancelled(asked).await.ok_or_else(why_broken)?;
+        *remote.refusal.lock() =
+            reply.as_ref().err().filter(|error| matches!(error, RpcError::Refused(_))).cloned();
         flight.count_bytes(traffic.received, traffic.sent);
         let piece = match reply.map_err(|error| pairing.unreachable(error))? {
             // Other jobs' pieces share the stream.

@@ -51,6 +51,8 @@ pub struct Remote {
     wan: Endpoint,
     /// This node's, at that one.
     pub gate: GateId,
+    /// Set while it refuses requests for pieces.
+    pub refusal: Mutex<Option<RpcError>>,
     health: Mutex<Health>,
     paths: Mutex<Paths>,
     probing: AtomicBool,
@@ -78,6 +80,7 @@ impl Remote {
             peer,
             wan,
             gate,
+            refusal: Mutex::default(),
             health: Mutex::new(health),
             paths: Mutex::default(),
             probing: AtomicBool::new(false),
