@@ -82,6 +82,8 @@ struct Seat {
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Route {
     Site,
+    /// As `Site`, without waiting for nodes that are down.
+    Arrived,
     Link {
         transfer: Arc<str>,
         urgent: bool,

@@ -13,7 +13,7 @@ use format::Root;
 use site::Hold;
 
 use crate::DiskError;
-use crate::disks::Need;
+use crate::cache::Reader;
 use crate::draft::{Draft, Pending};
 use crate::entry::Entry;
 use crate::error::Backoff;
@@ -85,6 +85,10 @@ fn entries(mut position: u64, parts: impl Iterator<Item = (Range<u64>, Part)>) -
 }
 
 impl Attached {
+    pub fn nearby(&self) -> Reader {
+        self.shared.nearby(self.state.lock().arriving.is_some())
+    }
+
     /// Takes out of `pending` the writes that would wait, and returns them.
     pub async fn carry_over(
         &self,
@@ -97,7 +101,7 @@ impl Attached {
             Goal::Cut { .. } => 1,
             Goal::Detach => return Ok(Vec::new()),
         };
-        let unreadable = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        let unreadable = pending.unreadable(&self.nearby()).await;
         if unreadable.iter().any(|(_, error)| error.absent().is_some()) {
             let state = self.state.lock();
             if state.arriving.is_none() {
@@ -201,7 +205,7 @@ impl Attached {
         writes: &[Arc<Entry>],
         hold: &Hold,
     ) -> Result<Root, DiskError> {
-        let (reader, nearby) = (&self.ahead().0, &self.shared.reader(None, Need::Ahead));
+        let (reader, nearby) = (&self.ahead().0, &self.nearby());
         let (sink, catalog) = (&self.shared.sink(hold, true), self.shared.site.catalog());
         let draft = Draft::new(root, 0);
         let draft = draft.extend(reader, sink, draft.pending(writes)?).await?;

@@ -13,6 +13,7 @@ use site::{Hold, Site};
 use tokio::sync::Semaphore;
 use tree::ReadError;
 
+use crate::arrived::Arrived;
 use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
 use crate::journal::{Nodes, Unreadable, recover};
@@ -85,6 +86,15 @@ impl Shared {
         let urgent = matches!(need, Need::Foreseen | Need::Fault(..));
         let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
         Reader { cache: self.cache.clone(), route, origin: Arc::new(source) }
+    }
+
+    /// Reads from the site alone, for work that can do without what it misses.
+    pub fn nearby(&self, is_arriving: bool) -> Reader {
+        if !is_arriving {
+            return self.from_site.clone();
+        }
+        let origin = Arc::new(Arrived(self.site.clone()));
+        Reader { cache: self.cache.clone(), route: Route::Arrived, origin }
     }
 
     /// Brings chunks that lie `bytes` along a boot profile into the cache.

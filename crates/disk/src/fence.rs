@@ -102,7 +102,7 @@ async fn settle(
     let id = lease.disk.as_str();
     let entries = shared.recover(id, &parent).await?;
     let reader = &shared.reader(parent.arriving.as_ref(), Need::Ahead);
-    let (nearby, sink) = (&shared.reader(None, Need::Ahead), &shared.sink(hold, true));
+    let (nearby, sink) = (&shared.nearby(parent.arriving.is_some()), &shared.sink(hold, true));
     let empty = &Draft::new(parent.root, parent.journal.folded);
     let fold = |pending| async move {
         let draft = empty.extend(reader, sink, pending).await?;

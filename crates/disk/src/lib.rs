@@ -9,6 +9,7 @@
 //! returns verified bytes or it waits.
 
 mod ahead;
+mod arrived;
 mod batches;
 mod boot;
 mod borrow;

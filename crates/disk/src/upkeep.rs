@@ -197,7 +197,7 @@ impl Attached {
             // Kept even if it stays empty, so that its hold is opened only once.
             *turn = Some(begun.clone());
             let sink = self.shared.sink(begun.hold.as_ref().expect("there is work"), false);
-            let nearby = self.shared.reader(None, Need::Ahead);
+            let nearby = self.nearby();
             let pending = begun.draft.pending(&self.entries_before(position))?;
             begun.draft = begun.draft.extend(&nearby, &sink, pending).await?;
             sink.finish().await?;
@@ -306,7 +306,7 @@ impl Attached {
 
         let arriving = self.state.lock().arriving.clone();
         let reader = &self.shared.reader(arriving.as_deref(), Need::Ahead);
-        let nearby = &self.shared.reader(None, Need::Ahead);
+        let nearby = &self.nearby();
         let effort = match goal {
             Goal::Background => Effort::Full,
             Goal::Cut { .. } => Effort::Little,
