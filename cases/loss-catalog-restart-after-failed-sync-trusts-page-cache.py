@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 from sites_by_hand import main
+from small_disks import shrink_to_contents
 from verdict import enter_namespace, need, shell, until
 
 VOTERS = ["c1", "c2", "c3"] if "--three" in sys.argv else ["c1"]
@@ -31,8 +32,7 @@ def trial(sites, control):
         for data in disks.values():
             shell("sync", "-f", data)
             shell("fstrim", data)
-        used = os.statvfs(pool)
-        shell("mount", "-o", f"remount,size={(used.f_blocks - used.f_bfree) * used.f_frsize}", pool)
+        shrink_to_contents(pool)
         need(
             lambda: not sites.attempt("snapshot", "east:shop", timeout=2)[0] and exited(),
             30,

@@ -8,6 +8,7 @@ import os
 import subprocess
 
 from sites_by_hand import main
+from small_disks import shrink_to_contents
 from verdict import (
     SetUpFailed,
     enter_namespace,
@@ -57,8 +58,7 @@ def trial(sites, control):
             shell("sync", "-f", data)
             shell("fstrim", data)
 
-        used = os.statvfs(pool)
-        shell("mount", "-o", f"remount,size={(used.f_blocks - used.f_bfree) * used.f_frsize}", pool)
+        shrink_to_contents(pool)
         image = os.urandom(1 << 20)
         if not load("shop", image):
             raise SetUpFailed("the import worked on a full pool")

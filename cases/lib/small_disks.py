@@ -4,6 +4,8 @@ import os
 import shutil
 import subprocess
 
+from verdict import need
+
 
 def own_disk(sites, name, mib):
     data = sites.home / name / "data"
@@ -29,3 +31,13 @@ def unmounting(trial):
                 subprocess.run(["umount", data], capture_output=True)
 
     return wrapped
+
+
+def shrink_to_contents(tmpfs):
+    """Leaves no room at all. The kernel refuses a size that a write has overtaken."""
+
+    def shrink():
+        size = f"remount,size={shutil.disk_usage(tmpfs).used}"
+        return subprocess.call(["mount", "-o", size, tmpfs]) == 0
+
+    need(shrink, 10, "the file system to shrink", 0)
