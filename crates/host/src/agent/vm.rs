@@ -336,6 +336,7 @@ impl Vm {
         self.inherit_lateness();
         let (was_on, was_in_doubt) = (self.is_on(), self.is_foreign_in_doubt());
         let had_left = self.gate.has_sign_of_guest();
+        let was_looked_on = self.may_have_only_onlookers();
         if run && (!was_on || was_in_doubt && had_left) {
             self.owe_boot_if_it_obeyed();
         }
@@ -344,7 +345,9 @@ impl Vm {
             false => self.start_foreign(run).await,
         };
         if run && !started.as_ref().is_err_and(HostError::is_transient) {
-            let has_booted = was_in_doubt && (had_left || !self.gate.is_vacant());
+            let has_client = !self.gate.is_vacant();
+            let has_booted = was_in_doubt && (had_left || has_client)
+                || was_looked_on && has_client && !self.may_have_only_onlookers();
             self.reprieve(was_on && !has_booted);
         }
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
@@ -373,7 +376,19 @@ impl Vm {
         }
     }
 
+    /// A guest that has yet to answer a new agent cannot be asked anything, and a start that waits
+    /// for it holds the VM's turn. Returns what is left of `limit`.
+    async fn await_inherited(&self, limit: Duration) -> Result<Duration, HostError> {
+        let Some(guest) = self.guest().filter(|guest| guest.is_inherited) else { return Ok(limit) };
+        let (began, answer) = (Instant::now(), guest.reach(|phase| *phase != Phase::Loading));
+        match tokio::time::timeout(limit, self.ended.run_until_cancelled(answer)).await {
+            Ok(_) => Ok(limit.saturating_sub(began.elapsed())),
+            Err(_) => Err(HostError::StillRunning { vm: self.name(), timeout: limit }),
+        }
+    }
+
     pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+        let limit = self.await_inherited(limit).await?;
         let shut_down = async {
             let is_owed = self.late_for().is_some() || self.is_owed_boot();
             // There is no folder yet if the host has just rebooted and is about to boot the guest.

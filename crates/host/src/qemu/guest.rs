@@ -93,23 +93,16 @@ impl Guest {
                 ))
             })?;
         tokio::spawn(async move { child.wait().await });
-        Ok(Self::watch(stream, dir))
+        Ok(Self::watch(Some(stream), dir))
     }
 
     /// The guest that an earlier agent started, if it is still there.
     pub async fn adopt(dir: &LaunchDir) -> Option<Self> {
-        let says_nothing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS].map(Some);
-        loop {
-            match UnixStream::connect(dir.qmp_socket()).await {
-                Err(error) if says_nothing.contains(&Errno::from_io_error(&error)) => {
-                    sleep(REPEAT_EVERY).await;
-                }
-                connected => return Some(Self::watch(connected.ok()?, dir)),
-            }
-        }
+        Some(Self::watch(dial(dir).await.ok()?, dir))
     }
 
-    fn watch(stream: UnixStream, dir: &LaunchDir) -> Self {
+    /// With no `stream`, it waits until the monitor takes a connection.
+    fn watch(mut stream: Option<UnixStream>, dir: &LaunchDir) -> Self {
         let (wish, wishes) = watch::channel(Wish::Wait);
         let (phases, phase) = watch::channel(Phase::Loading);
         let (counted, passes) = watch::channel(0);
@@ -117,6 +110,13 @@ impl Guest {
         let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
         let monitor = tokio::spawn(async move {
             let steering = async {
+                let stream = loop {
+                    if let Some(stream) = stream {
+                        break stream;
+                    }
+                    sleep(REPEAT_EVERY).await;
+                    stream = dial(&dir).await?;
+                };
                 let qmp = Qmp::greet(stream, counted).await?;
                 steer(qmp, wishes, queue, &phases, is_hooked.then_some(&dir)).await
             };
@@ -163,6 +163,20 @@ impl Guest {
         let mut phase = self.phase.clone();
         let reached = phase.wait_for(|phase| matches!(phase, Phase::Gone(_)) || done(phase)).await;
         reached.map_or(Phase::Gone(Some("the agent is stopping".into())), |phase| phase.clone())
+    }
+}
+
+/// None if QEMU is there but held up, with its backlog full of earlier agents' connections.
+async fn dial(dir: &LaunchDir) -> io::Result<Option<UnixStream>> {
+    let says_nothing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS].map(Some);
+    loop {
+        match UnixStream::connect(dir.qmp_socket()).await {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            Err(error) if says_nothing.contains(&Errno::from_io_error(&error)) => {
+                sleep(REPEAT_EVERY).await;
+            }
+            connected => return connected.map(Some),
+        }
     }
 }
 

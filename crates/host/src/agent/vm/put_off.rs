@@ -30,11 +30,16 @@ impl Vm {
     }
 
     pub(super) fn set_put_off(&self, is_so: bool) {
-        self.dir.set(Mark::PutOff, is_so);
-        self.put_off.send_replace(is_so);
+        self.mark_put_off(is_so);
         if !is_so {
             self.note_awaited(&[]);
         }
+    }
+
+    /// Keeps the record of whom it waits for.
+    pub(super) fn mark_put_off(&self, is_so: bool) {
+        self.dir.set(Mark::PutOff, is_so);
+        self.put_off.send_replace(is_so);
     }
 
     pub(super) fn why_put_off(&self) -> &'static str {

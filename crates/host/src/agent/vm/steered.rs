@@ -225,18 +225,19 @@ impl Vm {
 
     pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
         let was_put_off = self.is_put_off();
-        self.set_put_off(false);
+        self.mark_put_off(false);
+        let gone = self.power_off(limit).await;
+        self.set_put_off(was_put_off && gone.is_err() && self.dir.has(Mark::Unbegun));
+        gone
+    }
+
+    async fn power_off(&self, limit: Duration) -> Result<(), HostError> {
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
         let earlier = guest.wish.send_replace(Wish::PowerOff);
         if timeout(limit, guest.reach(|_| false)).await.is_ok() {
             return Ok(());
         }
-        if self.dir.has(Mark::Unbegun) {
-            guest.wish.send_replace(earlier);
-            self.set_put_off(was_put_off);
-        } else {
-            guest.wish.send_replace(Wish::Run);
-        }
+        guest.wish.send_replace(if self.dir.has(Mark::Unbegun) { earlier } else { Wish::Run });
         Err(HostError::StillRunning { vm: self.name(), timeout: limit })
     }
 }
