@@ -284,9 +284,13 @@ async fn a_move_that_fails_or_is_cancelled_leaves_the_guests_running() -> anyhow
 
 #[tokio::test]
 async fn a_drain_moves_one_hosts_guests_and_leaves_the_others_running() -> anyhow::Result<()> {
-    let mut guests = Guests::launch(2, &["--hosts", "2"]).await?;
+    let lab = Guests::lab(&["--hosts", "2"]).await?;
+    leave_room_for(&lab, 1).await?;
+    let one = describe_tiny(&lab, WORDS)?;
+    let mut guests = Guests::launch_in(lab, &one, 2, &[]).await?;
     let hosts = guests.hosts("east").await?;
     assert_ne!(hosts[0], hosts[1]);
+    leave_room_for(&guests.lab, 2).await?;
     guests.lab.json(&["node", "drain", "east", &hosts[0], "--wait"]).await?;
     assert_eq!(guests.hosts("east").await?, [hosts[1].clone(), hosts[1].clone()]);
     guests.run_on_at("east").await?;
