@@ -102,6 +102,10 @@ impl Gate {
             std::fs::write(&ticket, serde_json::json!(holder).to_string())
                 .or_else(|_| std::fs::write(&ticket, ""))?;
         }
+        // An agent that kept no tickets did not mark a hang-up either.
+        if self.dir.has(Mark::Started) && !self.dir.has(Mark::Connected) {
+            self.dir.set(Mark::Left, true);
+        }
         std::fs::rename(draft, &folder)?;
         self.hung_up_on.lock().extend(absent.iter().map(process_of));
         self.expected.lock().extend(absent.map(|holder| (folder.join(UNRECORDED), holder)));
