@@ -10,7 +10,7 @@ from real_guests import shown
 from sites_by_hand import main
 from verdict import need
 
-START = '#!/bin/sh\ncd {}; [ $2 = web ] || {{ touch began; sleep 15; }}\necho $2 >> order\n'
+START = "#!/bin/sh\ncd {}; [ $2 = web ] || {{ touch began; sleep 15; }}\necho $2 >> order\n"
 
 
 def trial(s, control):

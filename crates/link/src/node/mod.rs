@@ -221,12 +221,14 @@ impl LinkNode {
             return Ok(pairing.clone());
         }
         // Only the catalog can say that there is none: this node's view may be out of date.
-        Err(match self.site.catalog().get::<crate::PairedSite>(site).await {
-            Ok(None) => LinkError::NotPaired(site.clone()),
-            Ok(Some(_)) => {
+        let record = self.site.catalog().get::<crate::PairedSite>(site);
+        // Callers pass over this node only once it has failed.
+        Err(match tokio::time::timeout(PAIRING_WAIT_MAX, record).await {
+            Ok(Ok(None)) => LinkError::NotPaired(site.clone()),
+            Ok(Ok(Some(_))) | Err(_) => {
                 LinkError::Unavailable(format!("link node {} is still starting", self.me))
             }
-            Err(error) => LinkError::Unavailable(error.to_string()),
+            Ok(Err(error)) => LinkError::Unavailable(error.to_string()),
         })
     }
 
