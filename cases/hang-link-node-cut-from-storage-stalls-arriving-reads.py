@@ -9,7 +9,6 @@ from nbd import Disk
 from partitioned_sites import main
 
 MIB = 1 << 20
-SIDE = "e" if os.environ.get("SOURCE") else "w"
 
 
 def trial(s, control):  # In the control that link node is cut from the catalog as well.
@@ -24,7 +23,7 @@ def trial(s, control):  # In the control that link node is cut from the catalog 
     disk = Disk(uri, timeout=60)
     disk.read(0, 4096)
 
-    s.cut([f"{SIDE}l"], [f"{SIDE}s"] + [f"{SIDE}c"] * control)
+    s.cut(["wl"], ["ws"] + ["wc"] * control)
     time.sleep(10)
 
     def health():

@@ -13,20 +13,27 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
+- [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
+- [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
+- [Guests' reads flooded a link as it healed](flaky-reads-flood-a-link-that-heals.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
 - [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
+- [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
-- [One damaged inode keeps a node down](hang-damaged-inode-keeps-node-down.md)
+- [A damaged inode of the catalog's file keeps a voter down](hang-damaged-catalog-inode-keeps-voter-down.md)
+- [A damaged inode in the index or the journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
+- [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
@@ -41,6 +48,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
+- [Old news of an unpaired site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
@@ -66,9 +74,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
 - [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
 - [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
+- [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
 - [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
 - [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
+- [With one of three storage nodes dead, a new disk on another stops imports and arrivals](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
 - [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
@@ -76,9 +86,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
+- [A link node that reaches its catalog but not its storage stalls arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
+- [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
 - [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
 - [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
@@ -92,11 +104,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
-- [A move waits for a round that its restored destination has forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
+- [A move waited for a round that its restored destination had forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
+- [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
-- [A third site's old news fences a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
+- [A third site's old news fenced a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
@@ -109,6 +122,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
+- [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
@@ -143,6 +157,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
 - [With a stand-in down, a write to a lost block wedges its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
+- [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
@@ -156,6 +171,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
+- [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
@@ -275,6 +291,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A plain `stop` did not wait for an idle guest after a fence and a restart](loss-stop-fences-idle-guest-after-fence-and-restart.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
+- [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -286,6 +303,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
 - [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
+- [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
@@ -310,6 +328,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
+- [A drain blamed the guests for a slow catalog](promise-drain-blames-guest-for-slow-catalog.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
 - [A drain guessed a BIOS guest's boot disk](promise-drain-guesses-boot-disk.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
@@ -329,6 +348,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
+- [A failed `stop` left a hooked guest off while a reader had its disk open](promise-failed-stop-leaves-guest-off-beside-a-reader.md)
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
@@ -359,13 +379,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
-- [An idle guest of a few GiB pauses, and cannot be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
+- [An idle guest of a few GiB could not move live](promise-idle-guest-of-a-few-gib-cannot-move-live.md)
+- [An idle guest of a few GiB paused, and could not be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
 - [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
 - [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
+- [A late first offer reopened a move that a restored site had forgotten](promise-late-first-offer-reopens-move-that-restored-site-forgot.md)
+- [A paused link node replayed an old move into a restored catalog, and two sites ran the flock](promise-late-letters-revive-flock-at-restored-site.md)
 - [A libvirt guest that obeyed a failed stop late could stay off](promise-late-libvirt-guest-is-left-off.md)
+- [A late offer made a restored site take a hand-over twice](promise-late-offer-makes-restored-site-take-hand-over-twice.md)
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
@@ -428,7 +452,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
 - [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
 - [A site restored from before a move refused its hand-over, and the source ran the flock beside a third site](promise-restored-site-refuses-move-that-it-forgot.md)
+- [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
 - [A restored site refused a hand-over while its own onward one was on its way](promise-restored-site-refuses-while-onward-hand-over-is-late.md)
+- [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
 - [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
@@ -466,6 +492,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
+- [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
@@ -494,6 +521,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
+- [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
@@ -505,6 +533,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
+- [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
@@ -524,6 +553,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
 - [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
 - [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
+- [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
@@ -554,9 +584,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
+- [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
-- [`status` never names an arriving flock whose data both sites have collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
+- [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
