@@ -15,6 +15,7 @@ So any hand-over of that move is later than the restore. The transaction that ac
 | Compare the job's date with the restore's | One writer must not rest on clocks |
 
 **Test.** The case of this name. `restore_model.rs` now repeats any offer or hand-over after a restore, and finds two writers with `TrustLateOffers`.
+`restored-site-takes-live-move` shows that new moves still work.
 
 **Limit.** By the code, a source that has also been restored to the same move can vouch for it wrongly. That was not tried.
 
