@@ -164,7 +164,8 @@ async fn hooks_run_in_order_and_a_failure_restarts_the_rest() {
 
 #[tokio::test]
 async fn new_vms_avoid_loaded_hosts() {
-    let cluster = Cluster::start(3, Config::default()).await;
+    // An empty host that measures under half of a loaded one's speed would rightly be passed over.
+    let cluster = Cluster::start(3, Config { measures_speed: false, ..Config::default() }).await;
     for node in [0, 2] {
         blank(&cluster, node, spec(&format!("old{node}"), SIZE)).await;
     }
