@@ -4,7 +4,7 @@ import subprocess
 
 from bridged_guests import bridged
 from real_guests import console, load, shown, vm
-from two_sites import attempt
+from two_sites import attempt, launch_on_two_hosts
 from verdict import CONTROL, conclude, enter_namespace, need
 
 enter_namespace()
@@ -17,7 +17,10 @@ def add_bridge():
 
 def check():
     with bridged("--nodes", 3, "--hosts", 2, "--cache", "64MiB") as c:
-        load(c, "east", "f", vm(c.scratch, "a"), vm(c.scratch, "b", more=NIC))
+        launch_on_two_hosts(c, "f")  # Each VM goes back to its host at the next launch.
+        c.run("stop", "east:f")
+        guests = vm(c.scratch, "a"), vm(c.scratch, "b", more=NIC)
+        load(c, "east", "f", *guests, flags=("--update", "--discard"))
         if CONTROL:
             add_bridge()
         attempt(c, "launch", "east:f")  # b does not boot, since its bridge is missing. a runs.

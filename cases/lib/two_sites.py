@@ -15,13 +15,19 @@ def make(c: Cluster, flock="shop", mib=4, vms=("a",), site="east", snapshot="bas
     return images
 
 
-def launch_on_two_hosts(c: Cluster) -> dict[str, str]:
-    """Launches east:shop, whose VMs `a` and `b` have nearly empty disks. Returns the host of each."""
+def launch_on_two_hosts(c: Cluster, flock="shop") -> dict[str, str]:
+    """Serves at east the nearly empty disks of VMs `a` and `b`. Returns the host of each.
+
+    No host has the memory for both. Placement would otherwise go by the hosts' measured speeds."""
     images = {vm: {"d": c.scratch / f"{vm}.raw"} for vm in "ab"}
     for disks in images.values():
         disks["d"].write_bytes(os.urandom(4096).ljust(16 << 20, b"\0"))
-    c.load("east", "shop", images, "base")
-    hosts = {it["name"]: it["host"] for it in c.run("launch", "east:shop", "--disks-only")["vms"]}
+    mib = (os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * 2 // 3) >> 20
+    file = c.flock_file("east", flock, images)
+    file.write_text(file.read_text().replace("[[vm]]", f'[[vm]]\nmemory = "{mib}MiB"'))
+    c.run("import", file, "east", "--snapshot", "base")
+    launched = c.run("launch", f"east:{flock}", "--disks-only")
+    hosts = {it["name"]: it["host"] for it in launched["vms"]}
     need(lambda: hosts["a"] != hosts["b"], 0, "the VMs on different hosts")
     return hosts
 
