@@ -166,7 +166,7 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });
     handle(router, node, |node, _, Reaches(site)| async move {
-        let Ok(pairing) = node.pairing(&site).await else { return false };
+        let Some(pairing) = node.known_pairing(&site).await else { return false };
         pairing.remotes.is_any_heard().await
     });
     handle(router, node, |node, _, ListLostRoutes| async move { node.crew.lost_routes(&node.me) });
@@ -214,11 +214,8 @@ impl LinkNode {
     }
 
     async fn pairing(&self, site: &Name) -> Result<Arc<Pairing>, LinkError> {
-        let mut pairings = self.pairings.subscribe();
-        _ = tokio::time::timeout(PAIRING_WAIT_MAX, pairings.wait_for(|all| all.contains_key(site)))
-            .await;
-        if let Some(pairing) = pairings.borrow().get(site) {
-            return Ok(pairing.clone());
+        if let Some(pairing) = self.known_pairing(site).await {
+            return Ok(pairing);
         }
         // Only the catalog can say that there is none: this node's view may be out of date.
         let record = self.site.catalog().get::<crate::PairedSite>(site);
@@ -230,6 +227,13 @@ impl LinkNode {
             }
             Ok(Err(error)) => LinkError::Unavailable(error.to_string()),
         })
+    }
+
+    async fn known_pairing(&self, site: &Name) -> Option<Arc<Pairing>> {
+        let mut pairings = self.pairings.subscribe();
+        _ = tokio::time::timeout(PAIRING_WAIT_MAX, pairings.wait_for(|all| all.contains_key(site)))
+            .await;
+        pairings.borrow().get(site).cloned()
     }
 
     /// Tries another of the site's link nodes only while the request is known not to have left.

@@ -258,7 +258,9 @@ impl<'a> Round<'a> {
     /// A node that has started answers before the catalog says that it is up.
     fn passed_over(&self, (member, vote): (usize, Vote)) -> (Name, Vote) {
         let remote = &self.view.remotes[member];
-        let is_back = vote == Vote::Down && remote.has_returned() && remote.answers(SILENT_AFTER);
+        let is_back = matches!(vote, Vote::Down | Vote::Silent)
+            && remote.has_returned()
+            && remote.answers(SILENT_AFTER);
         (remote.name.clone(), if is_back { Vote::Avoided } else { vote })
     }
 

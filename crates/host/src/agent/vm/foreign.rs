@@ -112,13 +112,6 @@ impl Vm {
             && !self.gate.has_running_hypervisor()
     }
 
-    /// Whether a guest counts as on only for clients that may be onlookers, such as a backup.
-    pub(super) fn may_have_only_onlookers(&self) -> bool {
-        !self.is_steered
-            && self.host.config.start_hook.is_some()
-            && self.gate.has_outlasted_hypervisor()
-    }
-
     /// For a fenced launch that will not be served again.
     pub fn forget_clients(&self) {
         if !self.is_steered {

@@ -138,9 +138,10 @@ impl Vm {
     pub async fn revive_if_late(self: &Arc<Self>) {
         self.served().await;
         // A start hook does nothing to a guest that runs.
-        let is_in_doubt = || self.is_foreign_in_doubt() || self.may_have_only_onlookers();
-        let is_off =
-            || is_in_doubt() || !self.is_on() && (!self.is_steered || self.dir.has(Mark::Off));
+        let is_off = || {
+            self.is_foreign_in_doubt()
+                || !self.is_on() && (!self.is_steered || self.dir.has(Mark::Off))
+        };
         loop {
             match self.dir.age(Mark::Late) {
                 None => self.reprieved.notified().await,
@@ -161,7 +162,7 @@ impl Vm {
             if was_off && let Err(error) = self.exclusively(revive).await {
                 tracing::warn!(%error, "cannot boot a guest that shut down late");
             }
-            if was_off && self.dir.has(Mark::Late) && is_in_doubt() {
+            if was_off && self.dir.has(Mark::Late) && self.is_foreign_in_doubt() {
                 tokio::time::sleep(DOUBT_PAUSE).await;
             }
         }
