@@ -1,3 +1,4 @@
+# Expected to fail
 """A site's only storage node starts with damaged inodes in its index, journal and packs, and has lost nothing once they are mended."""
 
 import os

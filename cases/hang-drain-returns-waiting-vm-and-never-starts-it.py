@@ -4,7 +4,7 @@ In the control no node restarts."""
 
 import time
 
-from bios_disks import await_nodes, entry, flock_of, write_disks
+from bios_disks import await_nodes, entry, flock_of, launch_and_add_host, write_disks
 from lose_chunks import lose_by_hand
 from real_guests import killing_qemus, shown
 from sites_by_hand import main
@@ -19,11 +19,7 @@ def trial(s, control):
     (s.home / "g.toml").write_text(flock.replace('"f"', '"g"'))
     s.run("import", "f.toml", "east")
     lose_by_hand(s, sector)
-    s.stop("e"), s.start("e")
-    await_nodes(s)
-    s.run("launch", "east:f")
-    s.join("east", "h2", "host")
-    await_nodes(s)
+    launch_and_add_host(s)
     s.run("node", "drain", "east", "h1")
     need(lambda: shown(s, "east:f", "db")["host"] == "h2", 30, "db's new host")
     time.sleep(2)

@@ -17,6 +17,7 @@ def trial(s, control):
     s.site("east", {"e": "catalog,link,storage", "h1": "host", "h2": "host"})
     sector = write_disks(s.home, 1)
     db, web = entry("db", "data", "root"), entry("web", "root", after=["db"])
+    db = db.replace("64MiB", "2GiB")  # So that no host is fast enough to be given both.
     (s.home / "f.toml").write_text(flock_of(db, web))
     s.run("import", "f.toml", "east")
     lose_by_hand(s, sector)

@@ -77,8 +77,12 @@ def launch_on_first_of_two(s, is_put_off: bool) -> None:
     s.run("import", "f.toml", "east")
     if is_put_off:
         lose_by_hand(s, sector)
-    s.stop("e"), s.start("e")
+    launch_and_add_host(s)
 
+
+def launch_and_add_host(s) -> None:
+    """Restarts the storage node first, so that it meets what it has lost."""
+    s.stop("e"), s.start("e")
     await_nodes(s)
     s.run("launch", "east:f")
     s.join("east", "h2", "host")

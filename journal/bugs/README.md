@@ -98,6 +98,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
 - [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
@@ -108,6 +109,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
+- [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
 - [A third site's old news fenced a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
@@ -158,6 +160,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With a stand-in down, a write to a lost block wedges its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
+- [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
@@ -204,11 +207,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
 - [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
+- [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
@@ -543,6 +548,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
+- [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)

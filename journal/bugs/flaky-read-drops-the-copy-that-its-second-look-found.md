@@ -7,7 +7,8 @@ If that look found the chunk, the read still said that no node that answers had 
 
 **Fix.** The second look covers every such chunk, and keeps what it finds. A node that has replied since it went down counts as slow.
 
-**Failed attempt.** Counting any reply of the last second failed 1 run of 100 at a load of about 220.
+**Failed attempts.** Counting any reply of the last second failed 1 run of 100 at a load of about 220.
+Leaving out such a node once it had been asked failed 2 runs of 300, as a reviewer, a model, found.
 
 **Test.** The two `a_read_takes_the_only_copy_from_a_node…` tests each failed 20 runs of 20 without the fix. The older tests are unchanged.
 

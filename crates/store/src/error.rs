@@ -1,7 +1,5 @@
 use std::io;
 
-use rustix::io::Errno;
-
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -15,12 +13,6 @@ pub enum Error {
     /// The request itself is wrong, and repeating it will not help.
     #[error("the chunk store refused: {0}")]
     Refused(String),
-}
-
-/// Whether the device failed, or the file system found its own records damaged, as ext4 and XFS say
-/// with `EBADMSG` and `EUCLEAN`. Either may pass, and neither says anything about the file's bytes.
-pub fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 impl From<io::Error> for Error {

@@ -62,10 +62,6 @@ impl Gaps {
         self.were_met.load(Relaxed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.open.lock().is_empty()
-    }
-
     pub fn packs(&self) -> BTreeSet<u32> {
         self.open.lock().iter().map(|gap| gap.pack).collect()
     }

@@ -19,7 +19,7 @@ use crate::edit::Slot;
 use crate::ledger::Ledger;
 use crate::pack::Position;
 use crate::recent::{Latest, Recent};
-use crate::{Error, Result, is_unreadable};
+use crate::{Error, Result};
 
 /// Sorts before every fingerprint, so the large value has a block to itself.
 const LEDGER_KEY: [u8; 1] = [0];
@@ -44,7 +44,7 @@ impl Index {
     /// Opens the index with its ledger, which a new index does not have.
     pub fn open(dir: &Path) -> Result<(Self, Option<Ledger>)> {
         if Self::is_damaged(dir) {
-            discard(dir)?;
+            fs::remove_dir_all(dir)?;
         }
         let seqno = SequenceNumberCounter::default();
         // Unpartitioned filters and block indexes would be read whole for each look-up.
@@ -220,18 +220,6 @@ impl Index {
 
     pub fn disk_bytes(&self) -> u64 {
         self.tree.disk_space()
-    }
-}
-
-/// Deletes a damaged index. A file with a damaged inode cannot be deleted, but its folder can be renamed.
-fn discard(dir: &Path) -> std::io::Result<()> {
-    match fs::remove_dir_all(dir) {
-        Err(error) if is_unreadable(&error) => {
-            let aside = dir.with_extension(format!("damaged-{:08x}", rand::random::<u32>()));
-            tracing::error!(%error, ?aside, "cannot delete the old index; check its file system, then delete it");
-            fs::rename(dir, aside)
-        }
-        removed => removed,
     }
 }
 

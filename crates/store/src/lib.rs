@@ -38,7 +38,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disks::Disks;
 use crate::edit::Edit;
-pub use crate::error::{Error, Result, is_unreadable};
+pub use crate::error::{Error, Result};
 pub use crate::ledger::{DIGEST_BITS, Digest};
 pub use crate::marks::{Marked, Marking, Missing};
 pub use crate::node::Lost;
@@ -294,11 +294,6 @@ impl Store {
     /// opened may be missing.
     pub fn may_lack_stamps(&self) -> bool {
         self.disks.all.iter().any(|node| node.gaps.were_met())
-    }
-
-    /// Whether a part of the log is still unread, so that chunks may be here that no look-up finds.
-    pub fn has_gaps(&self) -> bool {
-        self.disks.all.iter().any(|node| !node.gaps.is_empty())
     }
 
     pub fn usage(&self) -> Usage {

@@ -14,8 +14,8 @@ use parking_lot::RwLock;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use serde::{Deserialize, Serialize};
 
+use crate::Result;
 use crate::record::{BODY_BYTES_MAX, HEADER_BYTES, MAGIC, Record};
-use crate::{Result, is_unreadable};
 
 const OPEN_FILES_MAX: usize = 256;
 const WINDOW_BYTES: usize = 2 << 20;
@@ -36,7 +36,7 @@ pub struct Place {
     pub bytes: u32,
 }
 
-/// A stretch of a pack that gave an I/O error. It ends at `u32::MAX` if the pack's length is unknown.
+/// A stretch of a pack that gave an I/O error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Gap {
     pub pack: u32,
@@ -48,8 +48,6 @@ pub struct Gap {
 struct Known {
     salt: u64,
     bytes: u32,
-    /// False while the file system cannot tell its length. Then `bytes` is zero, and says nothing.
-    is_measured: bool,
 }
 
 /// What a read found at a chunk's place.
@@ -75,12 +73,8 @@ impl Packs {
         for file in fs::read_dir(dir)? {
             let file = file?;
             if let Some((number, salt)) = file.file_name().to_str().and_then(parse_name) {
-                let found = unless_unreadable(file.metadata())?;
-                if found.is_none() {
-                    tracing::error!(path = ?file.path(), "cannot open a pack; check its file system");
-                }
-                let bytes = found.as_ref().map_or(0, length);
-                known.insert(number, Known { salt, bytes, is_measured: found.is_some() });
+                let bytes = file.metadata()?.len().try_into().unwrap_or(u32::MAX);
+                known.insert(number, Known { salt, bytes });
             }
         }
         Ok(Self {
@@ -99,7 +93,7 @@ impl Packs {
         self.known.read().keys().copied().collect()
     }
 
-    /// A pack's length, or zero if that is unknown or there is no such pack.
+    /// A pack's length, or zero if there is no such pack.
     pub fn bytes(&self, number: u32) -> u32 {
         self.known.read().get(&number).map_or(0, |pack| pack.bytes)
     }
@@ -112,7 +106,7 @@ impl Packs {
     pub fn create(&self, number: u32) -> Result<(File, u64)> {
         let salt = rand::random();
         let file = File::create_new(self.path(number, salt))?;
-        self.known.write().insert(number, Known { salt, bytes: 0, is_measured: true });
+        self.known.write().insert(number, Known { salt, bytes: 0 });
         File::open(&self.dir)?.sync_all()?;
         Ok((file, salt))
     }
@@ -128,11 +122,7 @@ impl Packs {
         let Some(pack) = self.known.write().remove(&number) else { return Ok(()) };
         self.total_bytes.fetch_sub(pack.bytes.into(), Relaxed);
         self.files.remove(&number);
-        match unless_gone(fs::remove_file(self.path(number, pack.salt))) {
-            // A damaged inode cannot be unlinked either. The next start tries again.
-            Err(error) if !pack.is_measured && is_unreadable(&error) => Ok(()),
-            removed => Ok(removed.map(drop)?),
-        }
+        Ok(unless_gone(fs::remove_file(self.path(number, pack.salt))).map(drop)?)
     }
 
     fn file(&self, number: u32) -> io::Result<Option<(Arc<File>, Known)>> {
@@ -141,31 +131,11 @@ impl Packs {
         let Some(&pack) = known.get(&number) else { return Ok(None) };
         let open = || File::open(self.path(number, pack.salt)).map(Arc::new);
         let file = unless_gone(self.files.get_or_insert_with(&number, open))?;
-        drop(known);
-        match file {
+        if file.is_none() {
             // If the whole folder is gone, its mount may only be away.
-            None => fs::metadata(&self.dir).map(|_| None),
-            Some(file) if pack.is_measured => Ok(Some((file, pack))),
-            Some(file) => Ok(self.measure(number, &file)?.map(|pack| (file, pack))),
+            fs::metadata(&self.dir)?;
         }
-    }
-
-    /// Learns the length of a pack that opens at last. Nothing is ever appended to such a pack.
-    fn measure(&self, number: u32, file: &File) -> io::Result<Option<Known>> {
-        let bytes = length(&file.metadata()?);
-        Ok(self.known.write().get_mut(&number).map(|pack| {
-            if !std::mem::replace(&mut pack.is_measured, true) {
-                pack.bytes = bytes;
-                self.total_bytes.fetch_add(bytes.into(), Relaxed);
-            }
-            *pack
-        }))
-    }
-
-    /// No record of the pack lies past this.
-    fn bytes_max(&self, number: u32) -> u32 {
-        let bound = |pack: &Known| if pack.is_measured { pack.bytes } else { u32::MAX };
-        self.known.read().get(&number).map_or(0, bound)
+        Ok(file.map(|file| (file, pack)))
     }
 
     /// Makes what is read from the pack from now on what the disk holds. After a failed write the
@@ -238,7 +208,7 @@ impl Packs {
     ) -> Result<bool> {
         // Opened afresh: a cached descriptor would go on reading a file that someone has deleted.
         self.files.remove(&from.pack);
-        let (opened, end) = (unless_unreadable(self.file(from.pack))?, self.bytes_max(from.pack));
+        let (opened, end) = (unless_unreadable(self.file(from.pack))?, self.bytes(from.pack));
         if opened.is_none() && from.offset < end {
             note(Gap { pack: from.pack, start: from.offset, end })?;
         }
@@ -260,10 +230,6 @@ impl Packs {
         }
         Ok(sound)
     }
-}
-
-fn length(file: &fs::Metadata) -> u32 {
-    file.len().try_into().unwrap_or(u32::MAX)
 }
 
 fn parse_name(name: &str) -> Option<(u32, u64)> {
@@ -322,10 +288,10 @@ fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-/// `None` if the disk is at fault. Other trouble, such as too many open files, stays an error.
+/// `None` if the device failed. Other trouble, such as too many open files, stays an error.
 fn unless_unreadable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
-        Err(e) if is_unreadable(&e) => Ok(None),
+        Err(e) if rustix::io::Errno::from_io_error(&e) == Some(rustix::io::Errno::IO) => Ok(None),
         other => other.map(Some),
     }
 }

@@ -12,7 +12,7 @@ use rpc::{Call, Method, Router};
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, sync_parent};
+use super::file::{SegmentFile, is_unreadable, sync_parent};
 use super::janitor;
 use super::wire::{
     Append, Create, CreateInTerm, Delete, Fence, Probe, Refusal, Salvage, Sync, SyncedTo,
@@ -136,7 +136,7 @@ impl Shelf {
                 continue;
             };
             match shelf.take_up(id) {
-                Err(error) if store::is_unreadable(&error) => {
+                Err(error) if is_unreadable(&error) => {
                     tracing::error!(?path, %error, "cannot read a journal segment");
                     shelf.unread.lock().insert(id);
                 }

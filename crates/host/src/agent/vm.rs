@@ -336,7 +336,6 @@ impl Vm {
         self.inherit_lateness();
         let (was_on, was_in_doubt) = (self.is_on(), self.is_foreign_in_doubt());
         let had_left = self.gate.has_sign_of_guest();
-        let was_looked_on = self.may_have_only_onlookers();
         if run && (!was_on || was_in_doubt && had_left) {
             self.owe_boot_if_it_obeyed();
         }
@@ -345,9 +344,7 @@ impl Vm {
             false => self.start_foreign(run).await,
         };
         if run && !started.as_ref().is_err_and(HostError::is_transient) {
-            let has_client = !self.gate.is_vacant();
-            let has_booted = was_in_doubt && (had_left || has_client)
-                || was_looked_on && has_client && !self.may_have_only_onlookers();
+            let has_booted = was_in_doubt && (had_left || !self.gate.is_vacant());
             self.reprieve(was_on && !has_booted);
         }
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());

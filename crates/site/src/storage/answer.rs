@@ -190,12 +190,9 @@ impl Service {
     fn sure_of(&self, ids: &[Fingerprint]) -> Vec<bool> {
         let (members, version, chores) = (self.site.members(), self.version(), self.chores.lock());
         let current = chores.layout().is_some_and(|layout| layout.version == version.layout);
-        // What it could not replay, an owner that is down may be the only other to have.
-        let is_whole = !self.store.has_gaps() || chores.is_caught_up();
         ids.iter()
             .map(|&id| {
                 current
-                    && is_whole
                     && !chores.is_missing(id)
                     && chores.is_sure(Partition::of(id), |name| members.is_up(name))
             })

@@ -183,13 +183,6 @@ impl Gate {
         self.hypervisor().is_some_and(Process::has_ended) && !self.is_in_use()
     }
 
-    /// Whether clients are connected, but the hypervisor has ended and no other is known to run.
-    pub fn has_outlasted_hypervisor(&self) -> bool {
-        !self.is_vacant()
-            && self.hypervisor().is_some_and(Process::has_ended)
-            && !self.has_running_hypervisor()
-    }
-
     fn hypervisor(&self) -> Option<Process> {
         serde_json::from_slice(&std::fs::read(self.dir.hypervisor_file()).ok()?).ok()
     }
