@@ -124,12 +124,7 @@ impl Flight {
         let pick = || pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok);
         let bytes = self.wants.iter().map(|want| want.bytes as u64).sum();
         let pass = pairing.window.enter(bytes, pick()?.least_round_trip(), pairing.known_rate());
-        let pass = tokio::select! {
-            biased;
-            pass = pass => pass,
-            error = pairing.await_cut() => return Err(error),
-        };
-        let first = pick()?;
+        let (pass, first) = (pass.await, pick()?);
         let second = async {
             loop {
                 let other = pairing.remotes.pick_heard()?;

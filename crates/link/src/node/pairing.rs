@@ -75,17 +75,6 @@ impl Pairing {
         })
     }
 
-    /// Returns once another's read has failed and no node of the other site answers a probe. Without
-    /// it, a cut link would fail the reads that wait at the window one after another.
-    pub async fn await_cut(&self) -> LinkError {
-        loop {
-            self.window.failure().await;
-            if !Box::pin(self.remotes.is_any_heard()).await {
-                return self.unreachable(RpcError::Unreachable("any of its link nodes".into()));
-            }
-        }
-    }
-
     pub fn upkeep(&self, site: &site::Site) {
         self.dispatcher.change(|schedule, _| {
             schedule.credits.rate.linger_s = site.streaming().linger_when_busy().as_secs_f64();

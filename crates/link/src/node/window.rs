@@ -2,7 +2,6 @@
 //!
 //! Their replies wait at no gate. Without a bound they queue on the link for many seconds, where
 //! they cannot be told from lost ones, and are asked for again. So the surplus waits here instead.
-//! That holds after a failure too, since all that is on its way when a cut link heals may cross twice.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +14,8 @@ use tokio::time::Instant;
 const BYTES_MIN: u64 = 256 << 10;
 /// So may what the link carries in a round trip and this time.
 const QUEUE_TIME: Duration = Duration::from_millis(250);
+/// After a failure nobody waits for this long, or a cut link would fail its reads one after another.
+const OPEN_TIME: Duration = Duration::from_millis(100);
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -23,7 +24,6 @@ pub struct Window {
     turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
     freed: Notify,
-    failed: Notify,
 }
 
 #[derive(Default)]
@@ -32,6 +32,7 @@ struct State {
     /// The latest replies, and their sum.
     landed: VecDeque<(Instant, u64)>,
     landed_bytes: u64,
+    failed: Option<Instant>,
     crowded: Option<Instant>,
 }
 
@@ -55,11 +56,6 @@ impl Window {
         }
     }
 
-    /// Returns when the next request ends without a reply.
-    pub async fn failure(&self) {
-        self.failed.notified().await;
-    }
-
     /// For a request that cannot wait, but that others should wait for.
     pub fn push_in(&self, bytes: u64) -> Pass<'_> {
         self.state.lock().flying_bytes += bytes;
@@ -80,7 +76,8 @@ impl State {
             self.landed_bytes -= bytes;
         }
         let carried = (2 * self.landed_bytes).max((bytes_per_s * span.as_secs_f64()) as u64);
-        let has_room = self.flying_bytes < BYTES_MIN + carried;
+        let is_open = self.failed.is_some_and(|at| at.elapsed() < OPEN_TIME);
+        let has_room = is_open || self.flying_bytes < BYTES_MIN + carried;
         self.flying_bytes += if has_room { bytes } else { 0 };
         has_room
     }
@@ -103,7 +100,7 @@ impl Drop for Pass<'_> {
             state.landed.push_back((Instant::now(), self.bytes));
             state.landed_bytes += self.bytes;
         } else {
-            self.window.failed.notify_waiters();
+            state.failed = Some(Instant::now());
         }
         self.window.freed.notify_waiters();
     }
@@ -111,7 +108,6 @@ impl Drop for Pass<'_> {
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use futures::future::join_all;
 
     use super::*;
@@ -132,18 +128,6 @@ mod tests {
             asked.elapsed()
         };
         (join_all((0..500).map(read)).await.into_iter().max().unwrap(), began.elapsed())
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_failure_is_told_to_those_who_wait_and_frees_only_its_own_room() {
-        let window = Window::default();
-        let enter = || window.enter(BYTES_MIN, Duration::ZERO, 0.0).now_or_never();
-        let mut failure = Box::pin(window.failure());
-        let lost = enter().unwrap();
-        assert!(enter().is_none() && (&mut failure).now_or_never().is_none());
-        drop(lost);
-        let _next = enter().unwrap();
-        assert!(enter().is_none() && failure.now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]
