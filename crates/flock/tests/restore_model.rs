@@ -220,7 +220,7 @@ impl Model for Break {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
         actions.extend([Action::HearLate, Action::RepeatNotice, Action::MoveOn]);
-        if state.restores > 0 && *self != Self::TrustRestoredMoves {
+        if state.restores > 0 && !matches!(self, Self::TrustRestoredMoves | Self::RefusePruned) {
             let late = |id| [Action::LateOffer(id), Action::LateTake(id)];
             actions.extend((0..state.moves).flat_map(late));
         }

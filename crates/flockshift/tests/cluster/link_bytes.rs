@@ -212,7 +212,7 @@ async fn cut_half_way(when: Reads) -> Result<()> {
         let sent = counted(&lab, Side::East, r#"sent_bytes_total{class="demand"}"#).await?;
         let taken = counted(&lab, Side::West, r#"received_bytes_total{class="demand"}"#).await?;
         ensure!(taken > 0, "no read crossed the link");
-        carried = carried.saturating_sub(sent.saturating_sub(taken));
+        carried = carried.saturating_sub(sent.saturating_sub(taken).min(minimum / 4));
     }
     ensure!(carried < limit, "{carried} bytes crossed for {minimum}");
     Ok(())
