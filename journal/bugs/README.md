@@ -15,9 +15,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
-- [Guests' reads flooded a link as it healed](flaky-reads-flood-a-link-that-heals.md)
+- [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
+- [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
 - [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
@@ -44,6 +45,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
 - [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
+- [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
 - [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
@@ -97,9 +99,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
+- [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
 - [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
 - [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
+- [A move never ends if its restored destination has forgotten taking the flock](hang-move-never-ends-if-restored-destination-forgot-taking-it.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
@@ -126,6 +130,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
+- [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
@@ -361,6 +366,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
 - [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
 - [A forced stop booted a guest that had shut down, and then killed it](promise-forced-stop-boots-a-guest-that-obeyed.md)
+- [A forced stop booted a guest again beside a reader](promise-forced-stop-boots-guest-beside-a-reader.md)
 - [A forced stop that overrode another left later guests no time](promise-forced-stop-gives-later-guests-no-time.md)
 - [`--force --timeout` gave a silent host only 10 s](promise-forced-stop-gives-up-on-a-short-cut.md)
 - [`stop --force` left the guests of a stalled live move](promise-forced-stop-leaves-qemu-of-stalled-live-move.md)
@@ -410,6 +416,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
 - [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
+- [Mending an arrival fetched each chunk from every paired site](promise-mending-an-arrival-fetches-from-every-partner.md)
+- [Mending an arrival ignores the link's cap](promise-mending-an-arrival-ignores-the-cap.md)
 - [During an upgrade, a move without `--detach` failed after 25 s](promise-move-fails-instead-of-waiting-for-upgrade.md)
 - [A move fails if its destination fills during the boot set or the last changes](promise-move-fails-when-site-fills-near-its-stop.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)

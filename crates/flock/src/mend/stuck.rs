@@ -137,12 +137,24 @@ async fn look(runner: &Runner) -> Result<()> {
         return Ok(());
     }
     let job = &runner.update(|_, job: Received| async { Ok(job) }).await?;
-    let (before, source) = (waiting(flocks, job).await?, &job.task.from);
-    let (mut broken, mut lost) = (HashSet::new(), BTreeSet::new());
+    // Fetching needs no certainty, and so goes on while a node is down.
+    let mut wanted = BTreeSet::new();
+    let judged = judge(runner, job, &known, &mut wanted).await;
+    fetch_elsewhere(flocks, &job.task.from, Vec::from_iter(wanted)).await.and(judged)
+}
+
+/// Brings the record up to date, and adds to `wanted` chunks that the source lacks.
+async fn judge(
+    runner: &Runner,
+    job: &Received,
+    known: &Stuck,
+    wanted: &mut BTreeSet<Fingerprint>,
+) -> Result<()> {
+    let (flocks, id) = (&runner.flocks, &runner.id);
+    let (before, mut broken) = (waiting(flocks, job).await?, HashSet::new());
     for root in HashSet::<_>::from_iter(before.iter().flat_map(|(_, roots)| roots).copied()) {
-        let found = some_lost_below(flocks, source, root).await?;
-        broken.extend((!found.is_empty()).then_some(root));
-        lost.extend(found.into_iter().take(FETCHED_CHUNKS_MAX - lost.len()));
+        broken
+            .extend(is_any_lost_below(flocks, &job.task.from, root, wanted).await?.then_some(root));
     }
     let damaged = |states: Vec<(State, Vec<Root>)>| {
         let lacking = states.into_iter().filter(|it| it.1.iter().any(|root| broken.contains(root)));
@@ -153,7 +165,7 @@ async fn look(runner: &Runner) -> Result<()> {
     let is_proven = |state: &State| after.contains(state) || known.states.contains(state);
     let states = damaged(before).into_iter().filter(is_proven).take(RECORDED_STATES_MAX).collect();
     let stuck = &Stuck { states };
-    if *stuck != known {
+    if stuck != known {
         let record = |tx: Txn, job: Received| async move {
             match stuck.states.is_empty() || job.task.transfer.is_none() {
                 true => tx.delete::<Stuck>(id),
@@ -163,10 +175,15 @@ async fn look(runner: &Runner) -> Result<()> {
         };
         runner.update(record).await?;
     }
-    let lost = Vec::from_iter(lost);
-    for (_, site) in catalog.list::<PairedSite>("").await? {
+    Ok(())
+}
+
+async fn fetch_elsewhere(flocks: &Flocks, source: &Name, mut ids: Vec<Fingerprint>) -> Result<()> {
+    for (_, site) in flocks.catalog().list::<PairedSite>("").await? {
         if site.name != *source {
-            flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await;
+            let mut held = flocks.site.bulk().have(&ids, 0).await?.into_iter();
+            ids.retain(|_| held.next() == Some(false));
+            flocks.link.fetch_lost(&site.name, &ids, repair_floor(flocks).await?).await;
         }
     }
     Ok(())
@@ -202,19 +219,24 @@ async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root
     Ok(all)
 }
 
-/// The first pages or chunks below `root` that are found to be neither here nor at site `source`.
-async fn some_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result<Vec<Fingerprint>> {
+/// Whether a page or chunk below `root` is neither here nor at site `source`.
+async fn is_any_lost_below(
+    flocks: &Flocks,
+    source: &Name,
+    root: Root,
+    wanted: &mut BTreeSet<Fingerprint>,
+) -> Result<bool> {
     for pages in flocks.incomplete_pages(&[root]).await? {
         for ids in flocks.absent_at(&pages).await?.chunks(CHUNKS_PER_CALL) {
             let lacked = flocks.ask(source, &Lacks(ids.to_vec()), CALL_TIMEOUT).await?;
             // Release 0.6.0 cannot say.
-            let Some(lacked) = lacked else { return Ok(Vec::new()) };
+            let Some(lacked) = lacked else { return Ok(false) };
+            wanted.extend(lacked.iter().take(FETCHED_CHUNKS_MAX - wanted.len()));
             // Last, since a chunk may have crossed before the source let go of it.
-            let lost = certainly_absent(flocks, &lacked).await?;
-            if !lost.is_empty() {
-                return Ok(lost);
+            if !certainly_absent(flocks, &lacked).await?.is_empty() {
+                return Ok(true);
             }
         }
     }
-    Ok(Vec::new())
+    Ok(false)
 }
