@@ -1,11 +1,10 @@
 """After an upgrade from 0.6.0, `stop` goes by whether a hooked QEMU that has yet to dial still runs, whatever other clients do."""
 
 import os
-import signal
 
 from cluster import binary, cluster, old_release
 from hooks import set_hooks
-from real_guests import qemus
+from real_guests import kill_qemus, qemus
 from two_sites import make, put
 from verdict import CONTROL, conclude, need
 
@@ -39,8 +38,7 @@ def check():
             is_stopped = c.works("stop", "east:shop", "--timeout", "30s")
             return is_stopped, f"`stop` waited for QEMU, and worked once it obeyed: {is_stopped}"
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
 
 
 conclude(check)

@@ -24,7 +24,9 @@ def trial(s, control):
             flags += [f"--{kind}-hook", hook]
         s.join("east", host, "host", more=flags)
     await_nodes(s)
-    (s.home / "f.toml").write_text(flock_of(vm(s.home, "a"), vm(s.home, "b")))
+    # So large that no host is fast enough to be given both.
+    large = vm(s.home, "b", memory="4GiB")
+    (s.home / "f.toml").write_text(flock_of(vm(s.home, "a"), large))
     s.run("import", "f.toml", "east")
     a, b = s.run("launch", "east:f", "--disks-only")["vms"]
     need(lambda: a["host"] != b["host"], 0, "two hosts")
@@ -36,9 +38,9 @@ def trial(s, control):
         reader.close()
     s.signal(b["host"], signal.SIGSTOP)
     s.run("stop", "east:f", "--force", "--timeout", "5s")
+    need(lambda: first not in qemus(s), 30, "the guest to obey")
     time.sleep(3)
     left = qemus(s, f"{a['host']}.pid".encode())
-    need(lambda: first not in left, 0, "the guest to obey")
     return not left, f"the flock is stopped; new QEMUs of the guest that obeyed: {len(left)}"
 
 

@@ -2,12 +2,10 @@
 """A libvirt guest that has moved live does not run at its source too, whatever is said to its monitor there."""
 
 import json
-import os
-import signal
 
 from cluster import cluster
 from own_libvirt import Libvirt
-from real_guests import load, qemus, vm
+from real_guests import kill_qemus, load, vm
 from verdict import CONTROL, conclude, need, until
 
 DOMAIN = "default:f:a"
@@ -40,8 +38,7 @@ def check():
             said = " ".join((resumed.stdout + resumed.stderr).split())
             return not runs, f"it runs at {'both sites' if runs else 'west only'}: {said}"
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
             for host in hosts.values():
                 host.close()
 

@@ -1,11 +1,8 @@
 """A disk whose name has letters outside ASCII starts under the packaged libvirt hooks, or is refused when it is made."""
 
-import os
-import signal
-
 from cluster import cluster
 from own_libvirt import Libvirt
-from real_guests import load, qemus, vm
+from real_guests import kill_qemus, load, vm
 from verdict import (
     CONTROL,
     conclude,
@@ -30,8 +27,7 @@ def check():
             need(lambda: "FLOCK-READY" in host.console("a"), 90, "the guest")
             return True, f"the guest booted with a disk named {NAME}"
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
             host.close()
 
 

@@ -1,11 +1,9 @@
 """After a host reboots, its guests boot in `after` order, also one that came by a drain and has had a disk added."""
 
-import os
-import signal
 from pathlib import Path
 
 from cluster import cluster
-from real_guests import load, qemus, shown, vm
+from real_guests import kill_qemus, load, qemus, shown, vm
 from verdict import CONTROL, conclude, need
 
 
@@ -55,8 +53,7 @@ def check():
         for _ in range(3):
             # The host loses power.
             c.kill(next(n for n in c.nodes("east", "host") if n["name"] == two))
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
             need(lambda: not qemus(c), 20, "the guests to die")
             c.dev("start", two)
             at = need(lambda: len(now := started(c)) == 3 and now, 60, "both guests")

@@ -1,12 +1,11 @@
 """A host that is upgraded after `node remove --force` ends the guests that its QEMU hook had started under 0.6.0."""
 
 import os
-import signal
 import time
 
 from cluster import binary, cluster, old_release
 from hooks import set_hooks
-from real_guests import qemus
+from real_guests import kill_qemus, qemus
 from two_sites import make
 from verdict import CONTROL, conclude, need, until
 
@@ -36,8 +35,7 @@ def check():
             is_gone = until(lambda: not qemus(c), 60)
             return is_gone, f"its guest {'has ended' if is_gone else 'runs on'}"
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
 
 
 conclude(check)

@@ -15,12 +15,24 @@ These showed on a machine of 32 cores at loads of 80 to 290.
 | `a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out` | 2 runs of 26, both with three tests pinned to two cores of the loaded machine | The rounds went on for about 20 s, and the guests were then stopped for under 3 s. So the rounds had not caught up, and the move handed over as the manual says | None. It needs a machine that does a round in 4 s |
 | `a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else` | It passed in 204, 219 and 285 s | In the slowest, a move failed only 117 s after its destination's agent had restarted. By the code, all of the memory is on the 4 Mbit/s link at once, and a host answers only whole batches | None |
 | `domains_go_there_and_back_and_leave_a_draining_host` | Both guests on one host | Placement weighs the hosts' speeds | The hosts count as having room for one guest each, so the test demands one on each again |
+| `a_site_that_is_no_longer_trusted_loses_its_open_connections`, `a_cut_is_silent_and_loses_nothing` | "Address already in use" once in about 50 runs of each | [A bug](bugs/flaky-port-is-free-for-tcp-alone.md) | With its fix, 100 runs of each passed |
+| The cases `promise-max-pause-ignored-with-host-down`, `promise-forced-bounded-move-needs-dead-host` and `wrong-drain-boots-other-vm-and-reports-it-lost` | Found by reading. With one host starved for 6 s before the launch, their set-up failed 8 runs of 9 | They need two VMs on two hosts, and placement weighs the hosts' speeds | When the VMs are placed, no host has the memory for both. With the same starving, 9 of 9 passed |
+| `new_vms_avoid_loaded_hosts` | A loaded host was chosen in 1 run of 53, and in 124 of 450 with 12 at a time on one core | An empty host that measures under half of a loaded one's speed is rightly passed over | Its hosts do not measure their speeds. All of 450 runs passed on one core |
+| `an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_is_down` and its sibling | In CI, and then in 12 runs of 160 | [A bug](bugs/flaky-read-drops-the-copy-that-its-second-look-found.md) | With its fix, 600 runs passed |
+| The case `wrong-job-blames-the-link-for-a-release-that-refuses` | Once | [A bug](bugs/wrong-job-blames-the-link-for-a-release-that-refuses.md), by the code | Its fix |
+| The case `promise-reboot-ignores-after-once-disk-was-added` | Its set-up failed 12 runs of 60 | Its power cut restarted the agent while killed QEMUs still had their sockets | It waits for their ends. All of 80 runs passed |
+| `a_drain_moves_one_hosts_guests_and_leaves_the_others_running` | Once, both guests were on one host | Placement weighs the hosts' speeds | Each host has room for one guest at the launch |
+| `a_deaf_guest_fails_a_shut_down_and_the_others_run_again` | Once, it counted three guests for two | By the code, another process had the number of one that had ended | It checks each command line |
+| The three cases with a thin pool | Once, the pool could not be shrunk | Probably a write between measuring and shrinking it | They measure again |
+| `virsh_cannot_resume_a_domain_that_another_host_may_run` | Once, at a load of 360, the guest ran at its destination alone | Probably the cut came after the hand-over had crossed | None. It needs a machine that cuts within 0.75 s |
+| The case `promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained` | 2 runs of 19, at a load over 200 | No round of its eight guests fitted in 1 s | None |
 
 The first guess for the second was that cuts kept background folds from finishing. Only waiting for those still failed 3 runs of 150, with 230 or 231 leaves.
 
 Where folds may fall anywhere, the test now applies both of its limits after one more fold of full size. Before that fold neither holds:
 of 105 runs, two had replaced 231 leaves, and one had replaced 48 and left 26 patches, where under 24 must be. After it, all had replaced 296 or more and left at most 6.
-A reviewer, a model, had the limit of 24 kept before that fold too, so the test can still fail under heavy load.
+The limit of 24 before that fold is kept in two tests whose folds fall at fixed writes, and all four demand at most 12 runs of patches after each cut.
+Three of six mutations fail them. The other three leave 7 patches, so the old assertion missed those too.
 
 The product has two reasons for those figures, and neither affects what a disk reads. A background fold merges only what its own writes pay for, so one that falls
 early in a round leaves the merges that cuts put off. It also gives way to every cut, and counts as done if it then finds no writes left.
@@ -41,6 +53,7 @@ The third had a worse fault, which was never seen to strike. Its first voter has
 | `a_cancelled_job_leaves_the_flock_running_and_nothing_half_made` | Once in 35 runs, 117 kB outlived three cycles | 300 runs, 120 of them pinned four at a time to two cores, and 123 scripted cancels followed by a cut link. None failed, and in 48 that were watched nothing was stored after healing |
 | `a_cut_half_way_stalls_reads_and_resends_nothing_confirmed` | Now and then | 150 runs, 40 of them pinned two at a time to two cores. None failed |
 | `many_readers_get_a_chunk_after_the_first_goes_away` | Once, 31 chunks crossed for 29 | It did not recur in 790 runs |
+| The case `wrong-refused-move-shows-as-running-after-restore` | Its set-up failed once, at a load over 200 | 40 more runs passed |
 
 In the scripted runs a cancelled job left 93 to 240 kB, and one cycle freed it. So 117 kB may be all of it, with no cycle sweeping, and not a late piece. The
 test prints the site's status and a further cycle when it fails. One late path is still unchecked: a miss that outlives its caller is stored with no look at the job's hold.
@@ -59,7 +72,8 @@ A script then cut a copy of 36 MiB half way:
 | 8 | 1 | 278 | 4.6 |
 
 So most of what guests wait for is asked for twice, and as a rule crosses once. That suggests that requests from before the link healed are now and then answered too.
-P6 allows that, and the test's limit may not. It was not shown, and no fix was tried.
+[The nodes' counters showed that](bugs/flaky-reads-flood-a-link-that-heals.md). P6 allows it, so the test now subtracts such dropped replies, up to a quarter of the data.
+`reads_after_a_cut_resend_nothing_confirmed` subtracts nothing. Together they caught three mutations, but would miss a fault that doubles only the reads in flight at the healing.
 
 The third fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
 

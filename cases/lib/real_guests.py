@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import select
 import signal
 import subprocess
 from collections.abc import Callable
@@ -110,9 +111,15 @@ def qemus(c: Cluster | Sites, having: bytes = b"") -> list[int]:
 
 
 def kill_qemus(c: Cluster | Sites) -> None:
+    """Waits for their ends, since a dying QEMU keeps its sockets for longer than its command line."""
+    dying = []
     for pid in qemus(c):
         with suppress(ProcessLookupError):
+            dying.append(os.pidfd_open(pid))
             os.kill(pid, signal.SIGKILL)
+    for process in dying:
+        select.select([process], [], [], 20)
+        os.close(process)
 
 
 def killing_qemus(trial):

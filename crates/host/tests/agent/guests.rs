@@ -97,13 +97,12 @@ async fn a_deaf_guest_fails_a_shut_down_and_the_others_run_again() {
         .unwrap()
         .filter_map(|dir| std::fs::read_to_string(dir.unwrap().path().join("qemu.pid")).ok())
         .collect();
-    let alive = || {
-        pids.iter()
-            .filter(|pid| {
-                std::fs::read(format!("/proc/{}/cmdline", pid.trim())).is_ok_and(|c| !c.is_empty())
-            })
-            .count()
+    // Another process may have been given the number of the guest that powered off.
+    let is_guest = |pid: &&String| {
+        let words = std::fs::read_to_string(format!("/proc/{}/cmdline", pid.trim()));
+        words.is_ok_and(|words| words.contains(launches.to_str().unwrap()))
     };
+    let alive = || pids.iter().filter(is_guest).count();
     cluster.stop(0).await;
     hosts.release(&vms).await.unwrap();
     assert_eq!(alive(), 2);
