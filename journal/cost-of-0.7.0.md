@@ -78,3 +78,19 @@ The same on a56740f.
 | A live move's pause, ms | 191, 189, 188 | 200, 195, 198 |
 
 By the medians, flushed writes are 18% fewer. The storm runs 7% later, a snapshot takes 4 ms longer, and the pause 9 ms.
+
+## After the fixes to late offers and stuck arrivals
+
+The same on 9e861c4.
+
+| | 0.6.0 | With the fixes |
+|---|--:|--:|
+| A first move, until running, s | 3.16, 3.11, 3.29 | 3.09, 3.36, 3.20 |
+| A repeat move, until running, s | 0.67, 0.90, 0.65 | 0.88, 0.89, 0.87 |
+| A storm of 50 clones, until running, s | 1.60, 1.75, 1.62 | 1.85, 1.78, 1.70 |
+| The storm, until complete, s | 2.93, 3.12, 3.14 | 3.03, 2.97, 3.25 |
+| Writes of 4 KiB with a flush, a second | 730, 700, 717 | 582, 546, 652 |
+| A snapshot of a busy disk, ms | 42, 41, 43 | 47, 46, 44 |
+| A live move's pause, ms | 189, 188, 189 | 203, 201, 190 |
+
+By the medians, flushed writes are 19% fewer. The storm runs 10% later, a snapshot takes 4 ms longer, and the pause 12 ms. A repeat move runs 0.2 s later, which is within 0.6.0's range.
