@@ -296,6 +296,11 @@ impl Store {
         self.disks.all.iter().any(|node| node.gaps.were_met())
     }
 
+    /// Whether a part of the log is still unread, so that chunks may be here that no look-up finds.
+    pub fn has_gaps(&self) -> bool {
+        self.disks.all.iter().any(|node| !node.gaps.packs().is_empty())
+    }
+
     pub fn usage(&self) -> Usage {
         Usage::across(self.disks.all.iter().map(|node| node.usage()))
     }

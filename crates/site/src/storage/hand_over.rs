@@ -19,6 +19,9 @@ use crate::wire::{List, Offer, OfferStamps};
 /// Partitions whose entries share offers.
 const PARTITIONS_AT_ONCE: usize = 128;
 
+const UNREAD: &str = "a part of its log gives read errors, and may hold the only copy of a chunk; \
+    mend its disk, or give that up by deleting the packs that are named under store/gaps";
+
 /// For each stray partition that cannot be deleted yet, what was last offered and to whom.
 pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
 
@@ -44,16 +47,18 @@ impl Service {
         layout: &Arc<Layout>,
     ) -> Result<(), String> {
         let strays = Vec::from_iter(self.chores.lock().strays.iter().copied());
+        // An unread stretch may have a chunk of any partition, so a node that is leaving is done with none.
+        let may_hide_some = layout.position(&self.me).is_none() && self.store.has_gaps();
         let digests = self.on_disk(move |service| {
             let mut digests = Vec::new();
             for partition in strays {
                 // Held over the look, so that a write that arrives after it lists the partition again.
                 let mut chores = service.chores.lock();
                 let digest = service.store.digest(partition.range())?;
-                if digest.chunks == 0 {
-                    chores.strays.remove(&partition);
-                } else {
+                if digest.chunks > 0 {
                     digests.push((partition, digest));
+                } else if !may_hide_some {
+                    chores.strays.remove(&partition);
                 }
             }
             Ok(digests)
@@ -101,7 +106,7 @@ impl Service {
             }
         }
         *self.offered.lock() = offers;
-        outcome
+        if may_hide_some { outcome.and(Err(UNREAD.into())) } else { outcome }
     }
 
     /// Returns once each holder that `is_up` has all that is here of these partitions.
