@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 
+from lose_chunks import lose_blocks
 from partitioned_sites import ALL, main
 from verdict import need, shell
 
@@ -29,12 +30,7 @@ def trial(s, control):
     if control:
         move = s.run("move", "east:shop", "west", "--disks-only")
         s.run("job", "wait", move["job"])
-    for pack in s.home.glob("[ew]1/data/store/packs/*"):
-        content = pack.read_bytes()
-        with open(pack, "r+b") as file:
-            for offset in range(12 * MIB, 16 * MIB, 4096):
-                if (at := content.find(image[offset + 100 : offset + 164])) >= 0:
-                    os.pwrite(file.fileno(), bytes(64), at)
+    lose_blocks(s, ["e1", "w1"], image[12 * MIB :])
     if not control:
         move = s.run("move", "east:shop", "west", "--disks-only")
     need(lambda: s.run("job", "show", move["job"])["state"] == "done", 90, "the move")

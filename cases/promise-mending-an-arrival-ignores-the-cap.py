@@ -6,6 +6,7 @@ In the control the flock has arrived before it loses the same chunks, so that a 
 import os
 import time
 
+from lose_chunks import lose_blocks
 from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import need
@@ -26,12 +27,7 @@ def trial(s, control):
     if control:
         move = s.run("move", "east:shop", "west", "--disks-only")
         s.run("job", "wait", move["job"])
-    for pack in s.home.glob("[ew]1/data/store/packs/*"):
-        content = pack.read_bytes()
-        with open(pack, "r+b") as file:
-            for offset in range(13 * MIB, 16 * MIB, 4096):
-                if (at := content.find(image[offset + 100 : offset + 164])) >= 0:
-                    os.pwrite(file.fileno(), bytes(64), at)
+    lose_blocks(s, ["e1", "w1"], image[13 * MIB :])
     began = time.monotonic()
     if control:
         s.attempt("verify", "west:shop")

@@ -68,3 +68,15 @@ def main(test) -> None:
             return test(running, CONTROL)
 
     report(on_a_cluster)
+
+
+def lose_blocks(s, nodes: list[str], blocks: bytes) -> None:
+    """Spoils each of these incompressible blocks on those of the nodes that have it."""
+    for node in nodes:
+        for pack in s.home.glob(f"{node}/data/store/packs/*"):
+            content = pack.read_bytes()
+            with open(pack, "r+b") as file:
+                for offset in range(0, len(blocks), 4096):
+                    if (at := content.find(blocks[offset + 100 : offset + 164])) >= 0:
+                        file.seek(at)
+                        file.write(bytes(64))

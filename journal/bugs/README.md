@@ -18,6 +18,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
+- [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
@@ -213,6 +214,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
+- [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
@@ -522,6 +524,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
+- [A cancelled move is `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
