@@ -1,41 +1,17 @@
 """A node is not called drained, nor removed without --force, while a stretch of its log that gave read errors has a snapshot's only copy."""
 
-import os
-
-from bad_sectors import prepare, spoil
 from storage_site import main
-from verdict import need, until
-
-NEW = ["n1", "n2", "n3"]
+from unread_stretch import grow_site, remove_and_read
+from verdict import need
 
 
 def trial(sites, control):  # In the control the errors end just before the drain.
-    sectors, library = prepare(sites)
-    sites.site("east", {"c": "catalog,link", "old": "storage"})
-    image = {"vm": os.urandom(2 << 20)}
-    sites.load("east", "f", image)
-    sites.stop("old")
-    pack = max(sites.data("old").glob("store/packs/*"), key=lambda it: it.stat().st_size)
-    spoil(sectors, [(pack, 1 << 20)])
-    sites.start("old", env={"LD_PRELOAD": str(library)})
-    need(lambda: "cannot read a part of the log" in sites.log("old"), 20, "the failed replay")
-
-    for name in NEW:
-        sites.join("east", name, "storage")
-    need(lambda: all(" started " in sites.log(name) for name in NEW), 60, "the new nodes")
+    sectors, _, image = grow_site(sites)
     if control:
         sectors.unlink()
         need(lambda: sites.export("east:f@one") == image, 60, "the stretch to be read")
     drained, said = sites.attempt("node", "drain", "east", "old", "--wait", timeout=45)
-    removed = drained and sites.attempt("node", "remove", "east", "old")[0]
-    state = sites.status("east")["state"]
-
-    sectors.unlink(missing_ok=True)
-    is_kept = bool(until(lambda: sites.export("east:f@one") == image, 30, 2))
-    return is_kept, (
-        f"drained: {drained or said}, removed: {removed}, status: {state}; "
-        f"with the disk well again: {sites.attempt('verify', 'east:f@one')[1]}"
-    )
+    return remove_and_read(sites, sectors, image, drained, said)
 
 
 main(trial)

@@ -61,6 +61,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
 - [`gc` failed after a restore of a backup that was taken during an export](hang-gc-fails-after-restore-of-backup-taken-during-export.md)
 - [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
+- [In an upgrade, collection fails beside a drained node with a bad sector](hang-gc-fails-in-upgrade-beside-drained-node-with-bad-sector.md)
 - [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
 - [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
@@ -213,6 +214,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [A drain ends if its node restarts with a stretch of its log unread](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
 - [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
 - [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
