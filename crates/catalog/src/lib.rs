@@ -17,5 +17,5 @@ pub use client::{Catalog, Changed, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use node::{Members, Node, NodeState, Role};
 pub use protocol::CHANGE_BYTES_MAX;
-pub use record::{CatalogError, Record, Restored};
+pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{Server, StartError, bootstrap, restore, start};

@@ -48,6 +48,20 @@ impl Record for Restored {
     const TABLE: &'static str = "restored";
 }
 
+/// One life of a site's catalog. Each restore, and each recovery that may have dropped a commit,
+/// begins another. Other sites compare epochs only for equality, since a site that is rebuilt from a
+/// backup alone cannot know which came before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// From the record under [`Restored::KEY`]. A site that was never restored has the default.
+    pub fn of(last: Option<&Restored>) -> Self {
+        Self(last.map_or(0, |last| last.number_floor))
+    }
+}
+
 /// All tables share one ordered key space, so a table or a prefix of it is one range.
 pub(crate) fn path<R: Record>(key: &str) -> String {
     debug_assert!(!R::TABLE.contains('/'), "a table's name cannot hold a slash");
