@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use format::Name;
-use rpc::{Peer, Release};
+use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
@@ -49,9 +49,6 @@ pub struct Node {
     pub weight: u32,
     #[serde(default)]
     pub state: NodeState,
-    /// The [`Release::number`] that the node last ran. Zeros for 0.5.0, which records none.
-    #[serde(default)]
-    pub release: [u16; 2],
     /// The node says that it cannot store chunks or journals, though its other roles may work.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub store_has_failed: bool,
@@ -77,7 +74,6 @@ impl Node {
             rack: String::new(),
             weight: 1,
             state: NodeState::Active,
-            release: Release::CURRENT.number(),
             store_has_failed: false,
             name_is_gone: false,
         }
@@ -96,15 +92,6 @@ impl Node {
 
     pub fn has(&self, role: Role) -> bool {
         self.roles.contains(&role)
-    }
-
-    /// Whether it has yet to be upgraded to this process's release.
-    pub fn is_behind(&self) -> bool {
-        self.release < Release::CURRENT.number()
-    }
-
-    pub fn reads_patches(&self) -> bool {
-        self.release >= Release::V0_6.number()
     }
 }
 

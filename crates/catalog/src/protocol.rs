@@ -22,7 +22,6 @@ pub const FIND_WAIT: Duration = Duration::from_millis(400);
 pub const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 pub const VOTERS_MAX: usize = 5;
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
-pub const HEARTBEAT_WAIT: Duration = Duration::from_secs(3);
 /// How often a node asks others whether the catalog has been restored.
 pub const SEEK_PERIOD: Duration = Duration::from_secs(5);
 
@@ -201,12 +200,6 @@ impl Method for Heartbeat {
     /// The voters, if the sender's are out of date.
     type Reply = Result<Option<Voters>, NotLeader>;
 }
-
-/// Waits up to [`HEARTBEAT_WAIT`] for the node's next heartbeat, and says whether it came.
-#[derive(Serialize, Deserialize)]
-pub struct AwaitHeartbeat(pub Name);
-
-rpc::method!(AwaitHeartbeat, "catalog.await-heartbeat.v1" -> Result<bool, NotLeader>);
 
 /// A long poll for nodes going up and down.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

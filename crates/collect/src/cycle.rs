@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use catalog::{CatalogError, Restored, Txn};
 use format::Name;
 use futures::future::join_all;
-use rpc::{Method, Peer, Release};
+use rpc::{Method, Peer};
 use site::{Generation, HoldRecord, Partition, Pin, Reprieve, Site};
 
 use crate::holds::{self, Holds};
@@ -116,7 +116,7 @@ impl Cycle {
         self.walk(&plan, &whole, Reach::Whole).await?;
         let (sent, folded) = arriving.into_iter().partition(|(key, _)| key.starts_with(Pin::SENT));
         self.walk(&plan, &sent, Reach::Arriving).await?;
-        self.walk_folded(&plan, &folded).await?;
+        self.walk(&plan, &folded, Reach::Folded).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
         let missing = self.warn_of_faults(saved, "could not keep its marks");
         let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
@@ -177,22 +177,6 @@ impl Cycle {
         let plan = plan.ok_or_else(|| Error::Unavailable(self.report.warnings.join("; ")))?;
         self.nodes = plan.nodes.clone();
         Ok(plan)
-    }
-
-    /// A node of release 0.6.0 passes over any absent page, so beside one the site must be whole
-    /// whether or not a page is absent.
-    async fn walk_folded(&mut self, plan: &Plan, pins: &Pins) -> Result<(), Error> {
-        let (site, members) = (self.site.clone(), self.site.catalog().members().borrow().clone());
-        let is_earlier = |peer: &Peer| {
-            members.get(&peer.name).is_none_or(|n| n.release < Release::V0_7.number())
-        };
-        if pins.is_empty() || !plan.nodes.iter().any(is_earlier) {
-            return self.walk(plan, pins, Reach::Folded).await;
-        }
-        let unavailable = |fault: Fault| Error::Unavailable(fault.to_string());
-        wire::require_every_node(&site).await.map_err(unavailable)?;
-        self.walk(plan, pins, Reach::Arriving).await?;
-        wire::require_every_node(&site).await.map_err(unavailable)
     }
 
     /// Marks everything below the pins, in rounds. Any failure here ends the cycle.

@@ -67,7 +67,6 @@ pub enum Reach {
     /// Whatever is here must be kept, but none of it is missed or resealed.
     Arriving,
     /// As `Arriving`, but a page that the walk of `Arriving` did not meet may be this site's own.
-    /// Release 0.6.0 does not know it.
     Folded,
 }
 

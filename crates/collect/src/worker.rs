@@ -3,7 +3,6 @@
 use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 
-use catalog::Node;
 use format::{Chunk, Fingerprint, Page};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -166,9 +165,7 @@ impl Worker {
         plan: &Plan,
         visits: &[Visit],
     ) -> Result<Vec<Option<Chunk>>, Fault> {
-        // A transfer of an earlier release may have left both copies of a page in one rack.
-        let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
-        let site = if has_earlier { self.site.presuming() } else { self.site.for_transfers() };
+        let site = self.site.for_transfers();
         let settlement = async || site.settlement().await.map_err(unreachable);
         let before = settlement().await?;
         let (pages, is_founded) = match &before {

@@ -206,11 +206,10 @@ impl Attached {
         hold: &Hold,
     ) -> Result<Root, DiskError> {
         let (reader, nearby) = (&self.ahead().0, &self.nearby());
-        let (sink, catalog) = (&self.shared.sink(hold, true), self.shared.site.catalog());
+        let sink = &self.shared.sink(hold, true);
         let draft = Draft::new(root, 0);
         let draft = draft.extend(reader, sink, draft.pending(writes)?).await?;
-        let root =
-            Fold { reader, nearby, sink, effort: Effort::Least, catalog }.root(draft).await?;
+        let root = Fold { reader, nearby, sink, effort: Effort::Least }.root(draft).await?;
         sink.finish().await?;
         Ok(root)
     }

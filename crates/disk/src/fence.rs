@@ -106,8 +106,8 @@ async fn settle(
     let empty = &Draft::new(parent.root, parent.journal.folded);
     let fold = |pending| async move {
         let draft = empty.extend(reader, sink, pending).await?;
-        let (end, effort, catalog) = (draft.position, Effort::Least, shared.site.catalog());
-        let root = Fold { reader, nearby, sink, effort, catalog }.root(draft).await?;
+        let (end, effort) = (draft.position, Effort::Least);
+        let root = Fold { reader, nearby, sink, effort }.root(draft).await?;
         sink.finish().await?;
         Ok((root, end))
     };

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use catalog::{Catalog, Node};
 use format::{
     BLOCK_BYTES, Change, Chunk, Leaf, PageRef, Patch, PatchRef, Root, SPAN_BLOCKS, SPAN_BYTES,
 };
@@ -36,7 +35,6 @@ pub(crate) struct Fold<'a> {
     pub nearby: &'a Reader,
     pub sink: &'a Arc<Batches>,
     pub effort: Effort,
-    pub catalog: &'a Catalog,
 }
 
 impl Fold<'_> {
@@ -49,12 +47,6 @@ impl Fold<'_> {
             return self.push(self.reader, parent, &[patch], Vec::new()).await;
         }
         let mut patches = tree::patch_refs(self.reader, parent).await?;
-        // A node of 0.5.0 cannot read patches, and would send them to a site that cannot either.
-        let all_read =
-            self.catalog.members_loaded().await.borrow().nodes().all(Node::reads_patches);
-        if !all_read && patches.is_empty() {
-            return self.push(self.reader, parent, &[patch], patches).await;
-        }
         let mut run = Run::new(patch, self.effort);
         while let Some(older) = run.next_to_merge(&patches) {
             let Ok(pages) = tree::patches(self.nearby, older).await else { break };

@@ -329,7 +329,7 @@ impl Attached {
         } else {
             extend.await?
         };
-        let fold = Fold { reader, nearby, sink, effort, catalog: self.shared.site.catalog() };
+        let fold = Fold { reader, nearby, sink, effort };
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {

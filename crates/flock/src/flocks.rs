@@ -288,7 +288,7 @@ impl Flocks {
 /// The link node that should do the work named `id`. Nodes that see the same members agree on it.
 pub(crate) fn heir<'a>(members: &'a Members, id: &str) -> Option<&'a Node> {
     let score = |node: &&Node| xxhash_rust::xxh3::xxh3_64(format!("{}/{id}", node.name).as_bytes());
-    members.up_with_role(Role::Link).max_by_key(|node| (!node.is_behind(), score(node)))
+    members.up_with_role(Role::Link).max_by_key(score)
 }
 
 pub(crate) fn optional_name(text: Option<&String>) -> Result<Option<Name>> {

@@ -80,7 +80,7 @@ async fn better_runner(runner: &Runner) -> Result<Option<Name>> {
 async fn better_placed(flocks: &Flocks, hosts: &[Peer]) -> Option<Name> {
     let members = flocks.members();
     let others = members.up_with_role(Role::Link);
-    let others = others.filter(|node| node.name != flocks.me && !node.is_behind());
+    let others = others.filter(|node| node.name != flocks.me);
     let others = Vec::from_iter(others.map(Node::peer));
     let pings = hosts.iter().map(|host| flocks.hosts.answers(&host.name));
     if others.is_empty() || !join_all(pings).await.contains(&false) {

@@ -24,10 +24,9 @@ async fn holds_here(flocks: &Flocks) -> Result<bool> {
     flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await
 }
 
-/// A release before 0.7.0 has no reprieves.
 pub async fn holds_at(flocks: &Flocks, site: &Name) -> Result<bool> {
     match *site == flocks.name {
         true => holds_here(flocks).await,
-        false => Ok(flocks.ask(site, &IsReprieved, TIMEOUT).await?.unwrap_or(false)),
+        false => flocks.ask(site, &IsReprieved, TIMEOUT).await,
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use catalog::{Mirror, Node, Role, Txn};
+use catalog::{Mirror, Role, Txn};
 use format::Name;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
@@ -38,10 +38,8 @@ pub async fn supervise(flocks: Flocks) {
         *flocks.hostless.lock() = hostless.then(|| since.unwrap_or_else(Instant::now));
 
         let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
-        // A runner of an earlier release would not hold a move while the releases differ.
         let is_fit = |name: &Name| {
-            let can_run = |node: &Node| node.has(Role::Link) && !node.is_behind();
-            up.is_running(name) && up.get(name).is_none_or(can_run)
+            up.is_running(name) && up.get(name).is_none_or(|node| node.has(Role::Link))
         };
         let mine = |id: &str, run: &Run| {
             run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))

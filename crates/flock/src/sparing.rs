@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use catalog::{CatalogError, Dump, Node, Record, Role, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
 use format::Name;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
@@ -18,16 +18,12 @@ use crate::runner::Runner;
 use crate::{DEFAULT_PROJECT, Error, Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
-const FIRST_TO_ANSWER: [u16; 2] = [0, 7];
 
 /// What the restored backup shows of transfers.
 #[derive(Default, Serialize, Deserialize)]
 struct Backup {
     /// Those that were under way. They may have gone on to data that the backup does not pin.
     sends: BTreeSet<String>,
-    /// Every link node ran 0.7.0 or later. No such node offers data to a site of an earlier release,
-    /// so whatever one of those is fetching has its pin in the backup.
-    is_upgraded: bool,
 }
 
 impl Record for Backup {
@@ -46,16 +42,10 @@ rpc::method!(ListUnfetched, "flock.unfetched.v1" -> Result<Vec<(String, String)>
 
 /// Call it before the restore adds jobs of its own.
 pub fn note_backup(dump: &mut Dump) -> Result<(), CatalogError> {
-    let is_earlier = |node: &Node| node.has(Role::Link) && node.release < FIRST_TO_ANSWER;
-    let is_upgraded = !dump.list::<Node>()?.iter().any(|(_, node)| is_earlier(node));
-    let earlier = dump.get::<Backup>(Backup::KEY)?.unwrap_or_default();
-    let mut backup = Backup { is_upgraded, ..Backup::default() };
+    let mut backup = Backup::default();
     for (id, _) in dump.list::<Run>()? {
-        match dump.get::<Job>(&id)?.map(|job| job.task) {
-            Some(Task::Send(_)) => drop(backup.sends.insert(id)),
-            // The restore of an older backup had yet to be answered.
-            Some(Task::Spare) => backup.is_upgraded &= earlier.is_upgraded,
-            _ => {}
+        if let Some(Job { task: Task::Send(_), .. }) = dump.get::<Job>(&id)? {
+            backup.sends.insert(id);
         }
     }
     dump.put(Backup::KEY, &backup);
@@ -75,13 +65,7 @@ pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     let unfetched = &runner.flocks.ask(site, &ListUnfetched, TIMEOUT).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let backup = tx.get::<Backup>(Backup::KEY).await?.unwrap_or_default();
-        if unfetched.is_none() && !backup.is_upgraded {
-            return Err(Error::Unavailable(format!(
-                "site {site} runs an earlier release, which cannot say what it has yet to fetch; \
-                 upgrade it, or cancel this job once `job ls {site}` shows no copy or move from here"
-            )));
-        }
-        for (id, flock) in unfetched.iter().flatten() {
+        for (id, flock) in unfetched {
             if backup.sends.contains(id) || tx.get::<Run>(id).await?.is_none() {
                 let text = format!("site {site} has yet to fetch some of {flock}, in job {id}");
                 return Err(Error::Unavailable(text));

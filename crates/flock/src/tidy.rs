@@ -79,7 +79,6 @@ impl Flocks {
             }
         }
         self.prune_twins(now).await?;
-        self.recount_projects().await?;
         crate::transfer::parting::ask(self).await.map(drop)
     }
 

@@ -38,17 +38,13 @@ impl Enrolment {
 struct Request {
     node: Node,
     public_pem: String,
-    /// The node records its own addresses and roles when it starts, as those before 0.7.0 do not.
-    #[serde(default)]
-    publishes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Welcome {
     cert_pem: String,
     seeds: Vec<Peer>,
-    /// Whether the node's record in the catalog is new or different. Release 0.5.0 does not say.
-    #[serde(default)]
+    /// Whether the node's record in the catalog is new or different.
     changed: bool,
 }
 
@@ -66,11 +62,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     data::check(&settings, &access.ca_pem)?;
     let client = access.client()?;
     let request = |key: NodeKey| {
-        serde_json::to_value(Request {
-            node: node.clone(),
-            public_pem: key.public_pem,
-            publishes: true,
-        })
+        serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
     };
     let welcome: Welcome = match client.enrol(&request(folder.key()?)?).await {
         Err(error) if error.to_string().contains(KEY_REVOKED) => {
@@ -93,22 +85,17 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
 
 /// The site's side of [`join`].
 pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
-    let Request { node, public_pem, publishes } = serde_json::from_value(request)
+    let Request { node, public_pem } = serde_json::from_value(request)
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
     let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
     let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
-    // Nodes of earlier releases look for a voter only where its record says. So with one of them
-    // about, one of fewer than three voters moves at once: later there may be no catalog to tell.
-    let (voters, members) = (catalog.voters().borrow().clone(), catalog.members().borrow().clone());
-    let moves_at_once = voters.len() < 3
-        && voters.iter().any(|voter| voter.name == node.name)
-        && members.nodes().any(Node::is_behind);
+    let voters = catalog.voters().borrow().clone();
     let join = |tx: Txn| async {
-        let node = match tx.get::<Node>(&node.name).await?.filter(|_| publishes) {
-            Some(known) => until_next_start(node.clone(), known, moves_at_once),
+        let node = match tx.get::<Node>(&node.name).await? {
+            Some(known) => until_next_start(node.clone(), known),
             None => node.clone(),
         };
         record(tx, node, &public_pem, &key).await
@@ -126,10 +113,10 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
 }
 
 /// The node may be running as it was, so its new addresses and roles wait for its next start.
-fn until_next_start(mut node: Node, known: Node, moves_at_once: bool) -> Node {
+fn until_next_start(mut node: Node, known: Node) -> Node {
     node.roles.retain(|role| known.has(*role));
     (node.wan_address, node.api_address) = (known.wan_address, known.api_address);
-    if node.address != known.address && !moves_at_once {
+    if node.address != known.address {
         node.next_address = Some(std::mem::replace(&mut node.address, known.address));
     }
     node
@@ -157,8 +144,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
                 "node {name} cannot drop a role; drain and remove it, then join it again"
             )));
         }
-        // The joining command may be newer than the running node, which records its own release.
-        (node.state, node.release) = (known.state, known.release);
+        node.state = known.state;
         if is_same && node == known {
             return Ok(false);
         }
@@ -171,23 +157,4 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
     tx.put(name, &node);
     tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
     Ok(true)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_repeated_join_leaves_the_running_nodes_release() {
-        let cluster = catalog::testing::Cluster::start(1).await;
-        let (catalog, public_pem) = (cluster.catalog(), &NodeKey::generate().unwrap().public_pem);
-        let key = &KeyId::of_pem(public_pem).unwrap();
-        let join =
-            |node: Node| catalog.transact(move |tx| record(tx, node.clone(), public_pem, key));
-        let peer = Peer { name: "host".parse().unwrap(), address: "127.0.0.1:1".into() };
-        let old = Node { release: [0, 0], ..Node::new(peer.clone(), [Role::Host]) };
-        assert!(join(old.clone()).await.unwrap());
-        assert!(!join(Node::new(peer, [Role::Host])).await.unwrap());
-        assert_eq!(catalog.get::<Node>("host").await.unwrap(), Some(old));
-    }
 }

@@ -59,7 +59,7 @@ async fn beat(catalog: &Catalog, me: &Peer, mut port: watch::Receiver<Option<Str
     }
 }
 
-/// Keeps watch on the record, since a join, a restore or an earlier release may rewrite it.
+/// Keeps watch on the record, since a join or a restore may rewrite it.
 async fn publish(
     catalog: &Catalog,
     me: &Peer,

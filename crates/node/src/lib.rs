@@ -11,7 +11,7 @@ mod enrol;
 mod fitness;
 mod folder;
 mod found;
-mod release;
+mod publish;
 mod remember;
 mod restore;
 mod revoke;

@@ -113,7 +113,7 @@ pub(crate) fn enrol(
             known.roles.is_subset(&node.roles),
             "node {name} has more roles in the backup; give them all, or choose another --name"
         );
-        (node.state, node.release) = (known.state, known.release);
+        node.state = known.state;
     }
     if let Some(lost) = dump.get::<Enrolment>(&name)?.filter(|it| it.public_pem != public_pem) {
         let keys = BTreeSet::from([KeyId::of_pem(&lost.public_pem)?]);

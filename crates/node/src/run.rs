@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::address::{advertised, bind_address};
 use crate::certificate::{Presented, Renewal};
-use crate::{Folder, Settings, data, enrol, fitness, release, remember, revoke, usage};
+use crate::{Folder, Settings, data, enrol, fitness, publish, remember, revoke, usage};
 
 /// Why a node stops, and is not worth starting again.
 #[derive(Debug)]
@@ -129,7 +129,6 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     // Last, so that nobody is sent here before every role answers.
     let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
     tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
-    tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     let mut upkeep = node.start_upkeep(&folder, wan, presented.clone());
     let release = env!("CARGO_PKG_VERSION");
     tracing::info!(site = %node.settings.site, node = %node.settings.name, release, "started");
@@ -215,11 +214,7 @@ impl Node {
     ) -> JoinSet<()> {
         let (folder, catalog) = (folder.clone(), self.site.catalog().clone());
         let mut tasks = JoinSet::new();
-        tasks.spawn(release::publish_settings(
-            catalog.clone(),
-            folder.clone(),
-            self.settings.clone(),
-        ));
+        tasks.spawn(publish::settings(catalog.clone(), folder.clone(), self.settings.clone()));
         tasks.spawn(revoke::follow(folder.clone(), catalog.clone(), wan.clone()));
         let endpoints = [catalog.endpoint().clone()].into_iter().chain(wan).collect();
         let api_address = self.settings.api_address.clone();

@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::records::Session;
 use crate::tls::{Revoked, Tls};
 use crate::wire::{Meter, Metered};
-use crate::{Method, Peer, Release, RpcError, Traffic, quic};
+use crate::{Method, Peer, RpcError, Traffic, quic};
 
 /// Callers wait while this much is queued on a connection.
 const QUEUED_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (1 << 20);
@@ -32,7 +32,6 @@ pub struct Connection(Arc<Inner>);
 
 struct Inner {
     peer: Name,
-    release: Release,
     outbox: Outbox,
     room: Arc<Semaphore>,
     quic: Arc<quic::Path>,
@@ -53,7 +52,7 @@ impl Connection {
         closed: CancellationToken,
         shut_out: CancellationToken,
     ) -> Self {
-        let Session { release, reader, sealer, writer, .. } = session;
+        let Session { reader, sealer, writer, .. } = session;
         let (outbox, drain) = Outbox::new(sealer, writer);
         let waiting = Arc::new(Mutex::new(Some(BTreeMap::new())));
         tokio::spawn({
@@ -71,7 +70,6 @@ impl Connection {
         });
         Self(Arc::new(Inner {
             peer,
-            release,
             outbox,
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
             quic: Arc::default(),
@@ -88,11 +86,6 @@ impl Connection {
     pub(crate) fn keep_quic(&self, peer: Peer, tls: Arc<ArcSwap<Tls>>, revoked: Revoked) {
         let (path, closed) = (self.0.quic.clone(), self.0.closed.clone());
         tokio::spawn(async move { path.keep(&peer, &tls, &revoked, closed).await });
-    }
-
-    /// The newest release that both ends speak.
-    pub fn release(&self) -> Release {
-        self.0.release
     }
 
     /// Waits for as long as the connection lasts. Dropping the future forgets the reply, but does
@@ -124,9 +117,7 @@ impl Connection {
         };
         match tag {
             frame::ANSWERED => Ok(payload),
-            frame::UNKNOWN_METHOD => {
-                Err(refused("the node is still starting, lacks that role or runs another release"))
-            }
+            frame::UNKNOWN_METHOD => Err(refused("the node is still starting, or lacks that role")),
             frame::REVOKED => {
                 self.0.shut_out.cancel();
                 Err(refused("this node was removed from its site"))
@@ -155,7 +146,7 @@ impl Connection {
         let Inner { next_call, quic, meter, .. } = &*self.0;
         let ping = || async {
             let call = next_call.fetch_add(1, Relaxed);
-            // No node has this method, and every release says so.
+            // No node has this method, and each says so.
             let Some(frame) = frame::raw(call, frame::method_tag("rpc.ping"), &[]) else {
                 return false;
             };

@@ -19,8 +19,8 @@ use crate::server::{self, HANDSHAKE_TIME_MAX};
 use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Metered;
 use crate::{
-    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Release, Router,
-    RpcError, Tcp, certificate, quic, records,
+    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Router, RpcError, Tcp,
+    certificate, quic, records,
 };
 
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
@@ -280,7 +280,7 @@ impl Endpoint {
                     }
                     let name = peer.name.clone();
                     let connection = Connection::spawn(name, session, meter, closed, shut_out);
-                    if with_quic && connection.release() >= Release::V0_6 {
+                    if with_quic {
                         connection.keep_quic(peer, renewed, revoked);
                     }
                     Ok(connection)

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::records::fuzzing::records;
 use crate::reply::Route;
-use crate::{Call, Method, Peer, Release, Router, frame, server};
+use crate::{Call, Method, Peer, Router, frame, server};
 
 /// Has the shapes that real requests are made of.
 #[derive(Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub fn requests(bytes: &[u8]) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     for input in [bytes, &frame] {
         let caller = Name::new("caller").unwrap();
-        let call = Call::new(caller, None, Release::CURRENT, Default::default());
+        let call = Call::new(caller, None, Default::default());
         runtime.block_on(async {
             let route = || Route::Quic(tokio::sync::oneshot::channel().0);
             assert!(server::dispatch(input, route, router.clone(), call, || false).await.is_err());

@@ -12,14 +12,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::frame;
 use crate::metrics::WIRE;
-use crate::{Method, Release, Reply};
+use crate::{Method, Reply};
 
 /// Where a request came from.
 #[derive(Debug, Clone)]
 pub struct Call {
     /// The name in the caller's certificate.
     pub caller: Name,
-    pub release: Release,
     /// The certificate of the authority that signed the caller's, if that is another site's.
     authority: Option<Arc<str>>,
     /// Unique among this process's connections.
@@ -37,11 +36,10 @@ impl Call {
     pub(crate) fn new(
         caller: Name,
         authority: Option<Arc<str>>,
-        release: Release,
         closed: CancellationToken,
     ) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-        Self { caller, authority, release, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
+        Self { caller, authority, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
     }
 }
 

@@ -65,12 +65,12 @@ async fn serve(
     closed: CancellationToken,
 ) -> io::Result<()> {
     let handshake = records::accept(Metered::new(stream), tls.server.clone());
-    let Session { chain, release, reader, sealer, writer } =
+    let Session { chain, reader, sealer, writer } =
         timeout(HANDSHAKE_TIME_MAX, handshake).await??;
     drop(place);
     let (caller, key) = certificate::holder(chain.as_deref())?;
     let site = tls.authority_of(chain.as_deref());
-    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), release, closed);
+    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), closed);
     let (outbox, drain) = Outbox::new(sealer, writer);
     let route = || Route::Tcp(outbox.clone());
     let served = async {

@@ -13,7 +13,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 use tokio_util::sync::CancellationToken;
 
-use crate::{CertificateError, Identity, KeyId, Release, certificate};
+use crate::{CertificateError, Identity, KeyId, certificate, protocol};
 
 /// Keys that are refused although their certificates are good.
 #[derive(Clone, Default)]
@@ -112,7 +112,7 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        client.alpn_protocols = Release::protocols();
+        client.alpn_protocols = protocol::names();
         client.enable_secret_extraction = true;
         client.resumption = rustls::client::Resumption::disabled();
 
@@ -122,7 +122,7 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
-        server.alpn_protocols = Release::protocols();
+        server.alpn_protocols = protocol::names();
         server.enable_secret_extraction = true;
         server.send_tls13_tickets = 0;
 

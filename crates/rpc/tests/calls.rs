@@ -1,9 +1,7 @@
 use std::time::Duration;
 
 use format::Name;
-use rpc::{
-    Authority, Connection, Endpoint, Method, PAYLOAD_BYTES_MAX, Peer, Release, Router, RpcError,
-};
+use rpc::{Authority, Connection, Endpoint, Method, PAYLOAD_BYTES_MAX, Peer, Router, RpcError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -174,7 +172,6 @@ async fn prompt_calls_take_quic_and_get_their_own_replies() {
     let site = Authority::generate(&name("east")).unwrap();
     let (_server, _, peer) = serve_between_sites(&site).await;
     let connection = over_quic(&between_sites(&site, "client"), &peer).await;
-    assert_eq!(connection.release(), Release::CURRENT);
     let calls = (0..200).map(async |n| {
         let text = n.to_string().repeat(n * n);
         assert_eq!(connection.call(&Echo(text.clone())).await, Ok((name("client"), text)));

@@ -328,8 +328,7 @@ fn assess(
     let full = names(&described, |node| node.full);
     problems.extend(full.map(|names| tree::WriteError::Full(names).to_string()));
 
-    // A planner of the last release strikes no absentee off, so then there is nothing to wait for.
-    let planner = nodes.iter().find(|node| node.has(Role::Storage) && is_up(&node.name));
+    let has_planner = nodes.iter().any(|node| node.has(Role::Storage) && is_up(&node.name));
     let has_returned =
         layout.is_some_and(|it| it.absentees.keys().any(|name| reports.contains_key(name)));
 
@@ -350,7 +349,7 @@ fn assess(
         repair_chunks,
         repair_partitions,
         rebalancing: layout.is_some_and(|layout| layout.is_moving() || layout.members != wanted)
-            || (has_returned && planner.is_some_and(|node| !node.is_behind()))
+            || (has_returned && has_planner)
             || sum(|node| node.moving_partitions) > 0,
         layout_version,
         nodes: described,

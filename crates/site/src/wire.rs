@@ -63,7 +63,7 @@ pub(crate) enum Question {
         flight: u64,
         abandoned: bool,
     },
-    /// As `Check`, but a good copy counts only if it has this many bytes. From release 0.7.0.
+    /// As `Check`, but a good copy counts only if it has this many bytes.
     CheckLength(u64),
 }
 

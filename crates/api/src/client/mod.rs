@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 use self::nodes::{Node, Nodes, root_cause};
 use crate::{
     Access, Code, Credential, CredentialRequest, Empty, NewCredential, PairRequest, Problem, Role,
-    SiteInfo, Token, Urls,
+    SiteInfo, Urls,
 };
 
 /// How long a request keeps trying after its first failure, while every node refuses connections.
@@ -163,12 +163,8 @@ impl Client {
         // Only the site can give a later process the same token again.
         let (name, request_id) = (name.unwrap_or_else(made_up), Some(id));
         let request = CredentialRequest { name, role, valid_for_s, token: None, request_id };
-        let chosen = Token::generate().secret;
-        let plain =
-            CredentialRequest { token: Some(chosen.clone()), request_id: None, ..request.clone() };
-        let NewCredential { credential, token } =
-            self.change_or_post("/v1/credentials", &request, &plain).await?;
-        Ok((credential, token.unwrap_or(chosen)))
+        let NewCredential { credential, token } = self.change("/v1/credentials", &request).await?;
+        Ok((credential, token.ok_or_else(|| self.unreadable("no token"))?))
     }
 
     pub async fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, ClientError> {
@@ -231,24 +227,6 @@ impl Client {
         let id = body["request_id"].as_str().map_or_else(|| self.request_id(), str::to_owned);
         body["request_id"] = id.as_str().into();
         self.post_for(Some(id), path, &body).await
-    }
-
-    /// As [`Self::change`], for a route that takes no id in release 0.6.0. A node of that release
-    /// gets `plain` instead, unless the user has named an id and so relies on it.
-    pub async fn change_or_post<B: Serialize, R: DeserializeOwned>(
-        &self,
-        path: &str,
-        body: &B,
-        plain: &B,
-    ) -> Result<R, ClientError> {
-        match self.change(path, body).await {
-            Err(ClientError::Problem(Problem { code: Code::Invalid, .. }))
-                if self.request_id.is_none() =>
-            {
-                self.post(path, plain).await
-            }
-            answer => answer,
-        }
     }
 
     /// The id for the next change.

@@ -5,23 +5,16 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use format::Name;
 use futures::future::join_all;
-use rpc::{Router, RpcError};
+use rpc::Router;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::Catalog;
 use super::route::{FIND_TIMEOUT, Route};
-use super::{Catalog, detour};
-use crate::protocol::{AwaitHeartbeat, Find, Following, HEARTBEAT_WAIT, Leader, SEEK_PERIOD};
+use crate::protocol::{Following, SEEK_PERIOD};
 use crate::{Members, Node, Restored, Role};
-
-/// A leader on 0.6.0 only says whom it has heard in its last 4 s. So a node must stay up for longer
-/// than that, and the leader must keep answering, since it counts no time while it is paused.
-const WATCH_TURNS: usize = 22;
-const WATCH_PAUSE: Duration = Duration::from_millis(250);
 
 impl Catalog {
     /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0. Save
@@ -40,38 +33,6 @@ impl Catalog {
         router.handle_with(&self.route, |route, _, Following| async move {
             (route.sighting(), *route.restore.borrow())
         });
-    }
-
-    /// Whether this client's leader gets a heartbeat from the node within the next few seconds. That
-    /// process then never follows a catalog from before the latest restore, whatever its release.
-    pub async fn is_followed_by(&self, name: &Name) -> bool {
-        let Some(leader) = self.route.leader.borrow().clone() else { return false };
-        for _ in 0..WATCH_TURNS {
-            match self.await_heartbeat(&leader, name).await {
-                Some(came) => return came,
-                None if self.members().borrow().is_running(name) => sleep(WATCH_PAUSE).await,
-                None => return false,
-            }
-        }
-        true
-    }
-
-    /// `None` from a leader on 0.6.0.
-    async fn await_heartbeat(&self, leader: &Leader, name: &Name) -> Option<bool> {
-        let (ask, limit) = (AwaitHeartbeat(name.clone()), 2 * HEARTBEAT_WAIT);
-        let answer = match self.route.detour.via(leader) {
-            None => self.endpoint().call(&leader.peer, &ask, limit).await,
-            Some(via) => {
-                let relayed = self.endpoint().call(&via, &detour::wrap(leader, &ask), limit).await;
-                // That voter's own refusal says nothing of the leader.
-                let Ok(reply) = relayed else { return Some(false) };
-                detour::unwrap::<AwaitHeartbeat>(reply)
-            }
-        };
-        match answer {
-            Err(RpcError::Refused(_)) => None,
-            answer => Some(matches!(answer, Ok(Ok(true)))),
-        }
     }
 
     /// Returns once a leader has served this client, and has said whether its catalog was restored.
@@ -106,16 +67,7 @@ pub async fn seek(route: &Route, members: &watch::Sender<Arc<Members>>) {
 /// Takes up the node's restore and its leader, if they are later ones. If this node has been removed
 /// there, the refusal of its call stops it.
 async fn ask(route: &Route, node: &Node) {
-    let answer = async {
-        let connection = route.endpoint.connect(&node.peer()).await?;
-        match connection.call(&Following).await {
-            // Before 0.7.0 only catalog nodes say who leads.
-            Err(_) if node.has(Role::Catalog) => {
-                connection.call(&Find { known: None }).await.map(|sighting| (sighting, 0))
-            }
-            answer => answer,
-        }
-    };
+    let answer = async { route.endpoint.connect(&node.peer()).await?.call(&Following).await };
     let Ok(Ok((sighting, restore))) = timeout(FIND_TIMEOUT, answer).await else { return };
     if route.saw_restore(restore) {
         tracing::info!(from = %node.name, restore, "heard that the catalog has been restored");

@@ -28,7 +28,6 @@ struct Seat {
     changed: u64,
     connection: Option<u64>,
     silent_ticks: u32,
-    beats: u64,
 }
 
 impl Seat {
@@ -52,7 +51,7 @@ impl Attendance {
     /// Returns true for a connection's first beat, after which its closing should be reported.
     pub fn beat(&mut self, name: Name, connection: u64) -> bool {
         let seat = self.nodes.entry(name).or_default();
-        (seat.silent_ticks, seat.beats) = (0, seat.beats + 1);
+        seat.silent_ticks = 0;
         seat.set(true, &mut self.changes);
         seat.connection.replace(connection) != Some(connection)
     }
@@ -89,10 +88,6 @@ impl Attendance {
 
     pub fn is_up(&self, name: &Name) -> bool {
         self.nodes.get(name).is_some_and(|seat| seat.up == Some(true))
-    }
-
-    pub fn beats(&self, name: &Name) -> u64 {
-        self.nodes.get(name).map_or(0, |seat| seat.beats)
     }
 
     pub fn up(&self) -> usize {

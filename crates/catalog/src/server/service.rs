@@ -14,9 +14,8 @@ use super::metrics::METRICS;
 use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
 use crate::protocol::{
-    AwaitHeartbeat, Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find,
-    HEARTBEAT_WAIT, Heartbeat, LONG_POLL, NotLeader, Outcome, Page, Presence, PresenceDelta, Read,
-    Relay, Sighting, Voters, Watch,
+    Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
+    NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Relay, Sighting, Voters, Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -24,7 +23,7 @@ const CROWD: usize = 32;
 const COALESCE: Duration = Duration::from_millis(50);
 /// A leader that cannot commit for this long gives up on the answer, and frees the request's slot.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
-const HEARTBEAT_POLL: Duration = Duration::from_millis(20);
+
 const RELAY_LANE: u8 = 33;
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
@@ -38,9 +37,6 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
-    router.handle_with(voter, |voter, _, AwaitHeartbeat(name)| async move {
-        tokio::time::timeout(HEARTBEAT_WAIT, voter.next_heartbeat(&name)).await.unwrap_or(Ok(false))
-    });
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
     });
@@ -189,15 +185,6 @@ impl Voter {
         self.presence
             .send_if_modified(|cursor| std::mem::replace(cursor, attendance.cursor()) != *cursor);
         Ok(result)
-    }
-
-    async fn next_heartbeat(&self, name: &format::Name) -> Result<bool, NotLeader> {
-        let beats = || self.attend(|all| all.beats(name));
-        let before = beats()?;
-        while beats()? <= before {
-            tokio::time::sleep(HEARTBEAT_POLL).await;
-        }
-        Ok(true)
     }
 
     fn heartbeat(

@@ -298,12 +298,8 @@ impl Nodes {
         create: &Create,
         backlog: &[Arc<Entry>],
     ) -> Result<(), Fault> {
-        if self.members().await.get(&node.name).is_some_and(Node::is_behind) {
-            self.call(node, create).await?;
-        } else {
-            let (label, term) = (create.label.clone(), self.catalog().term());
-            self.call(node, &CreateInTerm { segment: create.segment, label, term }).await?;
-        }
+        let (label, term) = (create.label.clone(), self.catalog().term());
+        self.call(node, &CreateInTerm { segment: create.segment, label, term }).await?;
         let mut rest = backlog;
         while let Some(first) = rest.first() {
             let (batch, later) = rest.split_at(batch_length(rest));

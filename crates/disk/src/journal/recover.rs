@@ -7,7 +7,7 @@ use bytes::Bytes;
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rpc::{Peer, RpcError};
+use rpc::Peer;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -181,8 +181,6 @@ async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<u64, Faul
     match nodes.catalog().endpoint().call(node, &SyncedTo { segment }, MARK_TIMEOUT).await {
         Ok(Ok(position)) => Ok(position),
         Ok(Err(refusal)) => Err(Fault::Refused(refusal)),
-        // A node of release 0.5.0 keeps no mark.
-        Err(RpcError::Refused(_)) => Ok(0),
         Err(error) => Err(Fault::Silent(error.to_string())),
     }
 }

@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use catalog::Catalog;
 use format::Name;
 use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
@@ -30,26 +29,6 @@ pub(super) struct Shelf {
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
-}
-
-/// Release 0.6.0 sends no term, but its heartbeats show which catalog it follows. This has the last
-/// connection of each caller that has shown so, with the latest restore at that time.
-#[derive(Default)]
-struct Termless(Mutex<HashMap<Name, (u64, u64)>>);
-
-impl Termless {
-    /// A process never goes back to an earlier term, but the next on its machine may.
-    async fn least_term(&self, catalog: &Catalog, call: &Call) -> u64 {
-        let restore = *catalog.latest_restore().borrow();
-        let shown = (call.connection, restore);
-        if restore > 0 && self.0.lock().get(&call.caller) != Some(&shown) {
-            if !catalog.is_followed_by(&call.caller).await {
-                return 0;
-            }
-            self.0.lock().insert(call.caller.clone(), shown);
-        }
-        restore
-    }
 }
 
 /// A running journal service.
@@ -77,12 +56,6 @@ pub fn serve(
     router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
         let is_rightful = move || term >= *catalog.latest_restore().borrow();
         blocking(move || shelf.create_if(Create { segment, label }, is_rightful))
-    });
-    let state = (state, Arc::<Termless>::default());
-    router.handle_with(&state, |((shelf, catalog), termless), call, request: Create| async move {
-        let term = termless.least_term(&catalog, &call).await;
-        let is_rightful = move || term >= *catalog.latest_restore().borrow();
-        blocking(move || shelf.create_if(request, is_rightful)).await
     });
     let appends = shelf.clone();
     router.handle(move |_: Call, Append { segment, position, bytes }| {

@@ -43,9 +43,10 @@ macro_rules! method {
     };
 }
 
-method! {
-    /// Makes an empty segment, which is durable after its first [`Sync`].
-    Create "journal.create.v1" { segment: u64, label: Label } -> ()
+/// An empty segment, which is durable after its first [`Sync`].
+pub(super) struct Create {
+    pub segment: u64,
+    pub label: Label,
 }
 
 method! {
@@ -70,7 +71,7 @@ method! {
 }
 
 method! {
-    /// As [`Fence`], with zeros for the sectors that cannot be read. Release 0.6.0 does not know it.
+    /// As [`Fence`], with zeros for the sectors that cannot be read.
     Salvage "journal.salvage.v1" { segment: u64, position: u64 } -> Slice
 }
 

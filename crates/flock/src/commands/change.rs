@@ -11,7 +11,6 @@ use super::edit::Edit;
 use crate::commands::snapshot::Awaited;
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
-use crate::transfer::releases;
 use crate::{Description, Error, Flocks, Result, StopRequest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -69,7 +68,6 @@ impl Flocks {
     ) -> Result<Changed> {
         let (key, change) = (&Key::new(project, flock), &request.change);
         let once = &Once::new("change", key, &request, request.request_id.as_ref())?;
-        releases::require_changeable(self)?;
         let changed = self.between_jobs(key, || self.try_change(key, change, once)).await;
         if let (Ok(_), Change::ResizeDisk { vm, .. }) = (&changed, change) {
             self.refit(key, &[Name::new(vm)?]).await?;

@@ -11,7 +11,6 @@ use super::lease::{Lease, Purpose, ended};
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Key, Rescue, random_id};
-use crate::transfer::releases;
 use crate::{Addition, Committed, Description, Error, Flocks, ImportPlan, ImportRequest, Result};
 
 /// How long a commit keeps collection from overtaking its hold.
@@ -284,7 +283,7 @@ impl Flocks {
             (Some(flock), true) => {
                 flock.live()?;
                 match add {
-                    true => releases::require_changeable(self).and(flock.require_staying())?,
+                    true => flock.require_staying()?,
                     false => flock.require_idle()?,
                 }
                 flock.require_whole()?;

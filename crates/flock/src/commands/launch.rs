@@ -29,9 +29,6 @@ impl Flocks {
         let once = &Once::new("launch", key, &request, request.request_id.as_ref())?;
         let clone = &optional_name(request.clone_as.as_ref())?.map(|name| key.sibling(&name));
         let vms = &names(&request.vms)?;
-        if !vms.is_empty() {
-            crate::transfer::releases::require_changeable(self)?;
-        }
         let mut snapshot = optional_name(request.snapshot.as_ref())?;
         let LaunchRequest { disks_only, network, .. } = request;
         let begin = |tx: Txn, snapshot: Option<Name>, is_rehearsal: bool| async move {

@@ -16,7 +16,7 @@ use crate::records::{
 };
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Answer, Body, Letter};
-use crate::transfer::{incoming, outgoing, releases};
+use crate::transfer::{incoming, outgoing};
 use crate::{
     Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, recover,
     retraction, vms,
@@ -240,7 +240,7 @@ impl Flocks {
     async fn put_off(&self, tx: &Txn, flock: &Flock, term: &Term, teller: &Name) -> Result<bool> {
         let Flock { key, lineage, standing, .. } = flock;
         // A link node of release 0.6.0 would confirm the flock whatever had been noted.
-        if !standing.is_hearsay(term, teller) || releases::require_upgraded(self).is_err() {
+        if !standing.is_hearsay(term, teller) {
             return Ok(standing.is_own_past(term));
         }
         let latest = recover::hearsay(tx, flock).await?;

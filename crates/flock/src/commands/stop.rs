@@ -28,9 +28,6 @@ impl Flocks {
         let halt = Halt::new(request.force, request.timeout_s)?;
         let once = Once::new("stop", key, &request, request.request_id.as_ref())?;
         let vms = &names(&request.vms)?;
-        if !vms.is_empty() {
-            crate::transfer::releases::require_changeable(self)?;
-        }
         let begin = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
             let disks = flock.own_disks()?;

@@ -42,7 +42,7 @@ struct LookUp(Check);
 
 rpc::method!(LookUp, "flock.look-up.v1" -> Result<Checked>);
 
-/// As [`LookUp`], at [`Depth::Presumed`]. Release 0.6.0 does not know it.
+/// As [`LookUp`], at [`Depth::Presumed`].
 #[derive(Serialize, Deserialize)]
 struct Presume(Check);
 

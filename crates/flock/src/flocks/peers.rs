@@ -4,27 +4,20 @@ use std::time::Duration;
 
 use format::Name;
 use link::PairedSite;
-use rpc::{Call, Method, RpcError};
+use rpc::{Call, Method};
 
 use crate::transfer::wire::unanswered;
 use crate::{Error, Flocks, Result};
 
 impl Flocks {
-    /// `None` if the link node that answers runs a release that lacks the method.
     pub(crate) async fn ask<T, M: Method<Reply = Result<T>>>(
         &self,
         site: &Name,
         question: &M,
         timeout: Duration,
-    ) -> Result<Option<T>> {
+    ) -> Result<T> {
         match self.link.call(site, question, timeout).await {
-            Ok(answer) => answer.map(Some),
-            // A link node serves all of this crate's methods from before it listens.
-            Err(RpcError::Refused(why))
-                if why.contains(M::NAME) && why.ends_with("runs another release") =>
-            {
-                Ok(None)
-            }
+            Ok(answer) => answer,
             Err(error) => Err(unanswered(self, site, error).await),
         }
     }

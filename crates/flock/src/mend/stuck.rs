@@ -229,8 +229,6 @@ async fn is_any_lost_below(
     for pages in flocks.incomplete_pages(&[root]).await? {
         for ids in flocks.absent_at(&pages).await?.chunks(CHUNKS_PER_CALL) {
             let lacked = flocks.ask(source, &Lacks(ids.to_vec()), CALL_TIMEOUT).await?;
-            // Release 0.6.0 cannot say.
-            let Some(lacked) = lacked else { return Ok(false) };
             wanted.extend(lacked.iter().take(FETCHED_CHUNKS_MAX - wanted.len()));
             // Last, since a chunk may have crossed before the source let go of it.
             if !certainly_absent(flocks, &lacked).await?.is_empty() {

@@ -74,16 +74,15 @@ pub async fn post(tx: &Txn) -> Result<()> {
 }
 
 /// The project's usage as the transaction began, which no other check can add to before it commits.
-/// With `recount`, from its flocks and jobs.
-pub async fn settle(tx: &Txn, project: &Name, recount: bool) -> Result<Usage> {
-    let (usage, postings) = read(tx, project, recount).await?;
+pub async fn settle(tx: &Txn, project: &Name) -> Result<Usage> {
+    let (usage, postings) = read(tx, project).await?;
     postings.iter().for_each(|key| tx.delete::<Posting>(key));
     tx.put(project, &Total(usage));
     Ok(usage)
 }
 
 /// As [`settle`], but it writes nothing and so holds no check up. Also gives the postings' keys.
-pub async fn read(tx: &Txn, project: &Name, recount: bool) -> Result<(Usage, Vec<String>)> {
+pub async fn read(tx: &Txn, project: &Name) -> Result<(Usage, Vec<String>)> {
     // A scan would find the postings that this transaction has folded already.
     if tx.has_written::<Total>(project)
         && let Some(Total(total)) = tx.get(project).await?
@@ -97,7 +96,7 @@ pub async fn read(tx: &Txn, project: &Name, recount: bool) -> Result<(Usage, Vec
         ControlFlow::Continue(())
     });
     let usage = match tokio::try_join!(tx.get::<Total>(project), postings)? {
-        (Some(Total(total)), ()) if !recount => total.plus(sum.after).over(sum.before),
+        (Some(Total(total)), ()) => total.plus(sum.after).over(sum.before),
         _ => count(tx, Some(project)).await?.remove(project).unwrap_or_default().1,
     };
     Ok((usage, keys))

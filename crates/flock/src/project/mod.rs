@@ -140,7 +140,7 @@ impl Flocks {
             let limit = DiskLimit { iops: quota.disk_iops, bytes_per_s: quota.disk_bytes_per_s };
             if quota == Quota::default() {
                 // Drops the postings.
-                ledger::settle(&tx, project, false).await?;
+                ledger::settle(&tx, project).await?;
                 tx.delete::<Quota>(project);
                 tx.delete::<DiskLimit>(project);
             } else {
@@ -153,21 +153,13 @@ impl Flocks {
         })
         .await?;
         // Spares the next check a count.
-        self.settle(project, false).await
+        self.settle(project).await
     }
 
-    /// Takes in what a node of an older release changed without posting it.
-    pub(crate) async fn recount_projects(&self) -> Result<()> {
-        for (project, _) in self.catalog().list::<Quota>("").await? {
-            self.settle(&Name::new(project)?, true).await?;
-        }
-        Ok(())
-    }
-
-    async fn settle(&self, project: &Name, recount: bool) -> Result<()> {
+    async fn settle(&self, project: &Name) -> Result<()> {
         self.transact(|tx| async move {
             if tx.get::<Quota>(project).await?.is_some() {
-                ledger::settle(&tx, project, recount).await?;
+                ledger::settle(&tx, project).await?;
             }
             Ok(())
         })
@@ -186,7 +178,7 @@ impl Flocks {
     /// Refuses work early that would be refused later. It keeps no room.
     pub(crate) async fn require_room(&self, tx: &Txn, project: &Name, gain: Usage) -> Result<()> {
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(()) };
-        let (used, _) = ledger::read(tx, project, false).await?;
+        let (used, _) = ledger::read(tx, project).await?;
         self.refusal(project, quota, used, gain).map_or(Ok(()), Err)
     }
 
@@ -201,7 +193,7 @@ impl Flocks {
             return Ok(None);
         }
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(None) };
-        Ok(self.refusal(project, quota, ledger::settle(tx, project, false).await?, gain))
+        Ok(self.refusal(project, quota, ledger::settle(tx, project).await?, gain))
     }
 
     /// Whether a scheduled snapshot lacks room only because wrong clocks or a restored catalog make the
@@ -212,7 +204,7 @@ impl Flocks {
         // Apart from `tx`, which would otherwise conflict with every flock of the project.
         let count = |tx: Txn| async move {
             let mut extra = 0;
-            if ledger::read(&tx, project, false).await?.0.snapshots >= limit {
+            if ledger::read(&tx, project).await?.0.snapshots >= limit {
                 for (_, flock) in tx.list::<Flock>(&format!("{project}/")).await? {
                     if let Some(schedule) = Schedule::find(&tx, &flock).await?
                         && let Some(rule) = schedule.rule_at(&flock, &self.name)
@@ -225,7 +217,7 @@ impl Flocks {
             Ok(extra)
         };
         let extra = Box::pin(self.transact(count)).await?;
-        Ok(extra > 0 && ledger::settle(tx, project, false).await?.snapshots < limit + extra)
+        Ok(extra > 0 && ledger::settle(tx, project).await?.snapshots < limit + extra)
     }
 
     fn refusal(&self, project: &Name, quota: Quota, used: Usage, gain: Usage) -> Option<Error> {

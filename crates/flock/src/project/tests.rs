@@ -48,8 +48,8 @@ async fn snapshots(flocks: &Flocks) -> u64 {
     let acme = &name("acme");
     let read = |tx: Txn| async move {
         let counted = ledger::count(&tx, Some(acme)).await?[acme].1;
-        assert_eq!(ledger::settle(&tx, acme, false).await?, counted);
-        assert_eq!(ledger::settle(&tx, acme, false).await?, counted);
+        assert_eq!(ledger::settle(&tx, acme).await?, counted);
+        assert_eq!(ledger::settle(&tx, acme).await?, counted);
         Ok(counted.snapshots)
     };
     flocks.transact(read).await.unwrap()

@@ -25,7 +25,7 @@ use crate::records::{
     is_scheduled,
 };
 use crate::runner::interrupt;
-use crate::transfer::{outgoing, releases};
+use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result, Usage, mend, reprieve};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -325,8 +325,7 @@ async fn copy(
         return Ok(None);
     }
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
-    // A runner of an earlier release would offer it regardless.
-    job.task.is_unoffered = releases::require_upgraded(flocks).is_ok();
+    job.task.is_unoffered = true;
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
     if let Some(refusal) = refusal {
         job.finish(tx, None, Outcome::Failed(refusal));

@@ -67,7 +67,7 @@ async fn look(flocks: &Flocks, path: &str) -> Result<()> {
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, check) =
         (rule.standby(before), Check { flock, lineage, snapshot: copy.label.id.clone() });
-    let Some(whole) = flocks.ask(standby, &check, TIMEOUT).await?.flatten() else { return Ok(()) };
+    let Some(whole) = flocks.ask(standby, &check, TIMEOUT).await? else { return Ok(()) };
     // A copy that has ended since the question was put is not among these.
     let counted = before.snapshots.iter().filter(|entry| entry.shared.contains(standby));
     let gone = counted.map(|entry| &entry.label.id).filter(|id| !whole.contains(*id));

@@ -8,7 +8,7 @@ use link::Transfer;
 use site::{Hold, Pin};
 
 use super::incoming::abandon;
-use super::wire::{Body, JobLetter, Letter, Report, Want};
+use super::wire::{JobLetter, Letter, Report, Want};
 use super::{given_up, live, recheck};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
@@ -126,13 +126,6 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
             Want::Launched => task.launched.is_some(),
             Want::Closed => false,
         }
-}
-
-/// Whether the letter is about a copy that has ended here, so that an answer starts nothing.
-pub async fn has_ended(flocks: &Flocks, letter: &Letter) -> Result<bool> {
-    let Body::Job(asked) = &letter.body else { return Ok(false) };
-    let job = flocks.catalog().get::<Job>(&asked.id).await?.and_then(|job| job.narrow());
-    Ok(!asked.is_move && job.is_some_and(|job: Received| job.task.transfer.is_none()))
 }
 
 pub async fn part(

@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
 use super::shortage::{self, Shortage};
-use super::{blur, dependents, given_up, hold, releases, room};
+use super::{blur, dependents, given_up, hold, room};
 use crate::handover::{Arrival, Ask};
 use crate::records::{
     Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached, Schedule,
@@ -63,10 +63,6 @@ async fn receive(runner: &Runner) -> Result<()> {
     let fetching = runner.persist(|| async {
         let is_depended_on = job.task.arrival == Some(Arrival::Taken)
             || runner.update(|tx, job| async move { dependents::exist(&tx, &job).await }).await?;
-        if !is_depended_on {
-            // A link node of an earlier release may have let the offer in.
-            releases::require_upgraded(&runner.flocks)?;
-        }
         if cargo.snapshot.is_none() && job.task.reached < Reached::Staged {
             prepare(runner, job, transfer, cargo).await?;
         }
@@ -81,8 +77,6 @@ async fn receive(runner: &Runner) -> Result<()> {
         Ok(())
     });
     let giving_way = runner.persist(|| async {
-        // A link node of 0.5.0 could end the job, and would leave these pins to stop collection.
-        releases::until_upgraded(&runner.flocks).await;
         let give_way = |tx, job: Received| async move { hold::give_way(&tx, &job, cargo).await };
         runner.update(give_way).await
     });

@@ -25,7 +25,6 @@ pub mod outgoing;
 pub mod parting;
 mod prepare;
 mod recheck;
-pub mod releases;
 pub mod room;
 pub mod rounds;
 mod shortage;

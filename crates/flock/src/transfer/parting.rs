@@ -56,8 +56,7 @@ pub async fn ask(flocks: &Flocks) -> Result<bool> {
         let Some(job) = job.narrow::<Incoming>().filter(|job| is_awaited(&job.task)) else {
             continue;
         };
-        if flocks.ask(&job.task.from, &HasParted(id.clone()), CALL_TIMEOUT).await != Ok(Some(true))
-        {
+        if flocks.ask(&job.task.from, &HasParted(id.clone()), CALL_TIMEOUT).await != Ok(true) {
             have_all = false;
             continue;
         }

@@ -13,11 +13,11 @@ use format::Name;
 use host::Hardware;
 use jiff::{SignedDuration, Timestamp};
 use link::{PairedSite, Wanted};
-use rpc::{Call, Method, Release, Router, RpcError};
+use rpc::{Call, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, given_up, live, recheck, releases, room};
+use super::{answer, estimate, given_up, live, recheck, room};
 use crate::canvass::Testimony;
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
@@ -41,18 +41,6 @@ const BYTES_PER_S_MIN: f64 = 50e3;
 struct Post(Bytes);
 
 rpc::method!(Post, "flock.post.v1" -> Result<Bytes>);
-
-/// Carries the letters that offer data. A link node of an earlier release refuses it: see [`releases`].
-#[derive(Serialize, Deserialize)]
-struct PostOffer(Bytes);
-
-rpc::method!(PostOffer, "flock.offer.v2" -> Result<Bytes>);
-
-/// An offer from release 0.6.0, which is answered with why it must wait, unless its copy has ended.
-#[derive(Serialize, Deserialize)]
-struct EarlierOffer(Bytes);
-
-rpc::method!(EarlierOffer, "flock.offer.v1" -> Result<Bytes>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
@@ -240,10 +228,6 @@ impl Letter {
         }
     }
 
-    fn is_offer(&self) -> bool {
-        matches!(&self.body, Body::Job(job) if job.ask == Ask::Offer)
-    }
-
     /// Sends the letter once, and takes in the term that its answer carries.
     pub async fn send(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
         if let Some(before) = retraction::stand_in(flocks, &self.lineage, &self.term).await? {
@@ -272,17 +256,8 @@ impl Letter {
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
-        let reply = if self.is_offer() {
-            releases::require_upgraded(flocks)?;
-            flocks.link.call(to, &PostOffer(bytes), timeout).await
-        } else {
-            flocks.link.call(to, &Post(bytes), timeout).await
-        };
-        let mut answer: Answer = match reply {
+        let mut answer: Answer = match flocks.link.call(to, &Post(bytes), timeout).await {
             Ok(reply) => decode(&reply?)?,
-            Err(RpcError::Refused(why)) if why.contains(PostOffer::NAME) => {
-                return Err(releases::behind(format!("site {to} is starting, or runs")));
-            }
             Err(error) => return Err(unanswered(flocks, to, error).await),
         };
         // That site may be unable to dial this one.
@@ -322,14 +297,12 @@ pub fn not_paired(site: &Name) -> Error {
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call, Post(bytes)| open(flocks, call, bytes));
-    wan.handle_with(flocks, |flocks, call, PostOffer(bytes)| open(flocks, call, bytes));
-    wan.handle_with(flocks, |flocks, call, EarlierOffer(bytes)| open(flocks, call, bytes));
 }
 
 async fn open(flocks: Flocks, call: Call, bytes: Bytes) -> Result<Bytes> {
     let letter: Letter = decode(&bytes)?;
     require_sender(&flocks, &call, &letter.from).await?;
-    Ok(encode(&receive(&flocks, &letter, &call).await?))
+    Ok(encode(&receive(&flocks, &letter).await?))
 }
 
 /// Any paired site can connect, so the certificate must be from the site that the letter names.
@@ -343,18 +316,12 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
     }
 }
 
-async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer> {
+async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
     if let Some([next, rest @ ..]) = letter.route.as_deref() {
         return Box::pin(notice::relay::forward(flocks, letter, next, rest)).await;
     }
     let mut answer = Answer::default();
     let handled = match &letter.body {
-        _ if letter.is_offer()
-            && let Err(held) = releases::require_both_upgraded(flocks, &letter.from, call)
-            && !answer::has_ended(flocks, letter).await? =>
-        {
-            Err(held)
-        }
         Body::Notice => notice::hear(flocks, letter).await.map(|plan| answer.plan = plan),
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
@@ -388,10 +355,8 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     if let Some(flock) = flocks.learn_from(letter).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
-        // Such a letter may have been waiting here since before the link was lost. An earlier release
-        // sends no notice when asked, so its letter has to do.
+        // Such a letter may have been waiting here since before the link was lost.
         if matches!(letter.body, Body::Job(_))
-            && call.release >= Release::CURRENT
             && retraction::stand_in(flocks, lineage, term).await?.is_some()
         {
             let text = format!("{} has just been promoted at site {}", flock.key, flocks.name);

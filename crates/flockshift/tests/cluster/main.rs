@@ -40,5 +40,4 @@ mod release_fixture;
 mod safe_defaults;
 mod space;
 mod stranded;
-mod upgrading;
 mod user;

@@ -60,8 +60,7 @@ pub async fn export(
 ) -> Result<Exported, Error> {
     let client = &client.clone().with_all_nodes().await?;
     let which = &ExportRequest { snapshot: options.snapshot.clone(), request_id: None };
-    let begun: ExportBegun =
-        client.change_or_post(&format!("/v1/flocks/{flock}/export"), which, which).await?;
+    let begun: ExportBegun = client.change(&format!("/v1/flocks/{flock}/export"), which).await?;
     let mut description = begun.description.clone();
     description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
     let writing = async {

@@ -26,7 +26,7 @@ use crate::reply::Route;
 use crate::server::{HANDSHAKE_TIME_MAX, Unanswered};
 use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Meter;
-use crate::{Call, Peer, Release, Router, certificate};
+use crate::{Call, Peer, Router, certificate, protocol};
 
 /// Further calls wait for a stream.
 const CALLS_MAX: u32 = 4096;
@@ -138,7 +138,13 @@ async fn dial(peer: &Peer, tls: &Tls, revoked: &Revoked) -> io::Result<quinn::Co
     let dialling = bind(local, None)?.connect_with(config, address, &name);
     let connection = timeout(HANDSHAKE_TIME_MAX, dialling.map_err(io::Error::other)?).await??;
     revoked.admit(chain(&connection).as_deref())?;
+    require_protocol(&connection)?;
     Ok(connection)
+}
+
+fn require_protocol(connection: &quinn::Connection) -> io::Result<()> {
+    let handshake = connection.handshake_data().and_then(|data| data.downcast().ok());
+    protocol::require(handshake.and_then(|data: Box<HandshakeData>| data.protocol).as_deref())
 }
 
 /// Answers calls at `address` until `stop`.
@@ -175,15 +181,9 @@ async fn serve(
     closed: CancellationToken,
 ) -> io::Result<()> {
     let (caller, key) = certificate::holder(chain(&connection).as_deref())?;
-    let handshake = connection.handshake_data().and_then(|data| data.downcast().ok());
-    let protocol = handshake.and_then(|data: Box<HandshakeData>| data.protocol);
+    require_protocol(&connection)?;
     let site = tls.authority_of(chain(&connection).as_deref());
-    let call = Call::new(
-        caller,
-        site.as_ref().map(|site| site.ca_pem.clone()),
-        Release::agreed(protocol.as_deref())?,
-        closed,
-    );
+    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), closed);
     let unanswered = Unanswered::default();
     while let Some(stream) = OtherSite::while_trusted(site.as_ref(), connection.accept_bi()).await {
         let (mut send, mut receive) = stream?;

@@ -15,14 +15,13 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use super::{
     Direction, HEADER_BYTES, Key, Opener, SEALED_BYTES_MAX, Schedule, Sealer, invalid, record_bytes,
 };
-use crate::{Release, Stream};
+use crate::{Stream, protocol};
 
 /// The most that a peer may have waiting as parts of one message.
 const HANDSHAKE_BYTES_MAX: usize = 64 << 10;
 
 pub(crate) struct Session<S> {
-    pub chain: Option<Vec<CertificateDer<'static>>>,
-    pub release: Release,
+    pub chain: Chain,
     pub reader: Opener<ReadHalf<S>>,
     pub sealer: Sealer,
     pub writer: WriteHalf<S>,
@@ -49,16 +48,17 @@ pub(crate) async fn accept<S: Stream>(
     Ok(Session::new(stream, peer, tls.dangerous_into_kernel_connection().map_err(invalid)?))
 }
 
-type Peer = (Option<Vec<CertificateDer<'static>>>, Release);
+type Chain = Option<Vec<CertificateDer<'static>>>;
 
-fn peer(tls: &CommonState) -> io::Result<Peer> {
-    Ok((tls.peer_certificates().map(<[_]>::to_vec), Release::agreed(tls.alpn_protocol())?))
+fn peer(tls: &CommonState) -> io::Result<Chain> {
+    protocol::require(tls.alpn_protocol())?;
+    Ok(tls.peer_certificates().map(<[_]>::to_vec))
 }
 
 impl<S: Stream> Session<S> {
     fn new<D: Send + 'static>(
         stream: S,
-        (chain, release): Peer,
+        chain: Chain,
         (secrets, mut tls): (ExtractedSecrets, KernelConnection<D>),
     ) -> Self {
         let derive: super::Derive = Box::new(move |direction| match direction {
@@ -69,7 +69,7 @@ impl<S: Stream> Session<S> {
         let schedule = Arc::new(Schedule { derive: derive.into(), update_requested, farewell });
         let (reader, writer) = tokio::io::split(stream);
         let reader = Opener::new(reader, Key::new(secrets.rx), Arc::clone(&schedule));
-        Self { chain, release, reader, sealer: Sealer::new(Key::new(secrets.tx), schedule), writer }
+        Self { chain, reader, sealer: Sealer::new(Key::new(secrets.tx), schedule), writer }
     }
 }
 

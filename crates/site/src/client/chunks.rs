@@ -5,10 +5,8 @@
 use std::time::Duration;
 
 use async_trait::async_trait;
-use catalog::Role;
 use format::{Chunk, Fingerprint, Packed};
 use futures::{StreamExt, TryStreamExt, stream};
-use rpc::Release;
 use tree::{ChunkSink, ChunkSource, ReadError, WriteError};
 
 use super::Site;
@@ -140,16 +138,13 @@ impl Site {
         self.copies_of_length(&Vec::from_iter(ids.iter().map(|&id| (id, None)))).await
     }
 
-    /// As [`Site::copies`], but a chunk that has not the bytes given for it has no good copy. Lengths
-    /// are not compared until every storage node can.
+    /// As [`Site::copies`], but a chunk that has not the bytes given for it has no good copy.
     pub async fn copies_of_length(
         &self,
         chunks: &[(Fingerprint, Option<u64>)],
     ) -> Result<Vec<u8>, ReadError> {
-        let members = self.catalog().members_loaded().await.borrow().clone();
-        let compare = members.with_role(Role::Storage).all(|n| n.release >= Release::V0_7.number());
         let check = |&(id, bytes): &(Fingerprint, Option<u64>)| {
-            item(id, bytes.filter(|_| compare).map_or(Question::Check, Question::CheckLength))
+            item(id, bytes.map_or(Question::Check, Question::CheckLength))
         };
         let mut items = Vec::from_iter(chunks.iter().map(check));
         self.settle_in_windows(Goal::Count, &mut items).await.map_err(unavailable)?;

@@ -1,17 +1,15 @@
-//! Keeps what this node really runs in its catalog record: its release, its roles and its addresses.
+//! Keeps what this node really runs in its catalog record: its roles and addresses.
 
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, Node, Restored, Txn};
-use format::Name;
-use rpc::Release;
 
 use crate::{Folder, Settings};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Applies what a repeated `node join` has left for this start, and again to each restored catalog.
-pub async fn publish_settings(catalog: Catalog, folder: Folder, settings: Settings) {
+pub async fn settings(catalog: Catalog, folder: Folder, settings: Settings) {
     let mut restores = catalog.mirror::<Restored>("").await;
     loop {
         restores.mark_unchanged();
@@ -46,23 +44,6 @@ async fn record_settings(catalog: &Catalog, settings: &Settings, next: Option<&S
         Ok::<_, CatalogError>(())
     };
     while catalog.transact(record).await.is_err() {
-        tokio::time::sleep(RETRY_PAUSE).await;
-    }
-}
-
-/// It keeps watch, since a node of 0.5.0 drops the field from any record that it changes.
-pub async fn publish(catalog: Catalog, me: Name) {
-    let (mut members, me) = (catalog.members(), &me);
-    let record = |tx: Txn| async move {
-        if let Some(node) = tx.get::<Node>(me).await?.filter(Node::is_behind) {
-            tx.put(me, &Node { release: Release::CURRENT.number(), ..node });
-        }
-        Ok::<_, CatalogError>(())
-    };
-    while members.wait_for(|members| members.get(me).is_some_and(Node::is_behind)).await.is_ok() {
-        if let Err(error) = catalog.transact(record).await {
-            tracing::debug!(%error, "cannot record this node's release yet");
-        }
         tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
