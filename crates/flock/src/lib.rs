@@ -13,6 +13,7 @@ pub mod handover;
 mod memory;
 mod mend;
 mod network;
+pub mod partner;
 mod project;
 mod protect;
 mod records;

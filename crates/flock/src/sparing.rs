@@ -15,7 +15,7 @@ use site::{Hold, HoldRecord};
 use crate::handover::Standing;
 use crate::records::{Flock, Job, Key, Outcome, Reached, Run, Task};
 use crate::runner::Runner;
-use crate::{DEFAULT_PROJECT, Error, Flocks, Result};
+use crate::{DEFAULT_PROJECT, Error, Flocks, Result, partner};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -62,6 +62,7 @@ pub fn begin(me: &Name, site: &Name) -> (Job, HoldRecord) {
 /// However the job ends, that closes its hold.
 pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     let site = &job.flock.name;
+    partner::meet(&runner.flocks, site).await?;
     let unfetched = &runner.flocks.ask(site, &ListUnfetched, TIMEOUT).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let backup = tx.get::<Backup>(Backup::KEY).await?.unwrap_or_default();

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{answer, estimate, given_up, live, recheck, room};
 use crate::canvass::Testimony;
 use crate::handover::{Arrival, Ask, Term};
+use crate::partner::{self, Epochs};
 use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
@@ -37,10 +38,11 @@ const BERTHS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A long letter gets the time that it would take at this rate.
 const BYTES_PER_S_MIN: f64 = 50e3;
 
+/// It gets no answer if either epoch is not the one on record there.
 #[derive(Serialize, Deserialize)]
-struct Post(Bytes);
+struct Post(Epochs, Bytes);
 
-rpc::method!(Post, "flock.post.v1" -> Result<Bytes>);
+rpc::method!(Post, "flock.post.v2" -> Result<Option<Bytes>>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
@@ -256,10 +258,21 @@ impl Letter {
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
-        let mut answer: Answer = match flocks.link.call(to, &Post(bytes), timeout).await {
-            Ok(reply) => decode(&reply?)?,
-            Err(error) => return Err(unanswered(flocks, to, error).await),
-        };
+        let deliver = async |epochs| flocks.ask(to, &Post(epochs, bytes.clone()), timeout).await;
+        let mut reply = None;
+        if let Some(epochs) =
+            flocks.transact(|tx| async move { partner::address(&tx, to).await }).await?
+        {
+            reply = deliver(epochs).await?;
+        }
+        if reply.is_none() {
+            let epochs = Box::pin(partner::meet(flocks, to)).await?;
+            // The meeting may have severed a job, which must then say no more.
+            if !matches!(self.body, Body::Job(_)) {
+                reply = deliver(epochs).await?;
+            }
+        }
+        let mut answer: Answer = decode(&reply.ok_or_else(|| partner::other_epoch(to))?)?;
         // That site may be unable to dial this one.
         if answer.awaits_notice && self.body != Body::Notice {
             let notice = Self::new(flocks, &self.flock, &self.lineage, &self.term, Body::Notice);
@@ -296,13 +309,18 @@ pub fn not_paired(site: &Name) -> Error {
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call, Post(bytes)| open(flocks, call, bytes));
+    partner::serve(flocks, wan);
+    wan.handle_with(flocks, open);
 }
 
-async fn open(flocks: Flocks, call: Call, bytes: Bytes) -> Result<Bytes> {
+async fn open(flocks: Flocks, call: Call, Post(epochs, bytes): Post) -> Result<Option<Bytes>> {
     let letter: Letter = decode(&bytes)?;
     require_sender(&flocks, &call, &letter.from).await?;
-    Ok(encode(&receive(&flocks, &letter).await?))
+    let from = &letter.from;
+    if !flocks.transact(|tx| async move { partner::admits(&tx, from, epochs).await }).await? {
+        return Ok(None);
+    }
+    Ok(Some(encode(&receive(&flocks, &letter).await?)))
 }
 
 /// Any paired site can connect, so the certificate must be from the site that the letter names.
