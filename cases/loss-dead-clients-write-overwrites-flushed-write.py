@@ -38,7 +38,7 @@ def main() -> tuple[int, str]:
                 for disk in first:
                     disk._take(32)
             for disk in first:
-                disk.close()
+                disk.hang_up()
 
             second, mine = Disk(uri), os.urandom(4096)
             at = places[-1] + WRITE_MIB * MIB - 4096

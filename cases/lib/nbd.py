@@ -4,9 +4,10 @@ from __future__ import annotations
 
 import socket
 import struct
+from contextlib import suppress
 from urllib.parse import parse_qs, unquote, urlparse
 
-READ, WRITE, FLUSH = 0, 1, 3
+READ, WRITE, DISCONNECT, FLUSH = 0, 1, 2, 3
 OPTION_MAGIC, OPT_GO, REP_ACK, REP_INFO = 0x49484156454F5054, 7, 1, 3
 
 
@@ -15,6 +16,8 @@ class NbdError(Exception):
 
 
 class Disk:
+    _goodbye = struct.pack(">IHHQQI", 0x25609513, 0, DISCONNECT, 1, 0, 0)
+
     def __init__(self, uri: str, timeout: float = 120) -> None:
         parts = urlparse(uri)
         if parts.scheme == "nbd+unix":
@@ -55,7 +58,19 @@ class Disk:
         self._request(FLUSH, 0, 0)
 
     def close(self) -> None:
+        """Leaves cleanly, which shows the host that no guest is behind this connection."""
+        with suppress(OSError):
+            self.sock.setblocking(False)
+            self.sock.send(self._goodbye)
+        self.hang_up()
+
+    def hang_up(self) -> None:
+        """Leaves as a client does that crashes, or loses its connection."""
         self.sock.close()
+
+    def __del__(self) -> None:
+        if hasattr(self, "sock"):
+            self.close()
 
     def _request(self, kind: int, offset: int, length: int, data: bytes = b"") -> None:
         self.sock.sendall(struct.pack(">IHHQQI", 0x25609513, 0, kind, 1, offset, length) + data)

@@ -86,7 +86,7 @@ class Lane:
                 self.guest.client.last_error = f"{op} on {disk} at {uri}: {error!r}"
             # A socket that refuses is kept, to show whether it works later.
             if not isinstance(error, nbd.Refused) and disk in self.connections:
-                self.connections.pop(disk).close()
+                self.connections.pop(disk).hang_up()
         finally:
             io.end = now()
         if not io.ok:

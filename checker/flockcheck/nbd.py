@@ -19,6 +19,7 @@ _READS_AS_ZERO = 2
 class Command(IntEnum):
     READ = 0
     WRITE = 1
+    DISCONNECT = 2
     FLUSH = 3
     TRIM = 4
     WRITE_ZEROES = 6
@@ -53,11 +54,16 @@ class Connection:
             await self._option(_SET_META_CONTEXT, export + query)
             await self._option(_GO, export + bytes(2))
         except BaseException:
-            self.close()
+            self.hang_up()
             raise
         return self
 
     def close(self) -> None:
+        """Leaves cleanly, which shows the host that no guest is behind this connection."""
+        self._writer.write(struct.pack(">IHHQQI", _REQUEST_MAGIC, 0, Command.DISCONNECT, 0, 0, 0))
+        self._writer.close()
+
+    def hang_up(self) -> None:
         self._writer.transport.abort()
 
     async def read(self, offset: int, length: int) -> bytes:

@@ -243,6 +243,7 @@ impl Synth {
                 } else {
                     writer::write_until_refused(&client, writes, rate).await
                 };
+                client.disconnect().await;
                 json!({ "flock": disk.flock, "vm": disk.vm, "writes": writes })
             }
             Command::Write(disk) => {

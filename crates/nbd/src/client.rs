@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
 use self::negotiate::Terms;
 use self::replies::{Pending, Reply};
@@ -41,8 +42,8 @@ pub enum ClientError {
     Lost(String),
 }
 
-/// The connection closes when the last clone is dropped. No call has a timeout, and dropping one
-/// leaves the connection usable.
+/// It asks to disconnect, in the background, when the last clone is dropped. No call has a timeout,
+/// and dropping one leaves the connection usable.
 #[derive(Clone)]
 pub struct Client {
     terms: Terms,
@@ -54,6 +55,7 @@ struct Shared {
     next_cookie: AtomicU64,
     /// By cookie; or why the connection ended.
     pending: Mutex<Result<HashMap<u64, Pending>, String>>,
+    closed: CancellationToken,
 }
 
 impl Client {
@@ -82,7 +84,8 @@ impl Client {
         let terms = negotiate::open(&mut stream, export).await?;
         let (requests, queue) = mpsc::channel(QUEUED_REQUESTS_MAX);
         let pending = Mutex::new(Ok(HashMap::new()));
-        let shared = Arc::new(Shared { next_cookie: AtomicU64::new(1), pending });
+        let closed = CancellationToken::new();
+        let shared = Arc::new(Shared { next_cookie: AtomicU64::new(1), pending, closed });
         let client = Self { terms, requests, shared: shared.clone() };
         tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
@@ -91,8 +94,17 @@ impl Client {
                 ended = replies::receive(BufReader::with_capacity(32 << 10, reader), &shared) => ended,
             };
             *shared.pending.lock() = Err(ended.err().map_or("closed".into(), |e| e.to_string()));
+            shared.closed.cancel();
         });
         Ok(client)
+    }
+
+    /// Returns once every clone is gone and the server has been asked to disconnect. A program that
+    /// exits before that looks as if it had crashed.
+    pub async fn disconnect(self) {
+        let closed = self.shared.closed.clone();
+        drop(self);
+        closed.cancelled().await;
     }
 
     pub fn size(&self) -> u64 {

@@ -119,7 +119,9 @@ impl Flock {
             let Range { start, end } = range(image);
             let visits =
                 pieces(end - start).map(|at| visit(&disk, vm, start + at.start..start + at.end));
-            stream::iter(visits).buffer_unordered(PIECES_IN_FLIGHT).try_collect::<()>().await
+            stream::iter(visits).buffer_unordered(PIECES_IN_FLIGHT).try_collect::<()>().await?;
+            disk.disconnect().await;
+            Ok(())
         });
         try_join_all(disks).await.map(drop)
     }

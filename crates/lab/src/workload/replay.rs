@@ -70,6 +70,7 @@ impl Flock {
                     let bytes = disk.read(read.offset, read.length as usize).await?;
                     answers.push((asked.elapsed(), xxh3_128(&bytes)));
                 }
+                disk.disconnect().await;
                 anyhow::Ok(answers)
             }))
         });
