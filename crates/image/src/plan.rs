@@ -11,7 +11,7 @@ use flock::{Addition, Committed, Description, Image, ImportPlan, ImportRequest, 
 use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
 
-use crate::source::{needs_large_sectors, open_plain};
+use crate::source::{needs_large_sectors, open_plain, open_variables};
 use crate::{
     Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, blocking, open, unless,
 };
@@ -101,10 +101,12 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
         }
         uploads.push(Upload { source, disk: named(&disk.name) });
     }
-    let vars = vm.firmware_vars.iter().map(|path| (path, named(&firmware_vars())));
-    let files = vm.kernel.iter().chain(&vm.initrd).chain(&vm.files).map(|path| (path, None));
-    for (path, disk) in vars.chain(files) {
-        uploads.push(Upload { source: open_plain(&folder.join(path))?, disk });
+    if let Some(path) = &vm.firmware_vars {
+        let source = open_variables(&folder.join(path)).await?;
+        uploads.push(Upload { source, disk: named(&firmware_vars()) });
+    }
+    for path in vm.kernel.iter().chain(&vm.initrd).chain(&vm.files) {
+        uploads.push(Upload { source: open_plain(&folder.join(path))?, disk: None });
     }
     Ok(uploads)
 }

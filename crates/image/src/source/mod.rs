@@ -156,17 +156,45 @@ pub async fn open(
         }
         return Ok(Arc::new(remote::Remote::connect(image).await?));
     }
-    let path = folder.join(image);
-    let path = std::path::absolute(&path).map_err(Error::reading(path.display()))?;
+    open_path(&folder.join(image), Stated::Disk(format)).await
+}
+
+/// Opens a store of UEFI variables, which libvirt keeps raw or as qcow2.
+pub(crate) async fn open_variables(path: &Path) -> Result<Arc<dyn Source>, Error> {
+    open_path(path, Stated::Variables).await
+}
+
+/// What a flock file says of an image. Only a disk has a key for its format.
+#[derive(Clone, Copy)]
+enum Stated {
+    Disk(Option<Format>),
+    Variables,
+}
+
+impl Stated {
+    fn format(self) -> Option<Format> {
+        if let Self::Disk(format) = self { format } else { None }
+    }
+
+    fn how_to_state(self, format: &str) -> String {
+        match self {
+            Self::Disk(_) => format!("add format = \"{format}\" to the disk"),
+            Self::Variables => format!("end its name with .{format}"),
+        }
+    }
+}
+
+async fn open_path(path: &Path, stated: Stated) -> Result<Arc<dyn Source>, Error> {
+    let path = std::path::absolute(path).map_err(Error::reading(path.display()))?;
     if !unpack::is_packed(&path) {
-        return open_file(&path, format, None).await;
+        return open_file(&path, stated, None).await;
     }
     // The folder stays out of the thread, so that it goes at once if this is cancelled.
     let folder = private_folder().map_err(Error::writing(std::env::temp_dir().display()))?;
     let (packed, into) = (path.clone(), folder.path().to_owned());
     let inner = crate::blocking(move || unpack::unpack(&packed, &into)).await?;
     let inside = |error| Error::Invalid(format!("in {}: {error}", path.display()));
-    let source = open_file(&inner, format, Some(folder.path())).await.map_err(inside)?;
+    let source = open_file(&inner, stated, Some(folder.path())).await.map_err(inside)?;
     Ok(Arc::new(unpack::Unpacked { path, source, _folder: folder }))
 }
 
@@ -178,11 +206,11 @@ fn private_folder() -> io::Result<tempfile::TempDir> {
 /// An image that came `within` a download may name no file outside it.
 async fn open_file(
     path: &Path,
-    format: Option<Format>,
+    stated: Stated,
     within: Option<&Path>,
 ) -> Result<Arc<dyn Source>, Error> {
     let file = raw::Raw::open(path)?;
-    match format.or_else(|| Format::named(&extension(path))) {
+    match stated.format().or_else(|| Format::named(&extension(path))) {
         Some(Format::Raw) => Ok(Arc::new(file)),
         Some(format) => Ok(Arc::new(qemu::Layered::open(path, format, file, within).await?)),
         None if NOT_IMAGES.contains(&&*extension(path)) => Err(Error::Invalid(format!(
@@ -191,7 +219,7 @@ async fn open_file(
         ))),
         None => match looks_like(&file).map_err(Error::reading(path.display()))? {
             None => Ok(Arc::new(file)),
-            Some(looks) => Err(ambiguous(path, looks)),
+            Some(looks) => Err(ambiguous(path, looks, stated)),
         },
     }
 }
@@ -223,9 +251,9 @@ pub(crate) fn open_plain(path: &Path) -> Result<Arc<dyn Source>, Error> {
     Ok(Arc::new(raw::Raw::open(path)?))
 }
 
-fn ambiguous(path: &Path, looks: &str) -> Error {
+fn ambiguous(path: &Path, looks: &str, stated: Stated) -> Error {
     let step = match Format::named(looks) {
-        Some(_) => format!("add format = \"{looks}\" to the disk"),
+        Some(_) => stated.how_to_state(looks),
         None if unpack::is_packed(&path.with_extension(looks)) => {
             format!("end its name with .{looks}")
         }
@@ -233,7 +261,8 @@ fn ambiguous(path: &Path, looks: &str) -> Error {
     };
     Error::Invalid(format!(
         "{} looks like a {looks} file, but a guest can write that into a raw disk. If it is \
-         one, {step}; if it is a raw disk, add format = \"raw\"",
-        path.display()
+         one, {step}; if it is a raw disk, {}",
+        path.display(),
+        stated.how_to_state("raw")
     ))
 }
