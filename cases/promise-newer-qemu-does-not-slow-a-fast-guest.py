@@ -1,10 +1,8 @@
 # Expected to fail
 """A guest that outruns the link is slowed before its live move is given up, under QEMU 9 or later too."""
 
-import re
-import subprocess
-
 from cluster import cluster
+from newer_qemu import newer_qemu, restart_hosts
 from real_guests import console, load, shown, vm
 from two_sites import attempt
 from verdict import CONTROL, conclude, need
@@ -13,15 +11,9 @@ SCRIPT = "while :; do dd if=/dev/urandom of=/heap bs=1M count=24 conv=notrunc 2>
 
 
 def check():
-    newer = subprocess.check_output(["scripts/newer-qemu.sh"], text=True).strip()
     with cluster("--nodes", 3, "--hosts", 1, "--link", "20mbit", "--cache", "64MiB") as c:
-        for host in (c.nodes("east", "host") + c.nodes("west", "host")) * (not CONTROL):
-            settings = c.home / host["name"] / "node/node.toml"
-            settings.write_text(
-                re.sub(r"(?m)^qemu = .*", f'qemu = "{newer}"', settings.read_text())
-            )
-            c.kill(host)
-            c.dev("start", host["name"])
+        for site in ["east", "west"] * (not CONTROL):
+            restart_hosts(c, site, qemu=newer_qemu())
         load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT, memory="160MiB"))
         c.run("launch", "east:f")
         need(lambda: "FLOCK-READY" in console(c, "east:f", "a")(), 120, "the guest")

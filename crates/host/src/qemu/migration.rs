@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::command::BRIDGE;
+use super::features::Features;
 use super::{Guest, Outflow, Phase, Wish};
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
@@ -50,8 +51,9 @@ pub struct Hardware {
     /// With its version, as in `pc-q35-7.2`.
     pub(crate) machine: String,
     pub(crate) cpu_model: String,
-    /// A hash of the processor's features. QEMU would load a guest onto one that lacks some.
-    pub(crate) cpu_features: String,
+    /// QEMU would load a guest onto a processor that lacks some.
+    #[serde(default)]
+    pub(crate) features: Features,
     pub(crate) kvm: bool,
     pub(crate) memory_bytes: u64,
     /// The QEMU hook built the machine, so it must build the next.
@@ -59,6 +61,15 @@ pub struct Hardware {
     /// For added disks. A guest that release 0.5.0 started has none.
     #[serde(default)]
     pub(crate) has_bridge: bool,
+}
+
+impl Hardware {
+    /// Whether this machine can take over a guest that was shown `shown`. A later QEMU emulates more of
+    /// the same model, which a running guest does not notice. A real processor must be the same.
+    pub(crate) fn can_take(&self, shown: &Self) -> bool {
+        let is_alike = *self == Self { features: self.features.clone(), ..shown.clone() };
+        self == shown || (is_alike && !self.kvm && self.features.includes(&shown.features))
+    }
 }
 
 impl Guest {
@@ -72,7 +83,7 @@ impl Guest {
         Ok(Hardware {
             machine: name(get("/machine".into(), "type").await?, "-machine"),
             cpu_model: name(get(cpu, "type").await?, "-x86_64-cpu"),
-            cpu_features: hash_features(&features),
+            features: Features::of(&features),
             kvm: self.query("query-kvm").await?["enabled"] == true,
             memory_bytes: memory["base-memory"].as_u64().unwrap_or_default(),
             is_hooked: self.is_hooked,
@@ -168,8 +179,7 @@ impl Guest {
     pub async fn throttle(&self, percent: u8) -> io::Result<()> {
         if self.release().await? >= ACKNOWLEDGING_RELEASE {
             return Err(io::Error::other(
-                "it outruns the link, and cannot be slowed under QEMU 9 or later. It runs on; allow \
-                 a longer --max-pause, or move when it writes less",
+                "it outruns the link, and cannot be slowed under QEMU 9 or later. It runs on",
             ));
         }
         self.set(json!({
@@ -277,13 +287,4 @@ impl Guest {
     async fn query(&self, command: &'static str) -> io::Result<Value> {
         self.execute(command, json!({})).await
     }
-}
-
-/// Later releases list more words, in another order.
-fn hash_features(words: &Value) -> String {
-    let words = words.as_array().into_iter().flatten().filter(|word| word["features"] != 0);
-    let fields = ["cpuid-input-eax", "cpuid-input-ecx", "cpuid-register", "features"];
-    let mut lines = Vec::from_iter(words.map(|word| fields.map(|field| word[field].to_string())));
-    lines.sort();
-    crate::paths::hash(json!(lines).to_string().as_bytes())
 }

@@ -1,6 +1,7 @@
 //! Guests that run under QEMU and outlive the agent.
 
 mod command;
+mod features;
 mod flash;
 mod guest;
 mod guest_agent;

@@ -49,7 +49,7 @@ impl Arrival {
             Doorway::open(&dir.disk_socket(), spec, blanks, &host.stop).map_err(failed)?;
         let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
-        if guest.hardware().await.map_err(failed)? != landing.hardware {
+        if !guest.hardware().await.map_err(failed)?.can_take(&landing.hardware) {
             return Err(here(receiver::mismatch(&landing.hardware).into()));
         }
         doorway.lead_to(Behind::Nothing);

@@ -80,7 +80,8 @@ pub struct Held {
     guest: Mutex<Option<Arc<Guest>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
     departure: OnceCell<Departure>,
-    arrival: OnceCell<Arrival>,
+    /// A failure is kept, since the QEMU that it leaves would be in the way of another.
+    arrival: OnceCell<Result<Arrival, HostError>>,
     siblings: Arc<Siblings>,
     /// The guest may have run on, so the memory that has left must never be used.
     void: CancellationToken,
@@ -105,7 +106,9 @@ impl Berths {
 
     /// What is known of the blocks that a guest which has just come here had cached.
     pub fn served(&self, guest: &VmId) -> Option<Arc<memory::Served>> {
-        self.keeping(guest).iter().find_map(|held| Some(held.arrival.get()?.served.clone()))
+        self.keeping(guest)
+            .iter()
+            .find_map(|held| Some(held.arrival.get()?.as_ref().ok()?.served.clone()))
     }
 
     pub fn doorway(&self, guest: &VmId) -> Option<Arc<Doorway>> {

@@ -160,7 +160,8 @@ async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<
 }
 
 async fn open<'a>(agent: &Agent, held: &'a Held) -> Result<&'a Arrival, HostError> {
-    held.unless_void(held.arrival.get_or_try_init(|| Arrival::open(&agent.host, held))).await
+    let opened = held.arrival.get_or_init(|| Arrival::open(&agent.host, held));
+    held.unless_void(async { opened.await.as_ref().map_err(Clone::clone) }).await
 }
 
 /// The source does not wait for [`Prepare`], so a batch may come first.
