@@ -5,6 +5,7 @@ mod client;
 mod config;
 mod credential;
 mod problem;
+mod protocol;
 mod server;
 pub mod wire;
 

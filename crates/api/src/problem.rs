@@ -20,6 +20,8 @@ pub enum Code {
     NotFound,
     /// The present state does not allow this.
     Conflict,
+    /// A joining node's key was revoked, so it must join with a new one.
+    KeyRevoked,
     /// The site has no space left.
     Full,
     /// Repeat the request with the same request id, at any node.
@@ -48,7 +50,7 @@ impl Code {
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
             Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound => StatusCode::NOT_FOUND,
-            Self::Conflict => StatusCode::CONFLICT,
+            Self::Conflict | Self::KeyRevoked => StatusCode::CONFLICT,
             Self::Full => StatusCode::INSUFFICIENT_STORAGE,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             Self::Failed => StatusCode::INTERNAL_SERVER_ERROR,

@@ -41,13 +41,6 @@ pub enum DiskError {
     Doubtful(String),
 }
 
-impl DiskError {
-    /// Whether this quotes the text of [`Self::Full`]. Hosts send only that, in a form that 0.6.0 reads.
-    pub fn says_full(text: &str) -> bool {
-        text.contains("the disk is full on ")
-    }
-}
-
 impl From<CatalogError> for DiskError {
     fn from(error: CatalogError) -> Self {
         match error {

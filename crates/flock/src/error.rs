@@ -65,11 +65,7 @@ impl Error {
 
     /// The same error, for a step that will not be tried again.
     pub(crate) fn given_up(self) -> Self {
-        if let Self::Unavailable(text) = self { Self::full_or_failed(text) } else { self }
-    }
-
-    fn full_or_failed(text: String) -> Self {
-        if DiskError::says_full(&text) { Self::Full(text) } else { Self::Failed(text) }
+        if let Self::Unavailable(text) = self { Self::Failed(text) } else { self }
     }
 }
 
@@ -107,7 +103,7 @@ impl From<HostError> for Error {
         match error {
             HostError::NoHosts => Self::Unavailable(text),
             HostError::InUse { .. } | HostError::NotAssigned { .. } => Self::Conflict(text),
-            HostError::Disk { .. } => Self::full_or_failed(text),
+            HostError::Disk { cause: DiskError::Full(_), .. } => Self::Full(text),
             _ if error.is_transient() => Self::Unavailable(text),
             _ => Self::Failed(text),
         }
@@ -158,13 +154,11 @@ mod tests {
 
     #[test]
     fn a_full_site_is_still_that_when_a_host_reports_it() {
-        let status = |error: DiskError| {
-            let (vm, cause) = (format::Name::new("a").unwrap(), error.to_string());
-            let stop = HostError::Disk { vm: vm.clone(), cause };
-            let cut = HostError::CutVoided { host: vm, cause: stop.to_string() };
-            [Error::from(stop).http_status(), Error::from(cut).given_up().http_status()]
+        let status = |cause| {
+            Error::from(HostError::Disk { vm: format::Name::new("a").unwrap(), cause })
+                .http_status()
         };
-        assert_eq!(status(DiskError::Full("s1".into())), [507; 2]);
-        assert_eq!(status(DiskError::OutOfRange), [422; 2]);
+        assert_eq!(status(DiskError::Full("s1".into())), 507);
+        assert_eq!(status(DiskError::Damaged(DiskError::Full("s1".into()).to_string())), 422);
     }
 }

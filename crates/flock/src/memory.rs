@@ -18,6 +18,31 @@ const HAND_OVER_TIME: Duration = Duration::from_millis(100);
 /// QEMU takes a few seconds to slow a guest.
 const SLOWING_TIME: Duration = Duration::from_secs(6);
 
+/// Why guests are sent, which decides what the operator can do if they would pause for too long.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Move,
+    Drain,
+}
+
+impl Purpose {
+    fn bound(self) -> &'static str {
+        match self {
+            Self::Move => "--max-pause",
+            Self::Drain => "a drain",
+        }
+    }
+
+    fn advice(self) -> &'static str {
+        match self {
+            Self::Move => "allow a longer --max-pause, or move when the guests write less",
+            Self::Drain => {
+                "drain again when the guests write less, or `stop` the flock and `launch` it"
+            }
+        }
+    }
+}
+
 /// Sends rounds until the next would fit in `max_pause`, and returns the bytes sent.
 pub async fn send(
     flocks: &Flocks,
@@ -25,12 +50,17 @@ pub async fn send(
     route: &Route,
     max_pause: Duration,
 ) -> Result<u64> {
+    let purpose = if route.site.is_some() { Purpose::Move } else { Purpose::Drain };
     let (mut times, mut slowed) = (Vec::new(), None::<Instant>);
     loop {
         let began = Instant::now();
         let round = flocks.hosts.send_round(berths, route, slowed.is_some());
         let (sent, hand_over) = tokio::join!(round, rehearse(flocks, berths));
-        let (sent, bound) = (sent.map_err(lost)?, max_pause.saturating_sub(hand_over));
+        let advised = |error| match slowed {
+            Some(_) => lost(error).and(purpose.advice()),
+            None => lost(error),
+        };
+        let (sent, bound) = (sent.map_err(advised)?, max_pause.saturating_sub(hand_over));
         let (before, took) = (times.last().copied().unwrap_or(Duration::MAX), began.elapsed());
         tracing::debug!(?took, ?hand_over, sent.bytes, "a round of memory");
         times.push(took);
@@ -45,8 +75,10 @@ pub async fn send(
             Next::GiveUp(pause) if slowed.is_some_and(|since| since.elapsed() > SLOWING_TIME) => {
                 return Err(Error::Conflict(format!(
                     "even at half speed the guests would pause for {:.1} s, which is more than \
-                     --max-pause allows. They run on; allow a longer pause, or move when they write less",
-                    (pause + hand_over).as_secs_f64()
+                     {} allows. They run on; {}",
+                    (pause + hand_over).as_secs_f64(),
+                    purpose.bound(),
+                    purpose.advice()
                 )));
             }
             Next::Round | Next::GiveUp(_) => {}
@@ -69,6 +101,7 @@ pub async fn pause(
     berths: &[Berth],
     ending: impl Future<Output = Result<()>>,
     max_pause: Duration,
+    purpose: Purpose,
 ) -> Result<u64> {
     let overdue = tokio::time::sleep(patience(max_pause));
     let (hosts, berths) = (runner.flocks.hosts.clone(), berths.to_vec());
@@ -79,7 +112,7 @@ pub async fn pause(
     tokio::select! {
         biased;
         Ok(sent) = finishing => Ok(sent.map_err(lost)?.bytes),
-        () = overdue => Err(interrupted()),
+        () = overdue => Err(unanswered(purpose)),
     }
 }
 
@@ -94,14 +127,30 @@ pub fn hosts(berths: &[Berth]) -> BTreeMap<Name, Name> {
 }
 
 pub fn interrupted() -> Error {
-    Error::Failed(
+    unanswered(Purpose::Move)
+}
+
+fn unanswered(purpose: Purpose) -> Error {
+    Error::Failed(format!(
         "the destination did not answer in time while the guests were paused, so they run on at \
-         the source; check the link or allow a longer --max-pause, and move them again"
-            .into(),
-    )
+         the source; check the network, {}",
+        purpose.advice()
+    ))
 }
 
 /// What a host had under way is gone with its agent, so waiting for it would not help.
 pub fn lost(error: HostError) -> Error {
     Error::from(error).given_up()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_drain_advises_no_option_of_a_move() {
+        let said = unanswered(Purpose::Drain).to_string();
+        assert!(said.contains("did not answer in time") && said.contains("drain again"), "{said}");
+        assert!(!said.contains("--max-pause"), "{said}");
+    }
 }

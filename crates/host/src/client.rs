@@ -507,7 +507,7 @@ impl HostError {
             DiskError::Unavailable(_) | DiskError::Unfound(_) => {
                 Self::Unavailable(format!("VM {vm}: {error}"))
             }
-            _ => Self::Disk { vm: vm.clone(), cause: error.to_string() },
+            _ => Self::Disk { vm: vm.clone(), cause: error.clone() },
         }
     }
 }

@@ -97,7 +97,7 @@ pub enum HostError {
     #[error("VM {vm} was stopped or launched again meanwhile; check the flock with `show`")]
     NotAssigned { vm: Name },
     #[error("a disk of VM {vm} failed: {cause}")]
-    Disk { vm: Name, cause: String },
+    Disk { vm: Name, cause: disk::DiskError },
     #[error("VM {vm} did not start on host {host}: {cause}")]
     DidNotStart { vm: Name, host: Name, cause: String },
     #[error(

@@ -65,7 +65,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
         serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
     };
     let welcome: Welcome = match client.enrol(&request(folder.key()?)?).await {
-        Err(error) if error.to_string().contains(KEY_REVOKED) => {
+        Err(error) if error.code() == Code::KeyRevoked => {
             client.enrol(&request(folder.new_key()?)?).await?
         }
         welcome => welcome?,
@@ -127,7 +127,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
     let name = &node.name;
     let (known, enrolment) = tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
     if Revoked::includes(&tx, key).await? {
-        return Err(Code::Conflict.because(KEY_REVOKED));
+        return Err(Code::KeyRevoked.because(KEY_REVOKED));
     }
     let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
     if !is_same {

@@ -9,6 +9,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 
+use crate::protocol;
+
 /// A node that was heard from this recently needs no ping.
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT_MIN: Duration = Duration::from_millis(1500);
@@ -156,7 +158,9 @@ impl Nodes {
 
 impl Node {
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{path}", self.url))
+        self.http
+            .request(method, format!("{}{path}", self.url))
+            .header(protocol::HEADER, rpc::PROTOCOL)
     }
 
     pub fn heard(&self) {
@@ -199,6 +203,13 @@ impl Node {
     async fn ping(&self) -> Result<(), String> {
         let (sent, timeout) = (Instant::now(), self.seen.lock().ping_timeout);
         let cause = match self.request(Method::GET, "/v1/whoami").timeout(timeout).send().await {
+            // A proxy's own error says nothing of the node behind it.
+            Ok(reply)
+                if !reply.status().is_server_error()
+                    && let Err(other) = protocol::require_of_site(reply.headers()) =>
+            {
+                other.to_string()
+            }
             Ok(_) => {
                 self.heard();
                 return Ok(());

@@ -162,7 +162,10 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn_with_state(api.clone(), turns::always))
         .layer(from_fn(auth::check_parameters))
         .layer(from_fn_with_state(api.clone(), auth::recent));
-    bulk.merge(control).layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX)).with_state(api)
+    bulk.merge(control)
+        .layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX))
+        .layer(from_fn(crate::protocol::require_of_client))
+        .with_state(api)
 }
 
 fn control_routes() -> OpenApiRouter<Api> {

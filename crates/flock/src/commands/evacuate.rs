@@ -70,7 +70,7 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         // A runner that takes over from one that had paused the guests fails here, and so resumes them.
         let verdict = &match carry(runner, &task.host).await {
             Err(error) if error.is_transient() => return Err(error),
-            verdict => verdict.map_err(for_a_drain),
+            verdict => verdict,
         };
         let decide = |tx: Txn, mut job: Evacuating| async move {
             let berths = host::berths(&tx, &job.id).await?;
@@ -105,20 +105,6 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
-}
-
-/// Replaces the advice to raise a move's `--max-pause`, which a drain lacks. Hosts, those of the last
-/// release too, send it as text.
-fn for_a_drain(mut error: Error) -> Error {
-    if let Error::Conflict(text) | Error::Failed(text) = &mut error
-        && let Some((cause, _)) = text.split_once("allow a longer ")
-    {
-        let cause = cause.replace("--max-pause", "a drain");
-        *text = format!(
-            "{cause}drain again when the guests write less, or `stop` the flock and `launch` it"
-        );
-    }
-    error
 }
 
 /// A flock that has left the site while the job waited for it cannot be locked, and needs no drain.
@@ -352,18 +338,13 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     relief::or_seek(runner, sent).await?;
     let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
     let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
-    memory::pause(runner, &leaving, vms::pass_on(runner, &paused), PAUSE_MAX).await?;
+    memory::pause(
+        runner,
+        &leaving,
+        vms::pass_on(runner, &paused),
+        PAUSE_MAX,
+        memory::Purpose::Drain,
+    )
+    .await?;
     hosts.confirm_loaded(&landing).await.map_err(memory::lost)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_failed_drain_advises_no_option_of_a_move() {
-        let said = for_a_drain(memory::interrupted()).to_string();
-        assert!(said.contains("did not answer in time") && said.contains("drain again"), "{said}");
-        assert!(!said.contains("--max-pause"), "{said}");
-    }
 }

@@ -147,7 +147,14 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
         Ok((berths, assigned))
     };
     let (berths, assigned) = runner.update(check).await?;
-    memory::pause(runner, &berths, vms::take_away(runner, &assigned), live.max_pause).await
+    memory::pause(
+        runner,
+        &berths,
+        vms::take_away(runner, &assigned),
+        live.max_pause,
+        memory::Purpose::Move,
+    )
+    .await
 }
 
 /// [`Step::Finishing`]: waits for the disks' last changes, unless the guests must go on here by now.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use disk::DiskId;
+use disk::{DiskError, DiskId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -162,10 +162,7 @@ impl Cut {
                     Action::Commit(shares) => {
                         outcome.send(Ok(shares.into_iter().flatten().collect()))
                     }
-                    Action::Void(host, cause) => outcome.send(Err(HostError::CutVoided {
-                        host: self.hosts[host].0.name.clone(),
-                        cause,
-                    })),
+                    Action::Void(_, error) => outcome.send(Err(error)),
                     message => {
                         calls.push(self.send(message));
                         continue;
@@ -180,8 +177,24 @@ impl Cut {
         }
     }
 
-    async fn send(&self, message: Action<Share>) -> Option<(usize, Event<Share>)> {
-        let failed = |error: &dyn std::error::Error| Event::Failed(error.to_string());
+    /// A full site is told as that, since the same cut would fail again.
+    fn failed(&self, host: usize, error: HostError) -> Event<Share, HostError> {
+        match error {
+            HostError::Disk { cause: DiskError::Full(_), .. } => Event::Failed(error),
+            HostError::Unreachable { cause, .. } => self.voided(host, cause),
+            _ => self.voided(host, error),
+        }
+    }
+
+    fn voided(&self, host: usize, cause: impl ToString) -> Event<Share, HostError> {
+        let host = self.hosts[host].0.name.clone();
+        Event::Failed(HostError::CutVoided { host, cause: cause.to_string() })
+    }
+
+    async fn send(
+        &self,
+        message: Action<Share, HostError>,
+    ) -> Option<(usize, Event<Share, HostError>)> {
         match message {
             Action::Hold(host) => {
                 let (peer, vms) = &self.hosts[host];
@@ -190,8 +203,8 @@ impl Cut {
                     host,
                     match self.endpoint.call_on(LANE, peer, &request, HOLD_TIME_MAX).await {
                         Ok(Ok(ticket)) => Event::Held(ticket),
-                        Ok(Err(error)) => failed(&error),
-                        Err(error) => failed(&error),
+                        Ok(Err(error)) => self.failed(host, error),
+                        Err(error) => self.voided(host, error),
                     },
                 ))
             }
@@ -203,9 +216,8 @@ impl Cut {
                     match wire::call(&self.endpoint, &self.hosts[host].0, &request, PATIENCE).await
                     {
                         Ok(Some(Ok(share))) => Event::Cut(share),
-                        Ok(None) => Event::Failed("it gave up waiting and let writes go on".into()),
-                        Err(HostError::Unreachable { cause, .. }) => Event::Failed(cause),
-                        Ok(Some(Err(error))) | Err(error) => failed(&error),
+                        Ok(None) => self.voided(host, "it gave up waiting and let writes go on"),
+                        Ok(Some(Err(error))) | Err(error) => self.failed(host, error),
                     },
                 ))
             }

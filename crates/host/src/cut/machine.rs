@@ -37,25 +37,25 @@ impl<H> Participant<H> {
     }
 }
 
-/// What a host answered. `S` is its share of the cut.
+/// What a host answered. `S` is its share of the cut, and `E` a failure.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Event<S> {
+pub enum Event<S, E> {
     Held(Ticket),
     /// Held throughout, under the same attachments, and durable up to the noted positions.
     Cut(S),
     /// A refusal, a broken hold, or no answer.
-    Failed(String),
+    Failed(E),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Action<S> {
+pub enum Action<S, E> {
     Hold(usize),
     /// Release, and answer with the host's share.
     Release(usize, Ticket),
     /// Release, and answer nothing.
     Abandon(usize, Ticket),
     Commit(Vec<S>),
-    Void(usize, String),
+    Void(usize, E),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -66,14 +66,14 @@ pub enum Coordinator<S> {
 }
 
 impl<S> Coordinator<S> {
-    pub fn begin(hosts: usize) -> (Self, Vec<Action<S>>) {
+    pub fn begin<E>(hosts: usize) -> (Self, Vec<Action<S, E>>) {
         match hosts {
             0 => (Self::Ended, vec![Action::Commit(Vec::new())]),
             _ => (Self::Holding(vec![None; hosts]), (0..hosts).map(Action::Hold).collect()),
         }
     }
 
-    pub fn apply(&mut self, host: usize, event: Event<S>) -> Vec<Action<S>> {
+    pub fn apply<E>(&mut self, host: usize, event: Event<S, E>) -> Vec<Action<S, E>> {
         match (&mut *self, event) {
             (Self::Holding(tickets), Event::Held(ticket)) if tickets[host].is_none() => {
                 tickets[host] = Some(ticket);

@@ -29,8 +29,8 @@ struct Cut {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Message {
-    Request(Action<Position>),
-    Answer(usize, Event<Position>),
+    Request(Action<Position, String>),
+    Answer(usize, Event<Position, String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -60,7 +60,7 @@ impl Cut {
         (0..written).filter(|write| usize::from(*write) % self.hosts == host).count() as u8
     }
 
-    fn act(world: &mut World, actions: Vec<Action<Position>>) {
+    fn act(world: &mut World, actions: Vec<Action<Position, String>>) {
         for action in actions {
             match action {
                 Action::Commit(shares) => world.committed = Some(shares),

@@ -145,7 +145,7 @@ async fn slow_down(guest: &Guest, mut wishes: watch::Receiver<Wish>) -> Result<(
     if timeout(SLOWED_TIME_MAX, wishes.wait_for(|wish| wish.is_over)).await.is_ok() {
         return std::future::pending().await;
     }
-    Err("it still outran the link after a minute at half speed; allow a longer --max-pause".into())
+    Err("it still outran the link after a minute at half speed".into())
 }
 
 struct Pump {
