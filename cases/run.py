@@ -33,6 +33,9 @@ class Case:
         takes = re.search(r"^# Takes (\d+) minutes", text, re.M)
         return Case(path, text.startswith("# Expected to fail"), 60 * int(takes[1]) if takes else 0)
 
+    def kind(self) -> str:
+        return "open" if self.is_open else "long" if self.seconds else "short"
+
     def outcome(self, status: int, control: bool) -> str:
         if status == SKIPPED:
             return "skipped"
@@ -41,13 +44,9 @@ class Case:
         return "passed" if status == RIGHT else "failed"
 
 
-def prepare(cases: list[Case]) -> None:
-    """A case in a network of its own can download nothing, and a build would disturb the others."""
+def prepare() -> None:
+    """A case in a network of its own can download nothing."""
     subprocess.run(["scripts/tiny-guest.sh"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
-    texts = "".join(case.path.read_text() for case in cases)
-    for commit in set(re.findall(r'old_release\("(\w+)"\)', texts)):
-        if subprocess.call(["git", "cat-file", "-e", commit], cwd=ROOT) == 0:
-            subprocess.run(["scripts/old-release.sh", commit], cwd=ROOT, check=True)
 
 
 def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
@@ -88,14 +87,18 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
     parser.add_argument("names", nargs="*", help="the cases to run; all by default")
-    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 3))
+    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) * 3 // 4))
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    parser.add_argument(
+        "--only", choices=["long", "short", "open"], help="the first two are among the fixed cases"
+    )
     options = parser.parse_args()
     binary = options.binary.resolve(strict=True)
     paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
-    prepare(cases)
+    cases = [case for case in cases if options.only in (None, case.kind())]
+    prepare()
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, binary, options.control), cases))
     # Once more, since the end of a long log may be all that is kept.

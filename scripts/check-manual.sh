@@ -9,7 +9,10 @@ set -euo pipefail
 binary=$(realpath "$1")
 shift
 root=$(realpath "$(dirname "$0")/..")
-(($#)) || set -- "$root"/README.md "$root"/docs/*.md
+if ((!$#)); then
+  printf '%s\0' "$root"/README.md "$root"/docs/*.md | xargs -0 -n1 -P $(($(nproc) / 16 + 1)) "$0" "$binary"
+  exit
+fi
 # Real guests, so that a page may leave out --disks-only.
 guest=$("$root/scripts/tiny-guest.sh")
 
@@ -66,7 +69,7 @@ run_page() (
     echo "a command in $1 failed"
     exit 1
   }
-  echo "the commands in ${1#"$root"/} work ($SECONDS s so far)"
+  echo "the commands in ${1#"$root"/} work ($SECONDS s)"
 )
 
 for page in "$@"; do

@@ -4,14 +4,18 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-test-tools.sh
-cargo nextest run --locked --workspace --all-features "$@"
-if (($#)); then exit; fi
+tests=(cargo nextest run --locked --workspace --all-features)
+if (($#)); then exec "${tests[@]}" "$@"; fi
 
-scripts/test-full-disk.sh
+"${tests[@]}" --no-run
 binary=target/debug/flockshift
-scripts/check-bridge.sh "$binary"
-scripts/check-manual.sh "$binary"
-scripts/check-page.sh "$binary"
-checker/run.sh "$binary" --seed 1
-FLOCKSHIFT_TIGHT=1 checker/run.sh "$binary" --seed 2
-printf '%s\n' '--halfway --seed 3' '--restores 2 --seed 4' | xargs -P2 -L1 checker/run.sh "$binary"
+scripts/stages.sh $(($(nproc) / 10 + 1)) \
+  "${tests[*]}" \
+  "checker/run.sh $binary --seed 1" \
+  "FLOCKSHIFT_TIGHT=1 checker/run.sh $binary --seed 2" \
+  "checker/run.sh $binary --halfway --seed 3" \
+  "checker/run.sh $binary --restores 2 --seed 4" \
+  "scripts/check-manual.sh $binary" \
+  "scripts/check-bridge.sh $binary" \
+  "scripts/check-page.sh $binary" \
+  scripts/test-full-disk.sh

@@ -15,21 +15,11 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from verdict import skip
-
 Vms = dict[str, dict[str, Path]]  # VM -> disk -> image
 
 
 def binary() -> Path:
     return Path(os.environ["FLOCKSHIFT_BIN"])
-
-
-def old_release(commit: str) -> Path:
-    """The binary that `run.py` has built of an earlier commit."""
-    built = Path(".cache/releases", commit, "flockshift").resolve()
-    if not built.exists():
-        skip(f"this case needs commit {commit}, which this checkout lacks")
-    return built
 
 
 def same_image(one: Path, other: Path) -> bool:
