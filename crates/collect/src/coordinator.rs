@@ -100,8 +100,13 @@ impl Coordinator {
             if let Err(Error::Node { node, .. }) = &marked {
                 if failed.contains(node) { &mut left_out } else { &mut failed }.push(node.clone());
             }
-            if matches!(marked, Err(Error::Node { .. } | Error::Unavailable(_) | Error::Superseded))
-            {
+            if matches!(
+                marked,
+                Err(Error::Node { .. }
+                    | Error::Unavailable(_)
+                    | Error::Superseded
+                    | Error::UnknownMap { .. })
+            ) {
                 sleep(RETRY_PAUSE).await;
                 marked = Cycle::mark_without(&self.site, &left_out).await;
             }

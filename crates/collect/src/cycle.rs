@@ -8,12 +8,13 @@ use format::Name;
 use futures::future::join_all;
 use rpc::{Method, Peer};
 use site::{Generation, HoldRecord, Partition, Pin, Reprieve, Site};
+use tree::Why;
 
 use crate::holds::{self, Holds};
 use crate::plan::Plan;
 use crate::records::{Ahead, Holes, KEY, note_holes};
-use crate::rules::{Bounds, Finished, Floor, History, Sweep};
-use crate::wire::{self, Begin, End, Fault, Reach, Reseal, Save, Visit, Walk};
+use crate::rules::{Bounds, Finished, Floor, History, Sweep, accounted_below};
+use crate::wire::{self, Begin, End, Fault, Reach, Reseal, Save, Visit, Walk, Walked};
 use crate::{Error, Report};
 
 const ROOTS_PER_DELIVERY: usize = 65_536;
@@ -24,6 +25,7 @@ pub struct Cycle {
     number: u64,
     nodes: Vec<Peer>,
     sweep: Option<Sweep>,
+    accounted_below: u64,
     report: Report,
 }
 
@@ -37,6 +39,10 @@ struct Listing {
     arriving: Pins,
     /// Those that have not been overtaken.
     holds: Holds,
+    /// Whether every transfer's hold has protected its first floor all along.
+    are_transfers_held: bool,
+    /// The floors at which all the open holds began.
+    first_floors: Vec<u64>,
 }
 
 impl Cycle {
@@ -52,15 +58,27 @@ impl Cycle {
             number: 0,
             nodes: Vec::new(),
             sweep: None,
+            accounted_below: 0,
             report: Report::default(),
         };
         let marked = cycle.run(left_out).await;
         if marked.is_err() {
             // Frees the nodes' memory and temporary files.
-            cycle.ask_all(&End { cycle: cycle.number, sweep: None }).await;
+            cycle.ask_all(&End { cycle: cycle.number, sweep: None, accounted_below: 0 }).await;
         }
-        if let Err(Error::DamagedMap { cause, .. }) = &marked {
-            note_holes(site, Some(Holes::Map(cause.clone()))).await?;
+        let hole = match &marked {
+            Err(Error::DamagedMap { cause, .. }) => Some(cause.clone()),
+            // Seals must not vouch for what may stay out of reach.
+            Err(error @ Error::UnknownMap { unheard, pin })
+                if !pin.starts_with(Pin::SENT)
+                    && (unheard.has(Why::GivenUp) || unheard.has(Why::ReadErrors)) =>
+            {
+                Some(error.to_string())
+            }
+            _ => None,
+        };
+        if let Some(cause) = hole {
+            note_holes(site, Some(Holes::Map(cause))).await?;
         }
         marked.map(|()| cycle)
     }
@@ -72,7 +90,8 @@ impl Cycle {
 
     /// Has every node that is able to delete its garbage.
     pub async fn sweep(mut self) -> Report {
-        let request = End { cycle: self.number, sweep: self.sweep.take() };
+        let (sweep, accounted_below) = (self.sweep.take(), self.accounted_below);
+        let request = End { cycle: self.number, sweep, accounted_below };
         let answers = self.ask_all(&request).await;
         for freed in self.warn_of_faults(answers, "did not sweep").into_iter().flatten() {
             self.report.bytes_freed += freed.bytes;
@@ -104,7 +123,8 @@ impl Cycle {
         let plan = self.begin(past.cycles(), left_out).await?;
         holds::overtake(&site, &holds, generation).await?;
         // After the claim, so a hold that this misses has either pinned its roots or got a new floor.
-        let Listing { whole, arriving, holds } = list(&site).await?;
+        let Listing { whole, arriving, holds, are_transfers_held, first_floors } =
+            list(&site).await?;
         let floor = |hold: &HoldRecord| Floor {
             floor: hold.present_floor(),
             trusts_seals: hold.trusts_seals(),
@@ -115,8 +135,11 @@ impl Cycle {
         // In this order, since a page is walked only once.
         self.walk(&plan, &whole, Reach::Whole).await?;
         let (sent, folded) = arriving.into_iter().partition(|(key, _)| key.starts_with(Pin::SENT));
-        self.walk(&plan, &sent, Reach::Arriving).await?;
-        self.walk(&plan, &folded, Reach::Folded).await?;
+        let reach = if are_transfers_held { Reach::Held } else { Reach::Sent };
+        let sent = self.walk(&plan, &sent, reach).await?;
+        let reach =
+            if sent.pages > 0 && !sent.were_some_absent { Reach::Own } else { Reach::Folded };
+        let folded = self.walk(&plan, &folded, reach).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
         let missing = self.warn_of_faults(saved, "could not keep its marks");
         let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
@@ -126,6 +149,10 @@ impl Cycle {
 
         let finished = Finished { cycle: self.number, generation };
         self.sweep = catalog.transact(|tx| finish(tx, finished, bounds)).await?;
+        if let Some(sweep) = &self.sweep {
+            let is_all_found = confirmed && folded.pages == 0;
+            self.accounted_below = accounted_below(sweep, is_all_found, first_floors);
+        }
         if confirmed {
             note_holes(&site, None).await?;
         } else if count == 0 {
@@ -180,9 +207,10 @@ impl Cycle {
     }
 
     /// Marks everything below the pins, in rounds. Any failure here ends the cycle.
-    async fn walk(&mut self, plan: &Plan, pins: &Pins, reach: Reach) -> Result<(), Error> {
+    async fn walk(&mut self, plan: &Plan, pins: &Pins, reach: Reach) -> Result<Walked, Error> {
+        let mut all = Walked::default();
         if pins.is_empty() {
-            return Ok(());
+            return Ok(all);
         }
         let tops = (0..)
             .zip(pins)
@@ -195,20 +223,22 @@ impl Cycle {
             delivered.map_err(|fault| Error::Unavailable(fault.to_string()))?;
         }
         let request = Walk { cycle: self.number, plan: plan.clone(), reach };
+        let key = |pin: u32| pins.get(pin as usize).map(|(key, _)| key.clone()).unwrap_or_default();
         // In a round where nobody walks, nobody delivers either, so nothing is left waiting.
         loop {
-            let before = self.report.pages_marked;
+            let before = all.pages;
             for (answer, peer) in self.ask_all(&request).await.into_iter().zip(&self.nodes) {
-                self.report.pages_marked += answer.map_err(|fault| match fault {
-                    Fault::DamagedMap { pin, cause } => {
-                        let pin = pins.get(pin as usize).map(|(key, _)| key.clone());
-                        Error::DamagedMap { pin: pin.unwrap_or_default(), cause }
-                    }
+                let walked = answer.map_err(|fault| match fault {
+                    Fault::DamagedMap { pin, cause } => Error::DamagedMap { pin: key(pin), cause },
+                    Fault::Unknown { pin, unheard } => Error::UnknownMap { pin: key(pin), unheard },
                     fault => Error::Node { node: peer.name.clone(), cause: fault.to_string() },
                 })?;
+                all.pages += walked.pages;
+                all.were_some_absent |= walked.were_some_absent;
             }
-            if self.report.pages_marked == before {
-                return Ok(());
+            if all.pages == before {
+                self.report.pages_marked += all.pages;
+                return Ok(all);
             }
         }
     }
@@ -282,13 +312,16 @@ async fn list(site: &Site) -> Result<Listing, CatalogError> {
         let (mut whole, mut arriving) = (Pins::new(), Pins::new());
         let sort = |key, pin: Pin| {
             let is_arriving = pin.covered_by.as_ref().is_some_and(|id| open.contains(id));
-            let tops = pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+            let tops = pin.tops().collect();
             if is_arriving { &mut arriving } else { &mut whole }.push((key, tops));
             ControlFlow::Continue(())
         };
         tx.scan("", sort).await?;
+        let first_floors = holds.iter().map(|(_, hold)| hold.floor).collect();
+        let mut transfers = holds.iter().map(|(_, hold)| hold).filter(|hold| !hold.expires());
+        let are_transfers_held = transfers.all(|hold| !hold.overtaken && hold.renewed.is_none());
         holds.retain(|(_, hold)| !hold.overtaken);
-        Ok(Listing { whole, arriving, holds })
+        Ok(Listing { whole, arriving, holds, are_transfers_held, first_floors })
     };
     site.catalog().transact(read).await
 }

@@ -58,6 +58,11 @@ pub enum Error {
     )]
     DamagedMap { pin: String, cause: String },
     #[error(
+        "nothing was collected, because a page of `{pin}` may be on {unheard}; start or mend each, \
+         or remove it if it is lost"
+    )]
+    UnknownMap { pin: String, unheard: tree::Unheard },
+    #[error(
         "nothing was collected, because {node} has chunks stamped {stamp} and the catalog is only \
          at generation {generation}; restore the catalog from a backup, or remove that node if its disk is \
          another site's"

@@ -72,6 +72,19 @@ pub fn is_old(first_floor: u64, generation: u64) -> bool {
     first_floor + 2 < generation
 }
 
+/// Every needed chunk that was stored under this generation has been found, so an older stretch of a
+/// log that cannot be read holds nothing but garbage and spare copies.
+///
+/// `is_all_found` says that the cycle found every chunk of the whole pins, and that no arriving disk has
+/// been written to. `first_floors` are those of the open holds, overtaken or not.
+pub fn accounted_below(
+    sweep: &Sweep,
+    is_all_found: bool,
+    first_floors: impl IntoIterator<Item = u64>,
+) -> u64 {
+    if is_all_found { first_floors.into_iter().fold(sweep.below, u64::min) } else { 0 }
+}
+
 impl History {
     pub fn cycles(&self) -> Vec<u64> {
         self.finished.iter().map(|finished| finished.cycle).collect()

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::Role;
-use format::{Fingerprint, Name};
+use format::Fingerprint;
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 use site::Site;
@@ -31,6 +30,9 @@ pub enum Fault {
     /// `pin` is a position in the coordinator's list.
     #[error("{cause}")]
     DamagedMap { pin: u32, cause: String },
+    /// What lies below the page cannot be marked.
+    #[error("a page of a map may be on {unheard}")]
+    Unknown { pin: u32, unheard: tree::Unheard },
     #[error("{0}")]
     Unreachable(String),
 }
@@ -65,9 +67,20 @@ pub enum Reach {
     #[default]
     Whole,
     /// Whatever is here must be kept, but none of it is missed or resealed.
-    Arriving,
-    /// As `Arriving`, but a page that the walk of `Arriving` did not meet may be this site's own.
+    Sent,
+    /// As `Sent`, but holds still keep all that has arrived, so a page may be passed over unproven.
+    Held,
+    /// As `Sent`, but a page that the walk of the sources' maps did not meet may be this site's own.
     Folded,
+    /// As `Folded`, once the sources' maps have all arrived. No page can be on its way.
+    Own,
+}
+
+/// The pages that a node has walked in one round.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Walked {
+    pub pages: u64,
+    pub were_some_absent: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -89,13 +102,6 @@ pub struct Walk {
     pub plan: Plan,
 }
 
-/// Whether the node had caught up from every other owner when it joined the cycle. If not, it may
-/// be on an old disk.
-#[derive(Serialize, Deserialize)]
-pub struct WasCaughtUp {
-    pub cycle: u64,
-}
-
 /// Makes the marks durable.
 #[derive(Serialize, Deserialize)]
 pub struct Save {
@@ -111,27 +117,20 @@ pub struct Reseal {
     pub below: u64,
 }
 
-/// Asks which of these pages the node has by now. None if it may have lost one that it lacks.
-#[derive(Serialize, Deserialize)]
-pub struct StandsBy {
-    pub cycle: u64,
-    pub denied: Vec<Fingerprint>,
-}
-
 /// Sweeps if told to, and leaves the cycle.
 #[derive(Serialize, Deserialize)]
 pub struct End {
     pub cycle: u64,
     pub sweep: Option<Sweep>,
+    /// See [`crate::rules::accounted_below`].
+    pub accounted_below: u64,
 }
 
 rpc::method!(RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>);
 rpc::method!(Ping, "collect.ping.v1" -> ());
 rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
-rpc::method!(Walk, "collect.walk.v2" -> Result<u64, Fault>);
-rpc::method!(WasCaughtUp, "collect.was-caught-up.v1" -> Result<bool, Fault>);
-rpc::method!(StandsBy, "collect.stands-by.v1" -> Result<Option<Vec<Fingerprint>>, Fault>);
+rpc::method!(Walk, "collect.walk.v2" -> Result<Walked, Fault>);
 rpc::method!(Save, "collect.save.v1" -> Result<Missing, Fault>);
 rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
 rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);
@@ -167,32 +166,6 @@ pub async fn require_up(site: &Site, peer: &Peer) -> Result<(), Fault> {
     let up = members.wait_for(|members| members.is_up(&peer.name));
     let up = tokio::time::timeout(PING_EVERY, up).await.map(drop);
     up.map_err(|_| Fault::Unreachable(format!("{} is down", peer.name)))
-}
-
-pub async fn require_every_node(site: &Site) -> Result<(), Fault> {
-    let health = site.health().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
-    let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
-    match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
-        Some(node) => Err(may_have_a_page(&node.name)),
-        None => Ok(()),
-    }
-}
-
-/// Any member of the layout may have been a stand-in under an earlier one.
-pub async fn require_members_up(site: &Site) -> Result<(), Fault> {
-    let layout = site.layout().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
-    let members = site.catalog().members().borrow().clone();
-    for node in layout.members().iter().filter_map(|member| members.get(&member.name)) {
-        require_up(site, &node.peer()).await.map_err(|_| may_have_a_page(&node.name))?;
-    }
-    Ok(())
-}
-
-fn may_have_a_page(node: &Name) -> Fault {
-    Fault::Unreachable(format!(
-        "a page of an arriving flock may be on {node}, which is down or catching up; \
-         start it, or remove it if it is lost"
-    ))
 }
 
 /// Sends each node of the plan its parcel, unless that is empty.

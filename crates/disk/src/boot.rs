@@ -13,6 +13,7 @@ use format::profile::{Counter, Profile, Recorder};
 use format::{BLOCK_BYTES, Root};
 use link::Guide;
 use rangemap::RangeSet;
+use site::Lookup;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
@@ -191,10 +192,17 @@ impl Attached {
         let mut backoff = Backoff::default();
         loop {
             let Some(profile) = self.state.lock().profile else { return Profile::default() };
-            match load(&self.ahead().0, profile).await {
+            let error = match read(&self.ahead().0, profile).await {
                 Ok(profile) => return profile,
-                Err(error) => backoff.after(&self.lease.disk, "reading a profile", &error).await,
+                Err(error) => error,
+            };
+            // The next recording replaces it, which takes proof that it is lost.
+            if let ReadError::Missing(chunk) = error
+                && let Ok([Lookup::Absent(_)]) = self.shared.site.look_up(&[chunk]).await.as_deref()
+            {
+                return Profile::default();
             }
+            backoff.after(&self.lease.disk, "reading a profile", &error.into()).await;
         }
     }
 
@@ -242,17 +250,22 @@ impl Attached {
     }
 }
 
-/// A profile that is lost or cannot be understood is as good as none.
+/// For a guess at what a guest will read. A profile that is not found is as good as none.
 pub(crate) async fn load(source: &dyn ChunkSource, blob: Root) -> Result<Profile, DiskError> {
+    match read(source, blob).await {
+        Err(error) if error.absent().is_some() => Ok(Profile::default()),
+        read => Ok(read?),
+    }
+}
+
+/// One that cannot be understood is empty.
+async fn read(source: &dyn ChunkSource, blob: Root) -> Result<Profile, ReadError> {
     if blob.size > Profile::ENCODED_BYTES_MAX {
         return Ok(Profile::default());
     }
     match tree::read_blob(source, blob).await {
-        Ok(bytes) => Ok(Profile::decode(&bytes).unwrap_or_default()),
-        Err(ReadError::Malformed(_) | ReadError::Missing(_) | ReadError::Unfound { .. }) => {
-            Ok(Profile::default())
-        }
-        Err(error) => Err(error.into()),
+        Err(ReadError::Malformed(_)) => Ok(Profile::default()),
+        read => Ok(Profile::decode(&read?).unwrap_or_default()),
     }
 }
 

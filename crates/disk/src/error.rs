@@ -31,12 +31,12 @@ pub enum DiskError {
     Damaged(String),
     /// No node has a chunk. Retrying helps only once one has come back, or the chunk is mended.
     #[error("{0}")]
-    Missing(String),
+    Missing(ReadError),
     /// As `Missing`, but a node that is silent may have the chunk, so no write may be given up for it.
     #[error("{0}")]
-    Unfound(String),
-    /// A fence needs a chunk that was collected after the catalog's backup, unless a node that was
-    /// given up has it. Nothing should wait for that node, and no write may be given up.
+    Unfound(ReadError),
+    /// A fence needs a chunk whose absence is not proven. Nothing should wait for it, and no write
+    /// may be given up.
     #[error("{0}")]
     Doubtful(String),
 }
@@ -60,8 +60,8 @@ impl From<ReadError> for DiskError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Malformed(_) => Self::Damaged(error.to_string()),
-            ReadError::Missing(_) => Self::Missing(error.to_string()),
-            ReadError::Unfound { .. } => Self::Unfound(error.to_string()),
+            ReadError::Missing(_) => Self::Missing(error),
+            ReadError::Unfound { .. } => Self::Unfound(error),
             ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
         }
     }

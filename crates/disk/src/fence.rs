@@ -1,9 +1,10 @@
 //! Taking a disk away from its writer, alive or dead, and settling its journal into its root.
 
+use format::Fingerprint;
 use futures::FutureExt;
 use link::Link;
-use site::{Hold, Site};
-use tree::ReadError;
+use site::{Hold, Lookup, Proof, Site};
+use tree::{ReadError, Why};
 
 use crate::disks::{Need, Shared};
 use crate::draft::Draft;
@@ -112,42 +113,35 @@ async fn settle(
         Ok((root, end))
     };
     let doubt = || shared.site.doubt(parent.root.top.map(|top| top.page));
-    let is_doubtful = |cause: &str| {
-        parent.may_be_collected && parent.arriving.is_none() && cause.contains(ReadError::GIVEN_UP)
-    };
-    let is_final = |error: &DiskError| match error {
-        DiskError::Missing(_) => true,
-        DiskError::Unfound(cause) => is_doubtful(cause),
-        _ => false,
-    };
-    let unfoldable = |holes: &[DiskError]| {
-        let hole = holes.iter().max_by_key(|hole| matches!(hole, DiskError::Unfound(_)))?;
+    let unfoldable = |holes: &[Lack]| {
+        let hole = holes.iter().max_by_key(|hole| matches!(hole, Lack::OutOfReach(_)))?;
         doubt();
         Some(explain(id, hole, !entries.is_empty()))
     };
     let (mut folded, mut holes) = (fold(empty.pending(&entries)?).await, Vec::new());
-    if let Some(error) = folded.as_ref().err().cloned().filter(is_final) {
-        holes.push(error);
+    if let Some(lack) = lack_behind(&shared.site, &parent, folded.as_ref().err()).await? {
+        holes.push(lack);
         let mut pending = empty.pending(&entries)?;
-        for (block, error) in pending.unreadable(reader).await {
-            let error = DiskError::from(error);
-            if is_final(&error) {
-                pending.leave_out(&block);
-                holes.push(error);
+        let unreadable = pending.unreadable(reader).await.into_iter();
+        let (blocks, chunks): (Vec<_>, Vec<_>) =
+            unreadable.filter_map(|(block, error)| Some((block, error.absent()?))).unzip();
+        let lookups = shared.site.look_up(&chunks).await?;
+        for ((block, chunk), lookup) in blocks.iter().zip(chunks).zip(lookups) {
+            if let Some(lack) = Lack::of(&parent, chunk, lookup) {
+                pending.leave_out(block);
+                holes.push(lack);
             }
         }
         folded = fold(pending).await;
+        if let Some(lack) = lack_behind(&shared.site, &parent, folded.as_ref().err()).await? {
+            holes.push(lack);
+            return Err(unfoldable(&holes).expect("there is a hole"));
+        }
     }
     if matches!(folded, Err(DiskError::Unfound(_))) && parent.arriving.is_none() {
         doubt();
     }
-    let (root, end) = match folded {
-        Err(error) if is_final(&error) => {
-            holes.push(error.clone());
-            return Err(unfoldable(&holes).unwrap_or(error));
-        }
-        folded => folded?,
-    };
+    let (root, end) = folded?;
 
     let (lease, is_whole) = (&lease, holes.is_empty());
     let commit = |tx| async move {
@@ -181,17 +175,53 @@ async fn settle(
     Ok(state)
 }
 
-fn explain(id: &str, hole: &DiskError, has_writes: bool) -> DiskError {
-    let over = |what| {
+/// A chunk that a fence does not wait for.
+enum Lack {
+    /// The writes that need it may be given up.
+    Lost(Proof),
+    /// They must be kept.
+    OutOfReach(ReadError),
+}
+
+impl Lack {
+    /// None while a node that was due to have the chunk is away, since the operator can start or remove
+    /// that. A disk from a backup does not wait for one that was given up: its chunks may have been collected.
+    fn of(disk: &DiskRecord, id: Fingerprint, lookup: Lookup) -> Option<Self> {
+        match lookup {
+            Lookup::Absent(proof) => Some(Self::Lost(proof)),
+            Lookup::Present => None,
+            Lookup::Unknown(nodes) if nodes.has(Why::OwnerSilent) => None,
+            Lookup::Unknown(nodes) if nodes.has(Why::GivenUp) && !disk.may_be_collected => None,
+            Lookup::Unknown(unheard) => Some(Self::OutOfReach(ReadError::Unfound { id, unheard })),
+        }
+    }
+}
+
+async fn lack_behind(
+    site: &Site,
+    disk: &DiskRecord,
+    error: Option<&DiskError>,
+) -> Result<Option<Lack>, DiskError> {
+    let chunk = match error {
+        Some(DiskError::Missing(error)) => error.absent(),
+        // An arriving disk's source can send it again.
+        Some(DiskError::Unfound(error)) if disk.arriving.is_none() => error.absent(),
+        _ => None,
+    };
+    let lookup = site.look_up(chunk.as_slice()).await?.pop();
+    Ok(chunk.zip(lookup).and_then(|(chunk, lookup)| Lack::of(disk, chunk, lookup)))
+}
+
+fn explain(id: &str, hole: &Lack, has_writes: bool) -> DiskError {
+    let over = |what, cause: &ReadError| {
         format!(
-            "the last writes to disk {id} lie over data that {what} ({hole}); `stop` the flock \
+            "the last writes to disk {id} lie over data that is {what} ({cause}); `stop` the flock \
              again once that is mended, or `restore` a snapshot"
         )
     };
-    let doubt = "may have been collected after the catalog's backup";
     match hole {
-        DiskError::Unfound(_) if has_writes => DiskError::Doubtful(over(doubt)),
-        DiskError::Unfound(_) => DiskError::Damaged(over(doubt)),
-        _ => DiskError::Damaged(over("is lost")),
+        Lack::Lost(proof) => DiskError::Damaged(over("lost", &ReadError::Missing(proof.chunk()))),
+        Lack::OutOfReach(cause) if has_writes => DiskError::Doubtful(over("out of reach", cause)),
+        Lack::OutOfReach(cause) => DiskError::Damaged(over("out of reach", cause)),
     }
 }

@@ -20,6 +20,7 @@ use site::{Damage, Doubt, Generation, Hold, Loss, Reprieve};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::commands::verify::Broken;
 use crate::flocks::heir;
 use crate::records::{Flock, Key, random_id};
 use crate::{Description, Error, Flocks, Result};
@@ -319,7 +320,7 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
         let states = states(flocks, &flock.key.path()).await?;
         let mut roots: Vec<_> = states.iter().flat_map(|state| state.1.clone()).collect();
         roots.retain(|root| root.top.is_some_and(|top| doubted.contains(&top.page)));
-        let (broken, lost) = match flocks.broken_and_lost(roots.clone()).await {
+        let survey = match flocks.survey_maps(&roots).await {
             Ok(found) => found,
             Err(error) => {
                 let (path, damage) = (flock.key.path(), Damage::default());
@@ -328,6 +329,8 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
                 continue;
             }
         };
+        let broken = survey.among(roots);
+        let lost = Vec::from_iter(broken.iter().copied().filter(|root| survey.has_lost(root)));
         let lost = lacking(&states, &lost);
         for name in lacking(&states, &broken) {
             let (key, finding) = (&flock.key, Finding::of(true, lost.contains(&name)));
@@ -422,8 +425,10 @@ enum Profiles {
 async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
     flocks.transact(|tx| async move { PassedOver::note(&tx, path).await }).await?;
     let before = states(flocks, path).await?;
-    let (mut broken, mut lost) =
-        flocks.broken_and_lost(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
+    let roots = Vec::from_iter(before.iter().flat_map(|state| state.1.clone()));
+    let survey = &flocks.survey_maps(&roots).await?;
+    let mut broken = survey.among(roots);
+    let mut lost = Vec::from_iter(broken.iter().copied().filter(|root| survey.has_lost(root)));
     let present = before.iter().find(|state| state.0.is_none());
     if present.is_some_and(|state| state.1.iter().all(|root| !broken.contains(root))) {
         flocks.transact(|tx| async move { note_whole_disks(&tx, path).await }).await?;
@@ -434,19 +439,21 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
     let mut damage = Damage::default();
     let mut needed = HashSet::new();
     for name in lacking(&before, &broken) {
-        let broken = &broken;
         let mut left = flocks
-            .transact(|tx| async move { drop_profiles(&tx, path, name, broken, profiles).await })
+            .transact(|tx| async move { drop_profiles(&tx, path, name, survey, profiles).await })
             .await?;
         needed.extend(left.roots());
         left.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|image| image.profile = None);
         let has_any = |roots: &[Root]| left.roots().iter().any(|root| roots.contains(root));
-        mark(&mut damage, name, Finding::of(has_any(broken), has_any(&lost)));
+        mark(&mut damage, name, Finding::of(has_any(&broken), has_any(&lost)));
     }
     broken.retain(|root| needed.contains(root));
     broken.sort_by_cached_key(|root| !lost.contains(root));
     damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
     damage.roots_proven = damage.roots.iter().filter(|root| lost.contains(root)).count();
+    if damage.roots_proven < damage.roots.len() {
+        damage.may_be_on.clone_from(&survey.may_be_on);
+    }
     if damage.present_state {
         damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
     }
@@ -465,13 +472,13 @@ async fn note_whole_disks(tx: &Txn, path: &str) -> Result<()> {
     Ok(())
 }
 
-/// Takes `broken` boot profiles out of a snapshot, or else the present state. They are only hints,
-/// and no import could bring one back. Returns what is left.
+/// Takes boot profiles that are proven lost out of a snapshot, or else the present state. They are only
+/// hints, and no import could bring one back. Returns what is left.
 async fn drop_profiles(
     tx: &Txn,
     path: &str,
     name: Option<&Name>,
-    broken: &[Root],
+    survey: &Broken,
     profiles: Profiles,
 ) -> Result<Description> {
     let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(Description::default()) };
@@ -487,7 +494,7 @@ async fn drop_profiles(
     let mut kept = known.clone();
     for vm in &mut kept.vms {
         for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
-            if image.profile.take_if(|profile| broken.contains(profile)).is_some()
+            if image.profile.take_if(|profile| survey.has_lost(profile)).is_some()
                 && let Some(disks) = flock.disks.as_ref().filter(|_| name.is_none())
             {
                 disk::DiskState::forget_profile(tx, &disks.id_of(&vm.spec.name, &disk.name))
@@ -546,8 +553,8 @@ async fn fetch(
     Ok(())
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Finding {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Finding {
     Whole,
     /// See [`Damage::out_of_reach`].
     OutOfReach,
@@ -587,7 +594,12 @@ pub async fn note(
     save(tx, &key.path(), &damage).await
 }
 
-async fn note_lack(tx: &Txn, key: &Key, snapshot: Option<&Name>, finding: Finding) -> Result<()> {
+pub async fn note_lack(
+    tx: &Txn,
+    key: &Key,
+    snapshot: Option<&Name>,
+    finding: Finding,
+) -> Result<()> {
     let known = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
     let mut damage = known.clone();
     mark(&mut damage, snapshot, finding);
@@ -631,8 +643,8 @@ pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> 
     let is_unexamined = !damage.lists(snapshot) && !damage.out_of_reach.is_empty();
     if is_unexamined || damage.is_out_of_reach(snapshot) {
         return Err(Error::Conflict(format!(
-            "{what} lacks chunks that may be on a storage node that was given up; mend it as \
-             `status` says, or send another snapshot"
+            "{what} lacks chunks that may be on a storage node that was given up or gives read errors; \
+             mend it as `status` says, or send another snapshot"
         )));
     }
     Err(Error::Conflict(format!(

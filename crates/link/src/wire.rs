@@ -145,8 +145,10 @@ pub enum Refusal {
 /// Whether a transfer's stall has this cause: every node that its source has not given up lacks a
 /// chunk. Only the text of a cause crosses the link.
 pub fn is_lack_at_source(cause: &str) -> bool {
+    let mut remarks =
+        [tree::Why::GivenUp, tree::Why::ReadErrors].into_iter().flat_map(tree::Why::remark);
     cause.contains("at the source, no good copy of chunk")
-        || (cause.contains("at the source, chunk") && cause.contains(tree::ReadError::GIVEN_UP))
+        || (cause.contains("at the source, chunk") && remarks.any(|it| cause.contains(it)))
 }
 
 impl From<Refusal> for LinkError {
@@ -295,7 +297,8 @@ mod tests {
         assert!(is_lack_at_source(&cause(missing)));
         let (id, given_up) = (Fingerprint::of_data(b"lost"), ["s1".parse().unwrap()].into());
         assert!(is_lack_at_source(&cause(ReadError::missing_unless_on(id, &given_up))));
-        assert!(!is_lack_at_source(&cause(ReadError::Unfound { id, unheard: "s1".into() })));
+        let unheard = [("s1".parse().unwrap(), tree::Why::OwnerSilent)].into_iter().collect();
+        assert!(!is_lack_at_source(&cause(ReadError::Unfound { id, unheard })));
         assert!(!is_lack_at_source(&cause(ReadError::Unavailable("node s1 is silent".into()))));
     }
 }

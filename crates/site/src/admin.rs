@@ -3,8 +3,8 @@
 use catalog::{CatalogError, Node, NodeState, Role, Txn};
 use format::Name;
 
-use crate::Site;
 use crate::layout::{COPIES, Layout};
+use crate::{Site, leaving};
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -18,7 +18,7 @@ pub enum AdminError {
 }
 
 impl Site {
-    /// Starts moving the node's data to the others. It is done when [`crate::NodeHealth::partitions`] is zero.
+    /// Starts moving the node's data to the others. It is done when [`crate::Health::rebalancing`] is false.
     pub async fn drain(&self, name: &Name) -> Result<(), AdminError> {
         let overfilled = &self.overfilled_by_draining(name).await?;
         let drain = |tx: Txn| async move {
@@ -77,7 +77,8 @@ impl Site {
         self.catalog().transact(set).await
     }
 
-    /// Forgets a node that has been drained or replaced. With `force` it forgets one that still owns
+    /// Forgets a node that has been drained, or whose chunks are all found on others.
+    /// With `force` it forgets one that still owns
     /// partitions or votes: its copies stop counting at once, and are made again from the others.
     ///
     /// Only a link node can admit a node, so one of `working_links`, which are known to serve as
@@ -90,15 +91,26 @@ impl Site {
     ) -> Result<(), AdminError> {
         let votes =
             !force && self.catalog().ask_voters().await?.iter().any(|one| one.name == *name);
-        // A drain that began or ended while the node was down has moved nothing off it.
-        let is_empty = !force
-            && self.inspect([name].into_iter(), false).await.values().any(|it| it.chunks == 0);
+        let needs_search = |tx: Txn| async move {
+            let is_out = |layout: Layout| layout.position(name).is_none();
+            Ok::<_, AdminError>(
+                record(&tx, name).await?.has(Role::Storage)
+                    && tx.get(Layout::KEY).await?.is_some_and(is_out)
+                    && !leaving::is_drained(&tx, name).await?,
+            )
+        };
+        let found = &match !force && self.catalog().transact(needs_search).await? {
+            true => Box::pin(self.find_all_pinned()).await,
+            false => None,
+        };
         let remove = |tx: Txn| async move {
             let (nodes, layout) =
                 futures::try_join!(tx.list::<Node>(""), tx.get::<Layout>(Layout::KEY))?;
             let node = record(&tx, name).await?;
             for role in [Role::Catalog, Role::Storage].into_iter().filter(|&role| node.has(role)) {
-                if !nodes.iter().any(|(_, other)| other.name != *name && other.has(role)) {
+                if !nodes.iter().any(|(_, other)| {
+                    other.name != *name && (other.has(role) || other.has(Role::Storage))
+                }) {
                     let role = format!("{role:?}").to_lowercase();
                     return Err(AdminError::Refused(format!(
                         "{name} is the only {role} node; join another first"
@@ -117,13 +129,13 @@ impl Site {
                     "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
-            let is_drained = node.state == NodeState::Draining && is_empty;
-            let is_given_up = node.has(Role::Storage) && !is_drained;
-            if let Some(layout) = layout.filter(|_| !force && is_given_up)
-                && crate::loss::may_need_absentees(&tx, &layout).await?
+            if let Some(layout) = layout.filter(|_| !force && node.has(Role::Storage))
+                && !leaving::is_drained(&tx, name).await?
+                && (!found.as_ref().is_some_and(|found| found.holds_under(&layout))
+                    || crate::loss::may_need_absentees(&tx, &layout).await?)
             {
                 return Err(AdminError::Refused(format!(
-                    "{name} may have the last copies of some chunks; start it, wait until `status` shows no repair or damage, or use --force if it is lost for good"
+                    "{name} may have the last copies of some chunks; start or mend it, wait until `status` shows no repair or damage and no flock is arriving, or use --force if it is lost for good"
                 )));
             }
             if votes {
@@ -132,6 +144,7 @@ impl Site {
                 )));
             }
             crate::loss::note_emptied(&tx, name).await?;
+            tx.delete::<leaving::Departure>(name);
             tx.delete::<Node>(name);
             Ok(())
         };

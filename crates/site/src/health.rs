@@ -215,6 +215,7 @@ impl Site {
         };
         let mut health =
             assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost, &awaited);
+        health.rebalancing |= self.awaits_a_drain(layout.as_ref(), &nodes).await?;
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))

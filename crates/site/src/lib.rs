@@ -10,9 +10,11 @@ mod client;
 mod fill;
 mod health;
 mod layout;
+mod leaving;
 mod loss;
 mod metrics;
 mod plan;
+mod proof;
 mod records;
 mod restored;
 mod spare;
@@ -30,10 +32,10 @@ pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use loss::{Damage, Doubt, Loss};
 pub use plan::Settings;
+pub use proof::{Lookup, Proof};
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
 pub use restored::{Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
-pub use unsettled::Settlement;
 pub use wire::Holder;
 
 /// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.

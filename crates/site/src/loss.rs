@@ -38,6 +38,12 @@ impl Loss {
         Ok(tx.get(Self::KEY).await?.unwrap_or_default())
     }
 
+    /// Whether some flock is known to lack chunks, or has yet to be looked at.
+    pub async fn may_last(tx: &Txn) -> Result<bool, CatalogError> {
+        let (loss, is_damaged) = futures::try_join!(Self::read(tx), has_any::<Damage>(tx))?;
+        Ok(is_damaged || loss.surveyed < loss.floor)
+    }
+
     /// The lowest floor that trusts no seal given out up to generation `g`.
     pub fn floor_after(g: u64) -> u64 {
         g + 1
@@ -67,10 +73,13 @@ pub struct Damage {
     /// The newest snapshot when the present state was found damaged. A later one may be damaged too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_examined: Option<Name>,
-    /// Those of the snapshots, or with None the present state, that lack only chunks which a node that
-    /// was given up may have. They are as unfit for use, but are not known to be lost.
+    /// Those of the snapshots, or with None the present state, that lack only chunks whose absence is
+    /// not proven. They are as unfit for use, but are not known to be lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub out_of_reach: BTreeSet<Option<Name>>,
+    /// The nodes that may have those chunks.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub may_be_on: BTreeSet<Name>,
 }
 
 impl Damage {
@@ -83,7 +92,7 @@ impl Damage {
         self.out_of_reach.contains(&snapshot.cloned())
     }
 
-    /// Whether all that it lacks are boot profiles, which a restore spares until the first `gc`.
+    /// Whether all that it lacks are boot profiles, which stay until they are proven lost.
     pub fn is_of_profiles_only(&self) -> bool {
         self.snapshots.is_empty() && !self.present_state
     }
@@ -133,9 +142,9 @@ pub(crate) async fn note_emptied(tx: &Txn, node: &Name) -> Result<(), CatalogErr
 
 /// Returns the floor of the latest loss, for [`doubt_restarts`].
 pub(crate) async fn note_restart(tx: &Txn, node: &Name) -> Result<u64, CatalogError> {
-    if let Some(layout) = layout_at_stake(tx, node).await? {
+    if layout_at_stake(tx, node).await?.is_some() {
         tx.put(node, &Restarted {});
-        unsettled::note(tx, &layout);
+        unsettled::note(tx);
     }
     Ok(Loss::read(tx).await?.floor)
 }
@@ -178,9 +187,9 @@ pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<
         let kept = new.owners(partition).len();
         kept < QUORUM && kept < old.owners(partition).len()
     };
+    crate::leaving::note_layout(tx, old, new).await?;
     if has_held_data(tx).await? {
-        unsettled::note(tx, old);
-        unsettled::note(tx, new);
+        unsettled::note(tx);
         if Partition::all().any(is_stripped) {
             Loss::record(tx).await?;
         }
@@ -220,9 +229,8 @@ pub(crate) async fn dispensable(
 
 /// Whether a node that the layout has given up may have a chunk that is needed and is nowhere else.
 pub(crate) async fn may_need_absentees(tx: &Txn, layout: &Layout) -> Result<bool, CatalogError> {
-    let (loss, is_damaged) = futures::try_join!(Loss::read(tx), has_any::<Damage>(tx))?;
     let is_short = |partition| layout.owners(partition).len() < layout.next_owners(partition).len();
-    Ok(is_damaged || loss.surveyed < loss.floor || Partition::all().any(is_short))
+    Ok(Loss::may_last(tx).await? || Partition::all().any(is_short))
 }
 
 /// None if the node has nothing to lose, as in a new site, whose nodes all start empty.

@@ -203,6 +203,11 @@ impl Pin {
     pub const HISTORY: &str = "snapshot/";
     /// Starts the keys of transfers' own pins, whose roots are as the source sent them.
     pub const SENT: &str = "arriving/";
+
+    /// The top pages of the maps that it keeps.
+    pub fn tops(&self) -> impl Iterator<Item = format::Fingerprint> {
+        self.roots.iter().filter_map(|root| Some(root.top?.page))
+    }
 }
 
 impl Record for Pin {

@@ -31,5 +31,5 @@ pub fn after_restore(dump: &mut Dump, number_floor: u64) -> Result<(), CatalogEr
     // The floor of the first holds that the restored catalog opens.
     dump.put(Loss::KEY, &Loss { floor: number_floor - 1, ..known });
     dump.put(Reprieve::KEY, &Reprieve {});
-    Ok(())
+    crate::leaving::after_restore(dump)
 }

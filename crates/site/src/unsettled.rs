@@ -15,7 +15,7 @@ use rpc::Backoff;
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
-use crate::layout::{COPIES, Layout};
+use crate::layout::Layout;
 use crate::wire::{HasPassedOn, Report};
 
 const KEY: &str = "copies";
@@ -36,21 +36,20 @@ struct Unsettled {
 }
 
 /// Every owner that had room has each chunk that was confirmed before the last cause.
-pub struct Settlement {
+#[derive(PartialEq)]
+pub(crate) struct Settlement {
     cause: u64,
-    pub(crate) full: Vec<Name>,
-    /// False in a site that has shrunk since.
-    notes_restarts: bool,
+    pub full: Vec<Name>,
 }
 
 impl Settlement {
-    pub fn has_lasted_until(&self, now: Option<&Self>) -> bool {
-        now.is_some_and(|now| now.cause == self.cause)
-    }
-
-    /// Whether [`Site::search_since`] is right even if this node has not caught up.
-    pub fn excuses(&self, node: &Name) -> bool {
-        self.notes_restarts && self.full.contains(node)
+    /// None until every copy has reached its owners since a storage node last started, or the layout
+    /// last changed.
+    pub async fn read(tx: &Txn, layout: &Layout) -> Result<Option<Self>, CatalogError> {
+        let Unsettled { cause, is_over, full } =
+            tx.get(KEY).await?.unwrap_or(Unsettled { cause: 0, is_over: true, full: Vec::new() });
+        // A move that began in an empty site has no record.
+        Ok((is_over && !layout.is_moving()).then_some(Self { cause, full }))
     }
 }
 
@@ -58,16 +57,9 @@ impl Record for Unsettled {
     const TABLE: &str = "unsettled";
 }
 
-/// Takes in that a member of `layout` has started, or that it is beginning or ending.
-pub(crate) fn note(tx: &Txn, layout: &Layout) {
-    if is_noted(layout) {
-        tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false, full: Vec::new() });
-    }
-}
-
-/// With no stand-ins, an owner knows by itself whether it has caught up from every other node.
-fn is_noted(layout: &Layout) -> bool {
-    layout.members.len() > COPIES
+/// Takes in that a member of the layout has started, or that the layout has changed.
+pub(crate) fn note(tx: &Txn) {
+    tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false, full: Vec::new() });
 }
 
 /// The first live storage node says when it is over. Any other could do so as safely.
@@ -135,16 +127,9 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
     site.catalog().transact(end).await
 }
 
+#[cfg(feature = "testing")]
 impl Site {
-    /// None until every copy has reached its owners since a storage node last started, or the layout
-    /// last changed. Unless it lasts throughout [`Site::search_since`], that can miss a chunk
-    /// that a stand-in helped to confirm.
-    pub async fn settlement(&self) -> Result<Option<Settlement>, CatalogError> {
-        let record = self.catalog().get::<Unsettled>(KEY).await?;
-        let Unsettled { cause, is_over, full } =
-            record.unwrap_or(Unsettled { cause: 0, is_over: true, full: Vec::new() });
-        // A move that began in an empty site has no record.
-        let view = self.views().borrow().clone().filter(|view| is_over && !view.layout.is_moving());
-        Ok(view.map(|view| Settlement { cause, full, notes_restarts: is_noted(&view.layout) }))
+    pub async fn has_settled(&self) -> Result<bool, CatalogError> {
+        Ok(self.catalog().get::<Unsettled>(KEY).await?.is_none_or(|record| record.is_over))
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use store::{Digest, Entry};
 
 use crate::layout::Partition;
+use crate::proof::hearing::Word;
 
 /// The version that every partition is at. Acknowledgements add up only if their versions are equal.
 ///
@@ -107,6 +108,8 @@ pub(crate) enum Answer {
         contested: bool,
     },
     Held(Holder),
+    /// The node finds no copy that reads, but one may lie where its disk gives errors.
+    Unreadable,
 }
 
 /// The whole data path: a batch of questions from any number of callers.
@@ -125,6 +128,12 @@ rpc::method!(Ask, "site.ask.v1" -> (Version, Vec<Answer>));
 pub(crate) struct AskClaiming(pub Ask);
 
 rpc::method!(AskClaiming, "site.ask.v2" -> (Version, Vec<Answer>));
+
+/// Asks any storage node for its word on up to [`ENTRIES_MAX`] chunks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Testify(pub Vec<Fingerprint>);
+
+rpc::method!(Testify, "site.testify.v1" -> Vec<Word>);
 
 /// Starts catching up: raises the peer's version, and asks which partitions differ from the caller's.
 #[derive(Serialize, Deserialize)]

@@ -62,6 +62,10 @@ impl Gaps {
         self.were_met.load(Relaxed)
     }
 
+    pub fn are_open(&self) -> bool {
+        !self.open.lock().is_empty()
+    }
+
     pub fn packs(&self) -> BTreeSet<u32> {
         self.open.lock().iter().map(|gap| gap.pack).collect()
     }
@@ -98,6 +102,16 @@ impl Node {
         Ok(())
     }
 
+    /// Scrubbing then replaces their packs.
+    pub fn write_off_gaps(&self) -> Result<()> {
+        let _alone = self.compacting.lock();
+        let gaps = self.gaps.open.lock().clone();
+        gaps.into_iter().try_for_each(|gap| {
+            tracing::info!(?gap, "nothing needs a part of the log that cannot be read");
+            self.gaps.forget(gap)
+        })
+    }
+
     /// The records come out of turn, so deletions and seals are left out, and each chunk gets a stamp
     /// as high as any later raise gave it. That only delays collection.
     fn fill(&self, gap: Gap) -> Result<()> {
@@ -128,10 +142,10 @@ impl Node {
         };
         self.packs.scan_to(from, gap.end, note, take)?;
         if !stays {
-            self.gaps.forget(gap)?;
             // The other owners have not been offered these.
             self.lost.lock().overflowed = true;
             self.losses.send_modify(|_| ());
+            self.gaps.forget(gap)?;
         }
         Ok(())
     }

@@ -298,7 +298,12 @@ impl Store {
 
     /// Whether a part of the log is still unread, so that chunks may be here that no look-up finds.
     pub fn has_gaps(&self) -> bool {
-        self.disks.all.iter().any(|node| !node.gaps.packs().is_empty())
+        self.disks.all.iter().any(|node| node.gaps.are_open())
+    }
+
+    /// Gives up whatever the unread parts of the log hold.
+    pub fn write_off_gaps(&self) -> Result<()> {
+        self.disks.all.iter().try_for_each(|node| node.write_off_gaps())
     }
 
     pub fn usage(&self) -> Usage {

@@ -7,6 +7,7 @@ mod memory;
 mod read;
 mod shrink;
 mod store;
+mod unheard;
 mod write;
 
 pub use compare::added_bytes;
@@ -17,4 +18,5 @@ pub use read::{
 };
 pub use shrink::shrink;
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
+pub use unheard::{Unheard, Why};
 pub use write::{build, grow, repatch, update, write_blob, write_span};

@@ -7,8 +7,11 @@ use async_trait::async_trait;
 use format::{Chunk, Fingerprint, Malformed, Name, Page};
 use serde::{Deserialize, Serialize};
 
+use crate::{Unheard, Why};
+
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ReadError {
+    /// Every node that reads ask has denied it. Giving data up takes a proof as well.
     #[error("no good copy of chunk {0} was found; `status` will name what is damaged")]
     Missing(Fingerprint),
     /// Worth retrying. The text names the cause.
@@ -21,17 +24,13 @@ pub enum ReadError {
         "chunk {id} is on no storage node that answers, but may be on {unheard}; start any that \
          is down, or remove it if it is lost"
     )]
-    Unfound { id: Fingerprint, unheard: String },
+    Unfound { id: Fingerprint, unheard: Unheard },
 }
 
 impl ReadError {
-    /// Follows the nodes that [`Self::Unfound`] names, if all of them were given up.
-    pub const GIVEN_UP: &str = " (given up)";
-
     /// For a chunk that every node has denied, but for those that were `given_up`.
     pub fn missing_unless_on(id: Fingerprint, given_up: &BTreeSet<Name>) -> Self {
-        let unheard =
-            Vec::from_iter(given_up.iter().map(Name::as_str)).join(" or ") + Self::GIVEN_UP;
+        let unheard = given_up.iter().map(|name| (name.clone(), Why::GivenUp)).collect();
         if given_up.is_empty() { Self::Missing(id) } else { Self::Unfound { id, unheard } }
     }
 

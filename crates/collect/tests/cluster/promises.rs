@@ -295,13 +295,17 @@ async fn a_node_that_is_down_stops_no_sweep_once_the_site_has_settled_after_a_re
     site.catalog().put(&format!("{}job/0", Pin::SENT), &pin).await.unwrap();
     cluster.stop(3).await;
     cluster.restart(2).await;
-    eventually("the restart is noted", async || site.settlement().await.unwrap().is_none()).await;
+    eventually("the restart is noted", async || !site.has_settled().await.unwrap()).await;
+    // Its hold keeps whatever has arrived, until it is overtaken.
+    cycles(site, 1).await;
+    let hold = site.catalog().get::<HoldRecord>("job").await.unwrap().unwrap();
+    site.catalog().put("job", &HoldRecord { overtaken: true, ..hold }).await.unwrap();
     let error = collect::run_cycle(site).await.unwrap_err().to_string();
     assert!(error.contains("node3"), "{error}");
 
     cluster.restart(3).await;
     cluster.settled().await;
-    eventually("the site settles", async || site.settlement().await.unwrap().is_some()).await;
+    eventually("the site settles", async || site.has_settled().await.unwrap()).await;
     cluster.stop(3).await;
     cycles(site, 1).await;
 }

@@ -34,10 +34,7 @@ impl Flocks {
         if !lost.is_empty() && health.nodes.iter().any(is_away) {
             lost.push("a storage node that is down may have those chunks; start it before you `rm` anything".into());
         }
-        let absentees = &self.site.absentees().all();
-        lost.extend(
-            damage.iter().filter_map(|(flock, it)| describe_out_of_reach(flock, it, absentees)),
-        );
+        lost.extend(damage.iter().filter_map(|(flock, it)| describe_out_of_reach(flock, it)));
         if damage.iter().any(|(_, it)| !it.out_of_reach.is_empty())
             && self.catalog().get::<site::Reprieve>(site::Reprieve::KEY).await?.is_some()
         {
@@ -178,7 +175,8 @@ fn names(flock: &str, damage: &Damage, out_of_reach: bool) -> Vec<String> {
     meant.map(|state| state.map_or(flock.to_owned(), |name| format!("{flock}@{name}"))).collect()
 }
 
-fn describe_out_of_reach(flock: &str, damage: &Damage, nodes: &BTreeSet<Name>) -> Option<String> {
+fn describe_out_of_reach(flock: &str, damage: &Damage) -> Option<String> {
+    let nodes = &damage.may_be_on;
     let names = Some(names(flock, damage, true).join(", ")).filter(|names| !names.is_empty())?;
     if nodes.is_empty() {
         return Some(format!(
@@ -186,8 +184,8 @@ fn describe_out_of_reach(flock: &str, damage: &Damage, nodes: &BTreeSet<Name>) -
         ));
     }
     Some(format!(
-        "{names}: some chunks are out of reach, and may be on {}; start each and wait, or use \
-         `node remove --force` if it is lost for good",
+        "{names}: some chunks are out of reach, and may be on {}; start each or mend its disk, or \
+         use `node remove --force` if it is lost for good",
         Vec::from_iter(nodes.iter().map(Name::as_str)).join(" or ")
     ))
 }

@@ -14,10 +14,12 @@ use format::{BLOCK_BYTES, Extent, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::{Damage, Loss, Site};
+use site::{Damage, Lookup, Loss, Site};
+use tree::{ReadError, Why};
 
 use super::lease::Lease;
 use crate::flocks::heir;
+use crate::mend::Finding;
 use crate::records::{Flock, Key};
 use crate::{Error, Export, Flocks, Result, Verified, mend};
 
@@ -32,30 +34,46 @@ const RENEW_PERIOD: Duration = Duration::from_secs(600);
 #[derive(Clone, Serialize, Deserialize)]
 struct Check {
     pages: Vec<Fingerprint>,
+    depth: Depth,
 }
 
 rpc::method!(Check, "flock.verify.v1" -> Result<Checked>);
 
-/// As [`Check`], from the storage nodes' indexes alone.
-#[derive(Serialize, Deserialize)]
-struct LookUp(Check);
-
-rpc::method!(LookUp, "flock.look-up.v1" -> Result<Checked>);
-
-/// As [`LookUp`], at [`Depth::Presumed`].
-#[derive(Serialize, Deserialize)]
-struct Presume(Check);
-
-rpc::method!(Presume, "flock.presume.v1" -> Result<Checked>);
-
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Depth {
-    /// As `Index`, without waiting for nodes that are too few to have confirmed a chunk.
+    /// As `Index`, without waiting for nodes that are too few to have confirmed a chunk. It proves no loss.
     Presumed,
+    /// From the storage nodes' indexes alone.
     Index,
-    /// As `Index`, passing what a node that was given up may have.
-    Proven,
     Bytes,
+}
+
+/// The maps that lack chunks.
+#[derive(Default)]
+pub(crate) struct Broken {
+    /// Each page that lacks something below it, or is lacking itself.
+    pages: HashMap<Fingerprint, Finding>,
+    /// The nodes that may have what is out of reach.
+    pub may_be_on: BTreeSet<Name>,
+}
+
+impl Broken {
+    fn finding(&self, root: &Root) -> Finding {
+        root.top.and_then(|top| self.pages.get(&top.page).copied()).unwrap_or(Finding::Whole)
+    }
+
+    /// Whether a chunk of the map has been proven absent.
+    pub fn has_lost(&self, root: &Root) -> bool {
+        self.finding(root) == Finding::Lost
+    }
+
+    /// Those of `roots` that lack a chunk, once each.
+    pub fn among(&self, mut roots: Vec<Root>) -> Vec<Root> {
+        roots.retain(|root| self.finding(root) != Finding::Whole);
+        roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
+        roots.dedup();
+        roots
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -65,34 +83,27 @@ struct Checked {
     /// How many pages and chunks have each number of good copies.
     copies: BTreeMap<u8, u64>,
     bytes: u64,
+    may_be_on: BTreeSet<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Found {
     Branch(Vec<Fingerprint>),
-    Whole,
-    Damaged,
+    /// It leads to no other page, or cannot be read.
+    End(Finding),
 }
 
 pub fn serve(flocks: &Flocks, router: &Router) {
     router.handle_with(&flocks.site.bulk(), |site, _, request: Check| async move {
-        check(&site, &request.pages, Depth::Bytes).await
-    });
-    router.handle_with(&flocks.site.bulk(), |site, _, LookUp(request)| async move {
-        check(&site, &request.pages, Depth::Index).await
-    });
-    router.handle_with(&flocks.site.bulk(), |site, _, Presume(request)| async move {
-        check(&site, &request.pages, Depth::Presumed).await
+        check(&site, &request.pages, request.depth).await
     });
 }
 
 async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked> {
     let site = &if depth == Depth::Presumed { site.for_mending() } else { site.clone() };
-    let absentees = site.absentees();
-    let is_excused = |id| depth == Depth::Proven && !absentees.that_may_have(id).is_empty();
     let found = match depth {
         Depth::Bytes => site.find(ids).await?,
-        Depth::Index | Depth::Presumed | Depth::Proven => site.search(ids).await?,
+        Depth::Index | Depth::Presumed => site.search(ids).await?,
     };
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
@@ -102,33 +113,68 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let all: Vec<_> = sizes.keys().copied().collect();
     let (copies, misfits) = match depth {
         Depth::Bytes => count_copies(site, ids, &pages).await?,
-        Depth::Index | Depth::Presumed | Depth::Proven => {
+        Depth::Index | Depth::Presumed => {
             let counts = site.holds(&all).await?.into_iter().map(u8::from);
             (all.into_iter().zip(counts).collect(), HashSet::new())
         }
     };
-    let is_good = |extent: &Extent| {
-        copies[&extent.chunk] > 0 && !misfits.contains(&(extent.chunk, Some(chunk_bytes(extent))))
+    let unread = ids.iter().zip(&found).filter(|(_, chunk)| chunk.is_none()).map(|(id, _)| id);
+    let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
+    let missed = Vec::from_iter(BTreeSet::from_iter(unread.chain(uncounted).copied()));
+    let (lacks, may_be_on) = look_into(site, &missed, depth).await?;
+    let of_extent = |extent: &Extent| match lacks.get(&extent.chunk) {
+        Some(lack) => *lack,
+        None if misfits.contains(&(extent.chunk, Some(chunk_bytes(extent)))) => Finding::Lost,
+        None => Finding::Whole,
     };
-    if depth == Depth::Bytes {
-        let unread = ids.iter().zip(&found).filter(|(_, chunk)| chunk.is_none()).map(|(id, _)| id);
-        let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
-        require_missing(site, &Vec::from_iter(unread.chain(uncounted).copied())).await?;
-    }
-    let passes = |extent: &Extent| is_good(extent) || is_excused(extent.chunk);
     let judge = |(at, page): (usize, Option<Page>)| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
-        Some(page) if page.extents().iter().all(passes) => Found::Whole,
-        None if found[at].is_none() && is_excused(ids[at]) => Found::Whole,
-        _ => Found::Damaged,
+        Some(page) => {
+            Found::End(page.extents().iter().map(of_extent).max().unwrap_or(Finding::Whole))
+        }
+        // One that was read is malformed.
+        None => Found::End(lacks.get(&ids[at]).copied().unwrap_or(Finding::Lost)),
     };
     let mut checked = Checked {
         pages: pages.into_iter().enumerate().map(judge).collect(),
         bytes: sizes.values().sum(),
+        may_be_on,
         ..Checked::default()
     };
     copies.values().for_each(|count| *checked.copies.entry(*count).or_default() += 1);
     Ok(checked)
+}
+
+/// Tells those of the `missed` chunks that are lost from those that are out of reach, and names the nodes
+/// that may have these.
+async fn look_into(
+    site: &Site,
+    missed: &[Fingerprint],
+    depth: Depth,
+) -> Result<(HashMap<Fingerprint, Finding>, BTreeSet<Name>)> {
+    let mut lacks = HashMap::from_iter(missed.iter().map(|&id| (id, Finding::OutOfReach)));
+    let mut may_be_on = BTreeSet::new();
+    match depth {
+        Depth::Presumed => return Ok((lacks, may_be_on)),
+        Depth::Index => {}
+        Depth::Bytes => require_missing(site, missed).await?,
+    }
+    for (&id, lookup) in missed.iter().zip(site.look_up(missed).await?) {
+        match lookup {
+            Lookup::Present => return Err(answered_late()),
+            Lookup::Absent(proof) => _ = lacks.insert(proof.chunk(), Finding::Lost),
+            // It returns or is given up soon, so there is nothing to record yet.
+            Lookup::Unknown(unheard) if depth == Depth::Index && unheard.has(Why::OwnerSilent) => {
+                return Err(ReadError::Unfound { id, unheard }.into());
+            }
+            Lookup::Unknown(unheard) => may_be_on.extend(unheard.0.into_keys()),
+        }
+    }
+    Ok((lacks, may_be_on))
+}
+
+fn answered_late() -> Error {
+    Error::Unavailable("some storage nodes did not answer; verify again".into())
 }
 
 fn chunk_bytes(extent: &Extent) -> u64 {
@@ -174,14 +220,14 @@ async fn require_missing(site: &Site, ids: &[Fingerprint]) -> Result<()> {
     let site = if are_several_down() { site.with_patience(BRIEF_SEARCH) } else { site.clone() };
     match site.search(ids).await {
         Ok(found) if found.iter().all(Option::is_none) => Ok(()),
-        Ok(_) => Err(Error::Unavailable("some storage nodes did not answer; verify again".into())),
+        Ok(_) => Err(answered_late()),
         Err(_) if are_several_down() => Ok(()),
         Err(error) => Err(error.into()),
     }
 }
 
 /// Cuts pages that are in order of place into calls, between places where it can.
-fn calls(level: &[(u64, Fingerprint)]) -> Vec<Check> {
+fn calls(level: &[(u64, Fingerprint)], depth: Depth) -> Vec<Check> {
     let (mut calls, mut places) = (Vec::<Check>::new(), 0);
     for alike in level.chunk_by(|a, b| a.0 == b.0).flat_map(|place| place.chunks(PAGES_PER_CALL)) {
         let pages = alike.iter().map(|(_, page)| *page);
@@ -193,7 +239,7 @@ fn calls(level: &[(u64, Fingerprint)]) -> Vec<Check> {
                 places += 1;
             }
             _ => {
-                calls.push(Check { pages: pages.collect() });
+                calls.push(Check { pages: pages.collect(), depth });
                 places = 1;
             }
         }
@@ -222,11 +268,15 @@ impl Flocks {
         });
         let verify = async {
             let loss = self.catalog().get::<Loss>(Loss::KEY).await?.unwrap_or_default();
-            let mut verified = self.verify_all(flock, &export).await?;
-            if verified.missing > 0 {
-                verified.may_be_on = self.unasked(key, &export).await?;
+            let (mut verified, broken) = self.verify_all(flock, &export).await?;
+            let finding = broken.pages.values().copied().max().unwrap_or(Finding::Whole);
+            if finding == Finding::OutOfReach && !self.is_known_lost(key, &export).await? {
+                verified.may_be_on = broken.may_be_on.iter().map(Name::to_string).collect();
             }
-            self.note_verified(key, &export, verified.ok, loss).await.map(|()| verified)
+            if verified.ok || finding != Finding::Whole {
+                self.note_verified(key, &export, finding, loss).await?;
+            }
+            Ok(verified)
         };
         let verified = verify.await;
         drop(walking);
@@ -234,21 +284,22 @@ impl Flocks {
         verified
     }
 
-    /// The storage nodes that are down or given up, unless the state is known to have lost a chunk.
-    async fn unasked(&self, key: &Key, export: &Export) -> Result<Vec<String>> {
+    /// A node that is silent now may have denied the chunk earlier.
+    async fn is_known_lost(&self, key: &Key, export: &Export) -> Result<bool> {
         let damage = self.catalog().get::<Damage>(&key.path()).await?.unwrap_or_default();
-        let (members, state) = (self.members(), Name::new(&export.snapshot).ok());
-        if damage.lists(state.as_ref()) && !damage.is_out_of_reach(state.as_ref()) {
-            return Ok(Vec::new());
-        }
-        let mut names = self.site.absentees().all();
-        let stores = members.with_role(Role::Storage).map(|node| node.name.clone());
-        names.extend(stores.filter(|name| !members.is_up(name)));
-        Ok(names.iter().map(Name::to_string).collect())
+        let state = Name::new(&export.snapshot).ok();
+        Ok(damage.lists(state.as_ref()) && !damage.is_out_of_reach(state.as_ref()))
     }
 
     /// Records what a walk found, as far as that still holds. `loss` is from before it began.
-    async fn note_verified(&self, key: &Key, export: &Export, ok: bool, loss: Loss) -> Result<()> {
+    async fn note_verified(
+        &self,
+        key: &Key,
+        export: &Export,
+        finding: Finding,
+        loss: Loss,
+    ) -> Result<()> {
+        let ok = finding == Finding::Whole;
         let (members, snapshot) = (self.members(), &Name::new(&export.snapshot).ok());
         // With a node down, a chunk that has no copy within reach need not be lost.
         let are_all_up = members.with_role(Role::Storage).all(|node| members.is_up(&node.name));
@@ -276,12 +327,15 @@ impl Flocks {
                     return if ok { Ok(()) } else { Ok(Loss::record(&tx).await?) };
                 }
             }
-            mend::note(&tx, key, snapshot.as_ref(), &export.description, ok).await
+            match ok {
+                true => mend::note(&tx, key, snapshot.as_ref(), &export.description, true).await,
+                false => mend::note_lack(&tx, key, snapshot.as_ref(), finding).await,
+            }
         })
         .await
     }
 
-    async fn verify_all(&self, flock: &Name, export: &Export) -> Result<Verified> {
+    async fn verify_all(&self, flock: &Name, export: &Export) -> Result<(Verified, Broken)> {
         let mut report = Verified {
             flock: flock.to_string(),
             snapshot: export.snapshot.clone(),
@@ -302,46 +356,30 @@ impl Flocks {
                 named.filter_map(|(name, root)| Some((format!("{}/{name}", spec.name), root?))),
             );
         }
-        let tops = roots.iter().filter_map(|(_, root)| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, Depth::Bytes, &mut report).await?;
-        roots.retain(|(_, root)| root.top.is_some_and(|top| damaged.contains(&top.page)));
+        let all = Vec::from_iter(roots.iter().map(|(_, root)| *root));
+        let broken = self.walk_maps(&all, Depth::Bytes, &mut report).await?;
+        roots.retain(|(_, root)| broken.finding(root) != Finding::Whole);
         report.damaged = roots.into_iter().map(|(name, _)| name).collect();
         report.chunks = report.copies.iter().sum();
         report.missing = report.copies.first().copied().unwrap_or(0);
         report.copies_min = report.copies.iter().position(|count| *count > 0).unwrap_or(0) as u8;
         report.ok = report.damaged.is_empty() && report.missing == 0;
-        Ok(report)
+        Ok((report, broken))
     }
 
     /// Those of `roots` that lack a chunk, by the storage nodes' indexes. No data is read.
     pub(crate) async fn broken(&self, roots: Vec<Root>) -> Result<Vec<Root>> {
-        self.broken_at(roots, Depth::Index).await
+        Ok(self.survey_maps(&roots).await?.among(roots))
     }
 
     /// As [`Self::broken`], but a node that is down may have the chunk. Enough to fetch it again.
     pub(crate) async fn presumed_broken(&self, roots: Vec<Root>) -> Result<Vec<Root>> {
-        self.broken_at(roots, Depth::Presumed).await
+        Ok(self.walk_maps(&roots, Depth::Presumed, &mut Verified::default()).await?.among(roots))
     }
 
-    /// As [`Self::broken`], and then those of them that lack a chunk which no node that was given up
-    /// can have either.
-    pub(crate) async fn broken_and_lost(&self, roots: Vec<Root>) -> Result<(Vec<Root>, Vec<Root>)> {
-        let absentees = self.site.absentees();
-        let broken = self.broken(roots).await?;
-        let lost = match absentees.all().is_empty() {
-            true => broken.clone(),
-            false => self.broken_at(broken.clone(), Depth::Proven).await?,
-        };
-        Ok((broken, lost))
-    }
-
-    async fn broken_at(&self, mut roots: Vec<Root>, depth: Depth) -> Result<Vec<Root>> {
-        roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
-        roots.dedup();
-        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, depth, &mut Verified::default()).await?;
-        roots.retain(|root| root.top.is_some_and(|top| damaged.contains(&top.page)));
-        Ok(roots)
+    /// As [`Self::broken`], and also tells what is lost from what is out of reach.
+    pub(crate) async fn survey_maps(&self, roots: &[Root]) -> Result<Broken> {
+        self.walk_maps(roots, Depth::Index, &mut Verified::default()).await
     }
 
     /// The pages and chunks below `roots` that are presumed lost, as far as the maps can be read.
@@ -355,9 +393,11 @@ impl Flocks {
 
     /// The pages of these maps that are presumed absent or to lack something below them, in batches.
     pub(crate) async fn incomplete_pages(&self, roots: &[Root]) -> Result<Vec<Vec<Fingerprint>>> {
-        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, Depth::Presumed, &mut Verified::default()).await?;
-        Ok(Vec::from_iter(damaged).chunks(PAGES_PER_CALL).map(<[_]>::to_vec).collect())
+        let broken = self.walk_maps(roots, Depth::Presumed, &mut Verified::default()).await?;
+        Ok(Vec::from_iter(broken.pages.into_keys())
+            .chunks(PAGES_PER_CALL)
+            .map(<[_]>::to_vec)
+            .collect())
     }
 
     /// Those of a batch of pages, and of their own chunks, that are presumed absent.
@@ -375,26 +415,27 @@ impl Flocks {
         Ok(absent)
     }
 
-    /// The pages that are damaged or have damage below them, among `tops` and their descendants.
-    async fn damaged_pages(
+    async fn walk_maps(
         &self,
-        tops: Vec<Fingerprint>,
+        roots: &[Root],
         depth: Depth,
         report: &mut Verified,
-    ) -> Result<HashSet<Fingerprint>> {
-        let (mut damaged, mut branches) = (HashSet::new(), Vec::new());
+    ) -> Result<Broken> {
+        let tops = roots.iter().filter_map(|root| Some(root.top?.page));
+        let (mut broken, mut branches) = (Broken::default(), Vec::new());
         // A place counts the pages before it and not the holes, which is near enough among clones.
         let mut places = HashMap::new();
-        let mut level: Vec<(u64, Fingerprint)> = tops.into_iter().map(|top| (0, top)).collect();
+        let mut level: Vec<(u64, Fingerprint)> = tops.map(|top| (0, top)).collect();
         while !level.is_empty() {
             level.retain(|&(place, page)| *places.entry(page).or_insert(place) == place);
             level.sort_unstable();
             level.dedup();
             let in_flight = self.members().up_with_role(Role::Link).count().max(1) * CALLS_PER_NODE;
-            let calls = stream::iter(calls(&std::mem::take(&mut level)));
-            let mut replies = calls.map(|call| self.deal(call, depth)).buffer_unordered(in_flight);
+            let calls = stream::iter(calls(&std::mem::take(&mut level), depth));
+            let mut replies = calls.map(|call| self.deal(call)).buffer_unordered(in_flight);
             while let Some((call, checked)) = replies.next().await.transpose()? {
                 report.bytes += checked.bytes;
+                broken.may_be_on.extend(checked.may_be_on);
                 for (copies, count) in checked.copies {
                     report.copies.resize(report.copies.len().max(usize::from(copies) + 1), 0);
                     report.copies[usize::from(copies)] += count;
@@ -405,8 +446,8 @@ impl Flocks {
                             level.extend((places[&page] * FANOUT..).zip(children.iter().copied()));
                             branches.push((page, children));
                         }
-                        Found::Damaged => _ = damaged.insert(page),
-                        Found::Whole => {}
+                        Found::End(Finding::Whole) => {}
+                        Found::End(lack) => _ = broken.pages.insert(page, lack),
                     }
                 }
             }
@@ -414,33 +455,29 @@ impl Flocks {
         }
         // Maps differ in depth, so a branch may have been found after its parent or before it.
         loop {
-            let above = |(_, children): &mut (_, Vec<_>)| {
-                children.iter().any(|child| damaged.contains(child))
-            };
-            let above: Vec<_> = branches.extract_if(.., above).map(|(page, _)| page).collect();
-            if above.is_empty() {
-                return Ok(damaged);
+            let mut has_risen = false;
+            for (page, children) in branches.iter().rev() {
+                let worst = children.iter().filter_map(|child| broken.pages.get(child)).max();
+                if let Some(&worst) = worst {
+                    has_risen |= broken.pages.insert(*page, worst) != Some(worst);
+                }
             }
-            damaged.extend(above);
+            if !has_risen {
+                return Ok(broken);
+            }
         }
     }
 
     /// Has some link node do the check, or this one if that node does not answer.
-    async fn deal(&self, call: Check, depth: Depth) -> Result<(Check, Checked)> {
+    async fn deal(&self, call: Check) -> Result<(Check, Checked)> {
         let peer = heir(&self.members(), &call.pages[0].to_string()).map(|node| node.peer());
-        let reply = match peer.filter(|peer| peer.name != self.me && depth != Depth::Proven) {
-            Some(peer) if depth == Depth::Index => {
-                self.site.endpoint().call(&peer, &LookUp(call.clone()), CALL_TIMEOUT).await.ok()
-            }
-            Some(peer) if depth == Depth::Presumed => {
-                self.site.endpoint().call(&peer, &Presume(call.clone()), CALL_TIMEOUT).await.ok()
-            }
+        let reply = match peer.filter(|peer| peer.name != self.me) {
             Some(peer) => self.site.endpoint().call(&peer, &call, CALL_TIMEOUT).await.ok(),
             None => None,
         };
         let checked = match reply {
             Some(Ok(checked)) => checked,
-            _ => check(&self.site.bulk(), &call.pages, depth).await?,
+            _ => check(&self.site.bulk(), &call.pages, call.depth).await?,
         };
         Ok((call, checked))
     }

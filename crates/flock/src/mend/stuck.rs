@@ -83,10 +83,10 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 async fn certainly_absent(flocks: &Flocks, ids: &[Fingerprint]) -> Result<Vec<Fingerprint>> {
-    let absentees = flocks.site.absentees();
     let held = flocks.site.bulk().holds(ids).await?;
     let absent = ids.iter().zip(held).filter(|(_, is_held)| !is_held).map(|(id, _)| *id);
-    Ok(absent.filter(|id| absentees.that_may_have(*id).is_empty()).collect())
+    let lookups = flocks.site.look_up(&Vec::from_iter(absent)).await?;
+    Ok(lookups.iter().filter_map(|lookup| Some(lookup.proof()?.chunk())).collect())
 }
 
 /// For each transfer that has any, the names of its damaged states and what to tell the operator.

@@ -78,7 +78,8 @@ async fn a_chunk_on_a_node_that_was_given_up_is_lost_only_once_that_is_removed()
     assert_eq!((health.state, health.damaged), (site::State::AtRisk, Vec::new()));
     let told = format!("acme/shop: some chunks are out of reach, and may be on {keeper};");
     assert!(health.problems[0].starts_with(&told), "{:?}", health.problems);
-    let unfound = ReadError::Unfound { id: scene.chunk, unheard: format!("{keeper} (given up)") };
+    let unheard = [(keeper.clone(), tree::Why::GivenUp)].into_iter().collect();
+    let unfound = ReadError::Unfound { id: scene.chunk, unheard };
     assert_eq!(scene.read(scene.chunk).await, Err(unfound));
     let send = |tx| async move { require_undamaged(&tx, &flock("shop").key, None).await };
     assert!(flocks.transact(send).await.unwrap_err().to_string().contains("given up"));

@@ -6,8 +6,8 @@
 //! Where too few holders answer, the partition's stand-ins are called. A confirmed chunk is thus on
 //! two owners, or on one owner and a stand-in, which keeps it until every owner has it.
 //!
-//! A chunk is certainly absent only if every holder and stand-in says so. Some callers cannot wait for
-//! that, and presume that no disk has forgotten it and that its stand-ins have not changed.
+//! A search ends once every holder and stand-in has answered. Some callers cannot wait for that, and
+//! presume that no disk has forgotten the chunk. No verdict here is a [proof](crate::proof).
 
 use format::Fingerprint;
 
@@ -58,6 +58,8 @@ pub(super) enum Vote {
     No,
     /// Becomes `Unasked` after a pause too.
     Unsure,
+    /// It has no copy to give, but cannot say that it has none.
+    Unreadable,
     Full,
 }
 
@@ -67,7 +69,7 @@ impl Vote {
     }
 
     fn is_denial(self) -> bool {
-        matches!(self, Self::No | Self::Unsure)
+        matches!(self, Self::No | Self::Unsure | Self::Unreadable)
     }
 }
 
@@ -112,8 +114,19 @@ pub(super) struct Ballot {
     pub believes_unsure: bool,
     /// For each owner, the stand-in that makes no quorum with it alone.
     rack_mates: [Option<u16>; COPIES],
-    /// See [`Ballot::excuse`].
-    excused: Row,
+}
+
+/// Whether these members alone could have told a transfer that the page is stored.
+pub(crate) fn could_confirm_sent_page(
+    layout: &Layout,
+    page: Fingerprint,
+    is_meant: impl Fn(usize) -> bool,
+) -> bool {
+    let vote = |member| if is_meant(member) { Vote::Down } else { Vote::Unasked };
+    let mut ballot = Ballot::new(Goal::Store, layout, page, vote);
+    ballot.add_stand_ins(layout.stand_ins(Partition::of(page)), |member| !is_meant(member));
+    ballot.span_racks(|a, b| layout.share_a_rack(a, b));
+    ballot.quorum(Vote::is_gone)
 }
 
 impl Ballot {
@@ -159,7 +172,6 @@ impl Ballot {
             presumes,
             believes_unsure,
             rack_mates,
-            excused: Row::EMPTY,
         }
     }
 
@@ -179,22 +191,23 @@ impl Ballot {
     /// unless there are racks enough for writes to go on without one of them and a node more.
     pub fn span_racks(&mut self, share_a_rack: impl Fn(usize, usize) -> bool) {
         let is_spread = |row: Row| {
-            let is_alone = |one| row.iter().all(|other| other == one || !share_a_rack(one, other));
-            row.len() == COPIES && row.iter().all(is_alone)
+            row.iter().all(|one| row.iter().all(|other| other == one || !share_a_rack(one, other)))
         };
-        let stand_ins = self.stand_ins();
-        if is_spread(self.owners) && is_spread(stand_ins) {
+        let (owners, stand_ins) = (self.owners, self.stand_ins());
+        // An owner that is left alone needs a stand-in outside its own rack and the one that is down.
+        let is_never_alone = |left| {
+            let helps = |it, down| !share_a_rack(it, left) && !share_a_rack(it, down);
+            owners.iter().all(|down| stand_ins.iter().any(|it| helps(it, down)))
+        };
+        if owners.len() == COPIES
+            && is_spread(owners)
+            && is_spread(stand_ins)
+            && owners.iter().all(is_never_alone)
+        {
             for (mate, owner) in self.rack_mates.iter_mut().zip(self.owners.iter()) {
                 *mate = stand_ins.iter().find(|&it| share_a_rack(owner, it)).map(|it| it as u16);
             }
         }
-    }
-
-    /// Names the owners that were full when the site settled. Each other owner has whatever was
-    /// confirmed before a disk can have forgotten it, so one of those must deny the chunk. The excused
-    /// then speak only of what was confirmed since, and need not have caught up for that.
-    pub fn excuse(&mut self, was_full: impl Fn(usize) -> bool) {
-        self.excused = self.owners.iter().filter(|&owner| was_full(owner)).collect();
     }
 
     /// Forgets the holders' denials, so that they are asked again.
@@ -210,9 +223,8 @@ impl Ballot {
     pub fn set(&mut self, member: usize, mut vote: Vote) {
         // A node is never sure of a partition that it does not own.
         if vote.is_denial() && self.stand_ins().contains(member) {
-            (vote, self.needs_recount) = (Vote::No, true);
-        } else if vote.is_denial() && self.excused.contains(member) {
-            vote = Vote::No;
+            self.needs_recount = true;
+            vote = if vote == Vote::Unsure { Vote::No } else { vote };
         }
         for slot in
             self.votes[..self.voters].iter_mut().filter(|slot| usize::from(slot.0) == member)
@@ -233,8 +245,16 @@ impl Ballot {
         self.votes().filter(move |&(_, vote)| vote == wanted).map(|(member, _)| member)
     }
 
-    /// Those that have not denied having the chunk. A "no" is certain if there are none.
-    pub fn unheard(&self) -> impl Iterator<Item = (usize, Vote)> {
+    /// Those that have not said that they lack the chunk.
+    pub fn may_have(&self) -> impl Iterator<Item = (usize, Vote)> {
+        self.votes().filter(|(_, vote)| !matches!(vote, Vote::No | Vote::Unsure))
+    }
+
+    pub fn is_stand_in(&self, member: usize) -> bool {
+        self.stand_ins().contains(member)
+    }
+
+    fn unheard(&self) -> impl Iterator<Item = (usize, Vote)> {
         self.votes().filter(|(_, vote)| !vote.is_denial())
     }
 
@@ -339,11 +359,6 @@ impl Ballot {
             self.unheard().all(|(member, vote)| self.owners.contains(member) || vote.is_gone())
                 && !self.quorum(|vote| !vote.is_denial())
         };
-        let rests_on_the_excused = || {
-            let [all, excused] =
-                [self.owners, self.excused].map(|it| self.count(it, Vote::is_denial));
-            excused > 0 && excused == all
-        };
         let seems_lost = || {
             self.count(self.owners, Vote::is_denial) > 0
                 && self.unheard().all(|(_, vote)| vote.is_gone())
@@ -351,16 +366,16 @@ impl Ballot {
         };
         self.stand_ins.is_some_and(|stand_ins| match self.presumes {
             _ if self.unheard().next().is_none() => true,
-            true if rests_on_the_excused() => false,
             true if self.believes_unsure && seems_lost() => true,
             true => self.is_denied() && is_presumed(stand_ins) && has_heard_receivers(),
             false => false,
         })
     }
 
-    /// Whether every node that answers lacks it, in a site where a stand-in could take a new copy.
+    /// Whether every node that answers lacks it, and they could take new copies.
     fn is_out_of_reach(&self) -> bool {
-        self.count_standing_in(self.owners, Vote::is_denial) > 0
+        (self.count_standing_in(self.owners, Vote::is_denial) > 0
+            || (self.stand_ins.is_some() && self.quorum(Vote::is_denial)))
             && self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
     }
 

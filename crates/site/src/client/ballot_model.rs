@@ -5,10 +5,8 @@
 //! over, and any owner sweeps. The chunk may start as garbage from an earlier generation,
 //! and one owner may be full.
 //!
-//! The reader may presume, with or without racks, or be certain while a disk forgets the chunk, or
-//! presume as a collection cycle does: only if the site has settled since a disk last forgot, which
-//! it may do while any of the owners are full. Where a copy can go bad and be repaired, the cycle then asks
-//! each node that denied the chunk whether it has lost it, or has it by now.
+//! The reader may presume, with or without racks, or hear everyone while a disk forgets the chunk, or meet
+//! nodes whose logs have unread stretches. What counts as proof of absence has [its own check](crate::proof).
 //! Versions, which deal with disks that are wiped during a write, and the choice of marks have checks of their own.
 
 use stateright::{Checker, Model, Property};
@@ -29,12 +27,7 @@ enum Break {
     SweepStandIns,
     ConfirmInOneRack,
     PresumeOfAForgetfulDisk,
-    SettleAmongOwners,
-    TakeAnySettlementForTheSame,
-    TakeTheWordOfTheFull,
-    BelieveADamagedNode,
-    LetTheDenialOfAnArrivalStand,
-    AskDeniersOnce,
+    DenyDespiteAGap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,12 +37,8 @@ enum Setting {
     Racks,
     /// One node loses its copy without knowing it, and the reader does not presume.
     Forgetful,
-    /// As `Forgetful`, but the reader presumes if the site stays settled throughout its search.
-    Settling,
-    /// As `Settling`, but the node finds its copy damaged, which does not unsettle the site.
-    Damaged,
-    /// As `Damaged`, but the node forgets its loss once repaired. The chunk starts out pinned.
-    Mended,
+    /// An owner and a stand-in each have an unread stretch, which hides the copy once it is pinned.
+    Unread,
     /// The partition is moving from owners 1 and 2 to the other two nodes, which leaves no stand-in.
     Moving {
         presumes: bool,
@@ -74,22 +63,7 @@ struct State {
     ballot: Ballot,
     pinned: bool,
     has_forgotten: bool,
-    /// The node that lists its copy as lost.
-    damaged: Option<usize>,
-    inquiry: Option<Inquiry>,
-    /// The owners that the site has settled without, if it has.
-    settlement: Option<Row>,
-    /// `settlement`, and whether a node had restarted, when the reader began.
-    began_with: Option<(Option<Row>, bool)>,
     read: Option<Verdict>,
-}
-
-/// Asks the nodes that denied the chunk whether they stand by that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Inquiry {
-    unanswered: [bool; NODES],
-    /// Who is asked once those have all answered.
-    next: [bool; NODES],
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -97,13 +71,11 @@ enum Action {
     Step,
     Answer(usize),
     Lag(usize),
-    StandBy(usize),
     StopOrStart(usize),
     Offer { from: usize, to: usize },
     HandOver(usize),
     Sweep(usize),
     Forget(usize),
-    Settle { full: Row },
 }
 
 struct Site(Option<Break>, Setting);
@@ -111,10 +83,6 @@ struct Site(Option<Break>, Setting);
 impl Site {
     fn is_moving(&self) -> bool {
         matches!(self.1, Setting::Moving { .. })
-    }
-
-    fn has_damage(&self) -> bool {
-        matches!(self.1, Setting::Damaged | Setting::Mended)
     }
 
     fn stand_ins(&self) -> std::ops::Range<usize> {
@@ -128,29 +96,10 @@ impl Site {
         ballot
     }
 
-    fn read_without_presuming(&self, state: &mut State) {
-        (state.began_with, state.ballot) = (Some((None, true)), self.ballot());
-        state.inquiry = None;
-    }
-
     fn step(&self, state: &mut State) -> Option<()> {
         let ballot = &mut state.ballot;
-        let is_rash = self.0 == Some(Break::PresumeOfAForgetfulDisk);
-        let has_restarted = state.has_forgotten && !self.has_damage();
-        if state.pinned
-            && let (Some(full), _) =
-                *state.began_with.get_or_insert((state.settlement, has_restarted))
-            && self.0 != Some(Break::TakeTheWordOfTheFull)
-        {
-            ballot.excuse(|owner| full.contains(owner));
-        }
-        let stayed_settled = match self.0 {
-            Some(Break::TakeAnySettlementForTheSame) => state.settlement.is_some(),
-            _ => state.began_with.is_none_or(|then| then.0.is_some() && then.1 == has_restarted),
-        };
-        ballot.presumes = is_rash
-            || (!matches!(self.1, Setting::Forgetful | Setting::Moving { presumes: false })
-                && state.began_with.is_none_or(|then| then.0.is_some()));
+        ballot.presumes = self.0 == Some(Break::PresumeOfAForgetfulDisk)
+            || !matches!(self.1, Setting::Forgetful | Setting::Moving { presumes: false });
         match ballot.step(state.goal) {
             Step::Wait => return None,
             Step::AskAll(vote) | Step::AskOne(vote) => {
@@ -165,17 +114,11 @@ impl Site {
             }
             Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
             Step::Recount => ballot.recount(),
-            Step::Done(Verdict::No) if ballot.presumes && !stayed_settled && !is_rash => {
-                self.read_without_presuming(state);
-            }
+            // The reader is told who may have it, and asks again.
             Step::Done(Verdict::No)
-                if ballot.presumes && state.goal == Goal::Read && self.has_damage() =>
+                if state.pinned && self.1 == Setting::Unread && ballot.may_have().count() > 0 =>
             {
-                let deniers =
-                    std::array::from_fn(|node| ballot.vote(node).is_some_and(Vote::is_denial));
-                let next = deniers.map(|denied| denied && self.0 != Some(Break::AskDeniersOnce));
-                (state.inquiry, state.ballot) =
-                    (Some(Inquiry { unanswered: deniers, next }), self.ballot());
+                state.ballot = self.ballot();
             }
             Step::Done(verdict) if state.pinned => state.read = Some(verdict),
             Step::Done(verdict) => {
@@ -193,17 +136,19 @@ impl Site {
 }
 
 impl State {
-    fn answer(&mut self, node: usize) -> Vote {
+    fn answer(&mut self, site: &Site, node: usize) -> Vote {
+        let has_gap = site.1 == Setting::Unread && [1, STAND_INS.start].contains(&node);
         match (self.goal, self.copies[node]) {
             _ if self.down[node] => Vote::Silent,
+            (Goal::Read, _) | (Goal::Confirm, Copy::None) if has_gap => {
+                if site.0 == Some(Break::DenyDespiteAGap) { Vote::No } else { Vote::Unreadable }
+            }
             (Goal::Store, Copy::None) if self.full == Some(node) => Vote::Full,
             (Goal::Store, _) | (Goal::Confirm, Copy::Stale) => {
                 self.copies[node] = Copy::Stamped;
                 Vote::Yes
             }
-            (_, Copy::None) if STAND_INS.contains(&node) || self.damaged == Some(node) => {
-                Vote::Unsure
-            }
+            (_, Copy::None) if STAND_INS.contains(&node) => Vote::Unsure,
             (_, Copy::None) => Vote::No,
             _ => Vote::Yes,
         }
@@ -215,7 +160,7 @@ impl State {
         while state.read.is_none() {
             site.step(&mut state)?;
             for node in state.ballot.clone().voters(Vote::Waiting) {
-                let vote = state.answer(node);
+                let vote = state.answer(site, node);
                 state.ballot.set(node, vote);
             }
         }
@@ -246,39 +191,19 @@ impl Model for Site {
             ballot: self.ballot(),
             pinned: false,
             has_forgotten: false,
-            damaged: None,
-            inquiry: None,
-            settlement: Some(Row::EMPTY),
-            began_with: None,
             read: None,
         };
-        if self.1 == Setting::Mended {
-            let pinned = |second: usize| {
-                let mut state = State { pinned: true, goal: Goal::Read, ..start(Copy::None, None) };
-                (state.copies[0], state.copies[second]) = (Copy::Stamped, Copy::Stamped);
-                state
-            };
-            return vec![pinned(1), pinned(STAND_INS.start)];
-        }
-        let excused = if self.1 == Setting::Damaged { 0..1 } else { 0..0 };
-        let full = State { settlement: Some(excused.collect()), ..start(Copy::None, Some(0)) };
-        vec![start(Copy::None, None), start(Copy::Stale, None), full]
+        vec![start(Copy::None, None), start(Copy::Stale, None), start(Copy::None, Some(0))]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.read.is_some() {
             return;
         }
-        actions.extend(state.inquiry.is_none().then_some(Action::Step));
-        if self.1 == Setting::Settling && state.settlement.is_none() {
-            // Owners 1 and 2 are alike, and owner 0 is like them unless it was full from the start.
-            actions.extend((0..=COPIES).map(|full| Action::Settle { full: (0..full).collect() }));
-        }
-        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling) || self.has_damage();
+        actions.push(Action::Step);
+        let forgets = self.1 == Setting::Forgetful;
         for node in 0..NODES {
             actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
-            let is_asked = state.inquiry.is_some_and(|inquiry| inquiry.unanswered[node]);
-            actions.extend(is_asked.then_some(Action::StandBy(node)));
             if forgets && state.pinned && !state.has_forgotten {
                 actions.push(Action::Forget(node));
             }
@@ -286,8 +211,6 @@ impl Model for Site {
                 actions.push(Action::Sweep(node));
                 actions.extend(self.stand_ins().contains(&node).then_some(Action::HandOver(node)));
                 let takers = OWNERS.filter(|&to| !state.down[to] && state.full != Some(to));
-                let mended = state.damaged.filter(|to| STAND_INS.contains(to) && !state.down[*to]);
-                let takers = takers.chain(mended.filter(|_| self.1 == Setting::Mended));
                 actions.extend(takers.map(|to| Action::Offer { from: node, to }));
             }
         }
@@ -297,26 +220,10 @@ impl Model for Site {
         let mut state = last.clone();
         match action {
             Action::Step => self.step(&mut state)?,
-            Action::StandBy(node) => {
-                let Inquiry { unanswered, next } = state.inquiry.as_mut()?;
-                unanswered[node] = false;
-                if !unanswered.contains(&true) {
-                    std::mem::swap(unanswered, next);
-                }
-                let has_lost = last.damaged == Some(node);
-                let has_arrived = last.copies[node] != Copy::None;
-                if (has_lost && self.0 != Some(Break::BelieveADamagedNode))
-                    || (has_arrived && self.0 != Some(Break::LetTheDenialOfAnArrivalStand))
-                {
-                    self.read_without_presuming(&mut state);
-                } else if !unanswered.contains(&true) {
-                    state.read = Some(Verdict::No);
-                }
-            }
             Action::Answer(node) => {
                 let asked = [Vote::Waiting, Vote::Late, Vote::Silent];
                 last.ballot.vote(node).filter(|vote| asked.contains(vote))?;
-                let vote = state.answer(node);
+                let vote = state.answer(self, node);
                 state.ballot.set(node, vote);
             }
             Action::Lag(node) => {
@@ -325,32 +232,10 @@ impl Model for Site {
             }
             Action::Forget(node) => {
                 (state.copies[node], state.has_forgotten) = (Copy::None, true);
-                match self.1 {
-                    Setting::Damaged | Setting::Mended if last.copies[node] == Copy::None => {
-                        return None;
-                    }
-                    Setting::Damaged | Setting::Mended => state.damaged = Some(node),
-                    _ => state.settlement = None,
-                }
-            }
-            Action::Settle { full } => {
-                let mut asked =
-                    if self.0 == Some(Break::SettleAmongOwners) { OWNERS } else { 0..NODES };
-                let owes = |n: usize| {
-                    OWNERS
-                        .into_iter()
-                        .any(|to| last.copies[to] < last.copies[n] && !full.contains(to))
-                };
-                asked
-                    .all(|node| !last.down[node] && !owes(node))
-                    .then(|| state.settlement = Some(full))?;
             }
             Action::StopOrStart(node) => state.down[node] ^= true,
             Action::Offer { from, to } => {
                 state.copies[to] = last.copies[to].max(last.copies[from]);
-                if self.1 == Setting::Mended {
-                    state.damaged.take_if(|node| state.copies[*node] != Copy::None);
-                }
             }
             Action::HandOver(node) => {
                 let excused =
@@ -435,20 +320,8 @@ fn two_nodes_down_hide_no_chunk_from_one_who_presumes_while_the_partition_moves(
 }
 
 #[test]
-fn a_cycle_misses_no_page_that_a_disk_has_forgotten_however_many_owners_are_full() {
-    check(Setting::Settling);
-}
-
-#[test]
-fn a_cycle_misses_no_page_of_which_a_copy_is_damaged() {
-    check(Setting::Damaged);
-}
-
-#[test]
-fn a_cycle_misses_no_page_of_which_a_copy_is_damaged_and_repaired() {
-    assert_noticed(Break::LetTheDenialOfAnArrivalStand, Setting::Mended, FOUND);
-    assert_noticed(Break::AskDeniersOnce, Setting::Mended, FOUND);
-    check(Setting::Mended);
+fn unread_stretches_stall_no_writer_and_make_no_chunk_missing() {
+    check(Setting::Unread);
 }
 
 #[test]
@@ -460,10 +333,7 @@ fn each_guard_is_needed() {
         (Break::SweepStandIns, Setting::Plain, DURABLE),
         (Break::ConfirmInOneRack, Setting::Racks, FOUND),
         (Break::PresumeOfAForgetfulDisk, Setting::Forgetful, FOUND),
-        (Break::SettleAmongOwners, Setting::Settling, FOUND),
-        (Break::TakeAnySettlementForTheSame, Setting::Settling, FOUND),
-        (Break::TakeTheWordOfTheFull, Setting::Settling, FOUND),
-        (Break::BelieveADamagedNode, Setting::Damaged, FOUND),
+        (Break::DenyDespiteAGap, Setting::Unread, FOUND),
     ] {
         assert_noticed(guard, setting, promise);
     }

@@ -70,9 +70,10 @@ fn is_founded(
             let may_have_confirmed = are_quorum(|vote| !matches!(vote, No | Unsure));
             is_called && is_denied && receivers.iter().all(is_over) && !may_have_confirmed
         }
-        // A receiver stands in, and could take a new copy.
+        // Those that answer could take new copies.
         (Goal::Look | Goal::Confirm, _) => {
-            is_denied || (is_called && receivers.iter().any(denies) && votes.iter().all(is_over))
+            let could_take_it = receivers.iter().any(denies) || are_quorum(denies);
+            is_denied || (is_called && could_take_it && votes.iter().all(is_over))
         }
         (Goal::Glance, _) => is_denied,
         (Goal::Store | Goal::Count, _) => false,

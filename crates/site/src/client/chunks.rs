@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use format::{Chunk, Fingerprint, Packed};
 use futures::{StreamExt, TryStreamExt, stream};
-use tree::{ChunkSink, ChunkSource, ReadError, WriteError};
+use tree::{ChunkSink, ChunkSource, ReadError, Why, WriteError};
 
 use super::Site;
 use super::ballot::{Goal, Verdict};
@@ -119,9 +119,8 @@ impl Site {
         Ok(items.into_iter().map(|item| item.chunk).collect())
     }
 
-    /// As [`Site::find`], for chunks that should be here. None means that the chunk was never
-    /// confirmed, or that no good copy is left but on [absentees](Site::absentees). It waits for
-    /// other nodes that are down and may have one.
+    /// As [`Site::find`], for chunks that should be here. It waits for holders and stand-ins that are
+    /// down. Only [`Site::look_up`] can tell that a chunk which this misses is nowhere.
     pub async fn search(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| item.chunk).collect())
@@ -173,7 +172,9 @@ impl Site {
     /// Reads every item or fails. It does not wait for nodes that are down and too few to have
     /// confirmed a chunk, or that were given up, but names them in [`ReadError::Unfound`].
     pub(super) async fn read_all(&self, items: &mut [Item]) -> Result<(), ReadError> {
-        let (site, absentees) = (self.for_data(), self.absentees());
+        // One who presumes has a source to turn to, or asks again.
+        let site = if self.presumes { self.for_mending() } else { self.for_data() };
+        let absentees = self.absentees();
         if let Err(error) = site.settle_in_windows(Goal::Read, items).await {
             // The wait may have been for one node, while the others had lost their copies.
             let site = site.for_mending().with_patience(SECOND_LOOK.min(self.patience));
@@ -185,17 +186,17 @@ impl Site {
         }
         let absent = items.iter().filter(|item| item.packed.is_none());
         let absent = absent.map(|item| (item, absentees.that_may_have(item.id)));
-        let Some((&Item { id, ref unheard, .. }, mut names)) =
+        let Some((&Item { id, ref unheard, .. }, given_up)) =
             absent.min_by_key(|(item, names)| item.unheard.len() + names.len())
         else {
             return Ok(());
         };
         if unheard.is_empty() {
-            return Err(ReadError::missing_unless_on(id, &names));
+            return Err(ReadError::missing_unless_on(id, &given_up));
         }
-        names.extend(unheard.iter().map(|(name, _)| name.clone()));
-        let unheard = Vec::from_iter(names.iter().map(|name| name.as_str())).join(" or ");
-        Err(ReadError::Unfound { id, unheard })
+        let given_up = given_up.into_iter().map(|name| (name, Why::GivenUp));
+        let unheard = unheard.iter().map(|(name, _, why)| (name.clone(), *why));
+        Err(ReadError::Unfound { id, unheard: given_up.chain(unheard).collect() })
     }
 
     /// Looks again for chunks that were presumed absent although none of their nodes is gone.
@@ -205,7 +206,7 @@ impl Site {
         if absent.iter().any(|item| item.unheard.is_empty()) {
             return;
         }
-        absent.retain(|item| !item.unheard.iter().any(|(_, vote)| vote.is_gone()));
+        absent.retain(|item| !item.unheard.iter().any(|(_, vote, _)| vote.is_gone()));
         let mut again = Vec::from_iter(
             absent
                 .iter()

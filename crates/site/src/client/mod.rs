@@ -6,7 +6,6 @@ mod claims;
 mod lobby;
 mod remote;
 mod round;
-mod settled;
 mod stored;
 
 use std::sync::Arc;
@@ -20,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tree::ReadError;
 
+pub(crate) use self::ballot::could_confirm_sent_page;
 pub use self::chunks::Writer;
 pub use self::claims::{Bid, Claims, Verdict};
 use self::remote::{Dialer, Remote};
@@ -48,8 +48,6 @@ pub struct Site {
     presumes: bool,
     believes_unsure: bool,
     spans_racks: bool,
-    /// The nodes that the site has settled without.
-    excused: Option<Arc<[Name]>>,
     linger_per_node: Duration,
     patience: Duration,
 }
@@ -97,7 +95,6 @@ impl Site {
             presumes: false,
             believes_unsure: false,
             spans_racks: false,
-            excused: None,
             linger_per_node: Duration::ZERO,
             patience: PATIENCE,
         }

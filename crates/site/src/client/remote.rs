@@ -462,6 +462,7 @@ fn verify(ask: Ask, answers: Vec<Answer>, checks: Vec<bool>) -> (Vec<Outcome>, V
         (_, Answer::Yes) => Outcome::Voted(Vote::Yes),
         (_, Answer::No) => Outcome::Voted(Vote::No),
         (_, Answer::Unsure) => Outcome::Voted(Vote::Unsure),
+        (_, Answer::Unreadable) => Outcome::Voted(Vote::Unreadable),
         (_, Answer::Full) => Outcome::Voted(Vote::Full),
         (_, Answer::Failed(cause)) => Outcome::Failed(cause),
     };

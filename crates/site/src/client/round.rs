@@ -6,7 +6,7 @@ use std::time::Duration;
 use format::{Chunk, Fingerprint, Name, Packed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tree::WriteError;
+use tree::{Why, WriteError};
 
 use super::ballot::{Ballot, Goal, Step, Verdict, Vote};
 use super::remote::{BATCH_BYTES, Job, Kind, Outcome, Replied, Traffic, cost};
@@ -31,7 +31,7 @@ pub(super) struct Item {
     /// Present with `packed`, unless the reader does not verify.
     pub chunk: Option<Chunk>,
     /// The nodes that a read passed over when it presumed the chunk absent.
-    pub unheard: Vec<(Name, Vote)>,
+    pub unheard: Vec<(Name, Vote, Why)>,
 }
 
 /// Settles every item, or fails once nothing has been settled for the site's patience.
@@ -132,9 +132,6 @@ impl<'a> Round<'a> {
         let ballots = items.iter().map(|item| {
             let mut ballot = Ballot::new(goal, &view.layout, item.id, &mut first_vote);
             (ballot.presumes, ballot.believes_unsure) = (site.presumes, site.believes_unsure);
-            if let Some(excused) = &site.excused {
-                ballot.excuse(|owner| excused.contains(&view.remotes[owner].name));
-            }
             ballot
         });
         let changed: Vec<usize> =
@@ -213,7 +210,7 @@ impl<'a> Round<'a> {
                 Step::Done(Verdict::Full) => return Err(self.full(&before)),
                 Step::Done(verdict) => {
                     if (self.goal, verdict) == (Goal::Read, Verdict::No) {
-                        let unheard = before.unheard().map(|vote| self.passed_over(vote));
+                        let unheard = before.may_have().map(|vote| self.passed_over(&before, vote));
                         self.items[item].unheard = unheard.collect();
                     }
                     self.items[item].verdict = Some(verdict);
@@ -256,12 +253,17 @@ impl<'a> Round<'a> {
     }
 
     /// A node that has started answers before the catalog says that it is up.
-    fn passed_over(&self, (member, vote): (usize, Vote)) -> (Name, Vote) {
+    fn passed_over(&self, ballot: &Ballot, (member, vote): (usize, Vote)) -> (Name, Vote, Why) {
         let remote = &self.view.remotes[member];
         let is_back = matches!(vote, Vote::Down | Vote::Silent)
             && remote.has_returned()
             && remote.answers(SILENT_AFTER);
-        (remote.name.clone(), if is_back { Vote::Avoided } else { vote })
+        let why = match vote {
+            Vote::Unreadable => Why::ReadErrors,
+            _ if ballot.is_stand_in(member) => Why::OtherSilent,
+            _ => Why::OwnerSilent,
+        };
+        (remote.name.clone(), if is_back { Vote::Avoided } else { vote }, why)
     }
 
     fn send(
@@ -441,6 +443,7 @@ impl<'a> Round<'a> {
         let problem = |(member, vote): (usize, Vote)| {
             let cause = match vote {
                 Vote::Yes | Vote::No => return None,
+                Vote::Unreadable => "its disk gives read errors",
                 _ => self.causes.get(&member).map_or("it does not answer", String::as_str),
             };
             Some(format!("{}: {cause}", self.view.remotes[member].name))

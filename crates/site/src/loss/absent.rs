@@ -48,6 +48,10 @@ impl TryFrom<String> for Partitions {
 }
 
 impl Layout {
+    pub(crate) fn gave_up(&self, node: &Name, partition: Partition) -> bool {
+        self.absentees.get(node).is_some_and(|partitions| partitions.contains(partition))
+    }
+
     /// Adds the members of `old` that this layout gives up, and forgets absentees that were removed.
     pub(crate) fn noting_absentees(mut self, old: &Self, nodes: &[Node]) -> Self {
         let is_known = |name: &Name| nodes.iter().any(|node| node.name == *name);

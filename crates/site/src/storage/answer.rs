@@ -9,6 +9,7 @@ use store::Entry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Service;
+use super::hand_over::UNREAD;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
@@ -124,9 +125,10 @@ impl Service {
         }
         // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
         let ids: Vec<Fingerprint> = questions.iter().map(|(id, _)| *id).collect();
-        let sure_before = self.sure_of(&ids);
-        let finish =
-            move |service: &Self, answers| reply(service.judge(&ids, sure_before, answers));
+        let (sure_before, had_gaps) = (self.sure_of(&ids), self.store.has_gaps());
+        let finish = move |service: &Self, answers| {
+            reply(service.judge(&ids, sure_before, had_gaps, answers))
+        };
 
         if reads > READS_PER_THREAD {
             let read = async |part: Vec<_>| {
@@ -172,14 +174,19 @@ impl Service {
         &self,
         ids: &[Fingerprint],
         sure_before: Vec<bool>,
+        had_gaps: bool,
         mut answers: Vec<Answer>,
     ) -> Answers {
         if answers.iter().any(|answer| matches!(answer, Answer::No)) {
             self.collect_damage();
             let sure = sure_before.into_iter().zip(self.sure_of(ids));
-            for (answer, (before, after)) in answers.iter_mut().zip(sure) {
-                if matches!(answer, Answer::No) && !(before && after) {
-                    *answer = Answer::Unsure;
+            for ((answer, &id), (before, after)) in answers.iter_mut().zip(ids).zip(sure) {
+                match answer {
+                    Answer::No if had_gaps || self.store.gave_read_error(id) => {
+                        *answer = Answer::Unreadable;
+                    }
+                    Answer::No if !(before && after) => *answer = Answer::Unsure,
+                    _ => {}
                 }
             }
         }
@@ -337,6 +344,11 @@ impl Service {
     }
 
     pub(super) async fn has_passed_on(self: Arc<Self>, _: Call, request: HasPassedOn) -> bool {
+        if self.store.has_gaps() {
+            return false;
+        }
+        // A gap that has just been filled leaves chunks to pass on.
+        self.collect_damage();
         let has_room = |name: &Name| !request.full.contains(name);
         let up_to = self.flush(has_room).await;
         let (layout, strays) = {
@@ -370,7 +382,10 @@ impl Service {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.free_bytes,
             full: usage.full,
-            last_error: self.last_error.lock().clone(),
+            last_error: match self.store.has_gaps() {
+                true => Some(UNREAD.into()),
+                false => self.last_error.lock().clone(),
+            },
         }
     }
 }

@@ -14,13 +14,14 @@ use store::{Digest, Entry};
 use super::Service;
 use super::copy::text;
 use crate::layout::{Layout, Partition};
+use crate::leaving;
 use crate::wire::{List, Offer, OfferStamps};
 
 /// Partitions whose entries share offers.
 const PARTITIONS_AT_ONCE: usize = 128;
 
-const UNREAD: &str = "a part of its log gives read errors, and may hold the only copy of a chunk; \
-    mend its disk, or give that up by deleting the packs that are named under store/gaps";
+pub(super) const UNREAD: &str = "a part of its log gives read errors, and may hold the only copy of a chunk; \
+    mend its disk, or have `gc` or `node remove` find every chunk elsewhere";
 
 /// For each stray partition that cannot be deleted yet, what was last offered and to whom.
 pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
@@ -47,8 +48,16 @@ impl Service {
         layout: &Arc<Layout>,
     ) -> Result<(), String> {
         let strays = Vec::from_iter(self.chores.lock().strays.iter().copied());
-        // An unread stretch may have a chunk of any partition, so a node that is leaving is done with none.
-        let may_hide_some = layout.position(&self.me).is_none() && self.store.has_gaps();
+        // An unread stretch may have a chunk of any partition. So a node that has left the layout is
+        // done with none until it has recorded that it is empty.
+        let is_out = layout.position(&self.me).is_none();
+        let may_hide_some = is_out && self.store.has_gaps();
+        let is_drained = is_out && !may_hide_some && self.store.usage().chunks == 0;
+        if is_drained {
+            let note =
+                |tx| async move { leaving::note_drained(&tx, &self.me, layout.version).await };
+            self.site.catalog().transact(note).await.map_err(|error| error.to_string())?;
+        }
         let digests = self.on_disk(move |service| {
             let mut digests = Vec::new();
             for partition in strays {
@@ -57,7 +66,7 @@ impl Service {
                 let digest = service.store.digest(partition.range())?;
                 if digest.chunks > 0 {
                     digests.push((partition, digest));
-                } else if !may_hide_some {
+                } else if !is_out || is_drained {
                     chores.strays.remove(&partition);
                 }
             }

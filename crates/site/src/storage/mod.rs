@@ -6,6 +6,7 @@ mod claims;
 mod copy;
 mod hand_over;
 mod planner;
+mod testify;
 mod upkeep;
 
 use std::io;
@@ -14,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::{Fingerprint, Name};
+use format::Name;
 use parking_lot::{Mutex, RwLock};
 use rpc::{Method, Router};
 use store::Store;
@@ -130,6 +131,7 @@ pub fn serve_with(
     router.handle_with_reply(move |call, ask: AskClaiming, reply| {
         Arc::clone(&answering).answer_claiming(call, ask, |answers| reply.send(answers))
     });
+    router.handle_with(&service, Service::testify);
     router.handle_with(&service, Service::inspect);
     router.handle_with(&service, Service::is_in_step);
     router.handle_with(&service, Service::has_passed_on);
@@ -157,19 +159,6 @@ impl Storage {
         self.0.chores.lock().is_caught_up()
     }
 
-    /// Those of these chunks that the node has by now. None unless it has lost no copy of the rest
-    /// since it started. It blocks.
-    pub fn stands_by(&self, denied: &[Fingerprint]) -> store::Result<Option<Vec<Fingerprint>>> {
-        self.0.collect_damage();
-        let chores = self.0.chores.lock();
-        let may_have_lost = chores.has_lost_track || denied.iter().any(|&id| chores.is_missing(id));
-        drop(chores);
-        // Second, since a lost copy is struck off the list only once it is back.
-        let entries = denied.iter().zip(self.0.store.entries(denied)?);
-        let here = entries.filter_map(|(&id, entry)| entry.map(|_| id));
-        Ok((!may_have_lost).then(|| here.collect()))
-    }
-
     /// None until the node's copies have the other owners' stamps. It may still lack chunks.
     pub fn standing(&self) -> Option<Standing> {
         let chores = self.0.chores.lock();
@@ -193,9 +182,13 @@ impl Storage {
 
 #[cfg(test)]
 impl Storage {
-    pub(crate) fn note_damage(&self, ids: Vec<Fingerprint>, overflowed: bool) {
+    pub(crate) fn note_damage(&self, ids: Vec<format::Fingerprint>, overflowed: bool) {
         self.0.chores.lock().note_damage(ids, overflowed);
         self.0.chores_added.notify_one();
+    }
+
+    pub(crate) fn word(&self, id: format::Fingerprint) -> crate::proof::hearing::Word {
+        self.0.word(id)
     }
 
     /// Lets a test put its own handler in front of the real one.

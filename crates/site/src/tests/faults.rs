@@ -9,6 +9,7 @@ use tree::{ChunkSource, ReadError, WriteError};
 
 use super::*;
 use crate::State;
+use crate::proof::hearing::Word;
 use crate::testing::Options;
 use crate::wire::{Answer, Ask, Fetch, Question};
 
@@ -62,6 +63,7 @@ async fn an_acknowledgement_from_before_a_wipe_does_not_count() {
 async fn a_wiped_node_cannot_deny_a_chunk_until_it_has_caught_up() {
     let mut cluster = Cluster::start(3).await;
     let (site, stored) = (cluster.site().with_patience(SHORT_PATIENCE), chunks(1, 50));
+    site.open_hold("writer", crate::Hold::TRANSFER).await.unwrap();
     cluster.stop(2).await;
     cluster.site().put(stored.clone(), 1).await.unwrap();
     cluster.stop(1).await;
@@ -70,8 +72,12 @@ async fn a_wiped_node_cannot_deny_a_chunk_until_it_has_caught_up() {
     cluster.restart(2).await;
 
     // Only node 1 has them, and it is down.
-    assert!(matches!(site.have(&ids(&stored), 1).await, Err(WriteError::Unavailable(_))));
-    let Err(ReadError::Unavailable(cause)) = site.find(&ids(&stored)).await else {
+    assert!(matches!(site.holds(&ids(&stored)).await, Err(WriteError::Unavailable(_))));
+    for found in [site.look_up(&ids(&stored)).await, site.look_up_sent(&ids(&stored)).await] {
+        let names_it = |found: &crate::Lookup| matches!(found, crate::Lookup::Unknown(nodes) if nodes.0.contains_key(&cluster.name(1)));
+        assert!(found.unwrap().iter().all(names_it));
+    }
+    let Err(ReadError::Unavailable(cause)) = site.search(&ids(&stored)).await else {
         panic!("the read was answered")
     };
     assert!(cause.contains("node1") && cause.contains("node0: it is catching up"), "{cause}");
@@ -397,16 +403,26 @@ async fn a_stray_goes_once_its_owners_have_it_although_they_have_no_room_for_oth
 #[tokio::test]
 async fn a_node_stands_by_nothing_once_its_list_of_losses_has_overflowed() {
     let cluster = Cluster::start(2).await;
-    let denied = ids(&chunks(1, 1));
+    let denied = chunks(1, 1)[0].id();
     let too_many = (0..=1u32 << 16).map(|n| Fingerprint::of_data(&n.to_le_bytes()));
     // The store's list, and then the node's own.
     for (node, (lost, overflowed)) in
         cluster.running().zip([(Vec::new(), true), (too_many.collect(), false)])
     {
-        assert_eq!(node.storage.stands_by(&denied).unwrap(), Some(Vec::new()));
+        assert_eq!(node.storage.word(denied), Word::NeverHad);
         node.storage.note_damage(lost, overflowed);
-        assert_eq!(node.storage.stands_by(&denied).unwrap(), None);
+        assert_eq!(node.storage.word(denied), Word::Lacks);
         eventually("it has caught up", async || node.storage.caught_up()).await;
-        assert_eq!(node.storage.stands_by(&denied).unwrap(), None);
+        assert_eq!(node.storage.word(denied), Word::Lacks);
     }
+}
+
+#[tokio::test]
+async fn a_node_stands_by_nothing_until_the_catalog_knows_of_its_start() {
+    let (mut cluster, denied) = (Cluster::start(4).await, chunks(1, 1)[0].id());
+    cluster.catalog_mut().stop(0).await;
+    cluster.wipe(0).await;
+    cluster.restart(0).await;
+    assert_eq!(cluster.node(0).storage.word(denied), Word::Lacks);
+    assert_eq!(cluster.node(1).storage.word(denied), Word::NeverHad);
 }

@@ -1,0 +1,138 @@
+//! Proof that a site can do without a storage node.
+//!
+//! Either the node has recorded that it holds nothing, or every pinned chunk has been found on the
+//! others. Its silence proves nothing.
+
+use std::collections::HashSet;
+
+use catalog::{CatalogError, Dump, Node, NodeState, Record, Role, Txn};
+use format::{Fingerprint, Name, Page};
+use serde::{Deserialize, Serialize};
+
+use crate::Site;
+use crate::layout::Layout;
+use crate::records::{HoldRecord, Pin};
+
+const PAGES_AT_ONCE: usize = 1024;
+
+/// A storage node that has left the layout, until it returns or is removed. Keyed by its name.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    /// The holds of the transfers that were open then.
+    transfers: Vec<String>,
+    /// The node itself has found that it has no chunk, and no unread stretch.
+    pub is_drained: bool,
+}
+
+impl Record for Departure {
+    const TABLE: &str = "departure";
+}
+
+impl Departure {
+    /// Whether the node left before any of these holds' transfers began.
+    pub fn precedes(&self, open: &[(String, HoldRecord)]) -> bool {
+        !open.iter().any(|(id, _)| self.transfers.contains(id))
+    }
+}
+
+pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<(), CatalogError> {
+    for member in new.members.iter().filter(|member| old.position(&member.name).is_none()) {
+        tx.delete::<Departure>(&member.name);
+    }
+    for member in old.members.iter().filter(|member| new.position(&member.name).is_none()) {
+        if tx.get::<Node>(&member.name).await?.is_some() {
+            let holds = tx.list::<HoldRecord>("").await?.into_iter();
+            let transfers = holds.filter(|(_, hold)| !hold.expires()).map(|(id, _)| id).collect();
+            tx.put(&member.name, &Departure { transfers, is_drained: false });
+        }
+    }
+    Ok(())
+}
+
+/// Takes a node's word that it was empty under the layout of this version, in which it has no part.
+pub(crate) async fn note_drained(tx: &Txn, node: &Name, version: u64) -> Result<(), CatalogError> {
+    let (layout, record, is_known) = futures::try_join!(
+        tx.get::<Layout>(Layout::KEY),
+        tx.get::<Node>(node),
+        is_drained(tx, node)
+    )?;
+    if !is_known && record.is_some() && layout.is_some_and(|layout| layout.version == version) {
+        tx.put(node, &Departure { transfers: Vec::new(), is_drained: true });
+    }
+    Ok(())
+}
+
+pub(crate) async fn is_drained(tx: &Txn, node: &Name) -> Result<bool, CatalogError> {
+    Ok(tx.get::<Departure>(node).await?.is_some_and(|departure| departure.is_drained))
+}
+
+/// A node may have been taken back since the backup, so each must say again that it is empty.
+pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (node, departure) in dump.list::<Departure>()? {
+        dump.put(&node, &Departure { is_drained: false, ..departure });
+    }
+    Ok(())
+}
+
+/// Shows that every pinned chunk was on the members of one layout.
+pub(crate) struct AllFound {
+    layout: u64,
+}
+
+impl AllFound {
+    pub fn holds_under(&self, layout: &Layout) -> bool {
+        self.layout == layout.version
+    }
+}
+
+impl Site {
+    /// Whether a node that is draining, and was not given up, has yet to say that it is empty.
+    pub(crate) async fn awaits_a_drain(
+        &self,
+        layout: Option<&Layout>,
+        nodes: &[Node],
+    ) -> Result<bool, CatalogError> {
+        let is_leaving = |node: &&Node| {
+            (node.has(Role::Storage) && node.state == NodeState::Draining)
+                && layout.is_some_and(|layout| !layout.absentees.contains_key(&node.name))
+        };
+        for node in nodes.iter().filter(is_leaving) {
+            if self.catalog().get::<Departure>(&node.name).await?.is_some_and(|it| !it.is_drained) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Looks for every pinned chunk in the indexes of the layout's members, but for what transfers
+    /// bring. None if one is missed, for whatever reason.
+    pub(crate) async fn find_all_pinned(&self) -> Option<AllFound> {
+        let (site, layout) = (self.bulk().presuming(), self.layout().await.ok()?.version);
+        let (mut seen, mut waiting) = (HashSet::new(), Vec::new());
+        for (key, pin) in self.catalog().list::<Pin>("").await.ok()? {
+            match key.starts_with(Pin::SENT) {
+                true => seen.extend(pin.tops()),
+                false => waiting.extend(pin.tops().map(|top| (top, pin.covered_by.is_some()))),
+            }
+        }
+        waiting.retain(|(top, is_arriving)| !(*is_arriving && seen.contains(top)));
+        let mut seen: HashSet<_> = waiting.into_iter().map(|(top, _)| top).collect();
+        let mut waiting = Vec::from_iter(seen.iter().copied());
+        while !waiting.is_empty() {
+            let pages = waiting.split_off(waiting.len().saturating_sub(PAGES_AT_ONCE));
+            let mut data = HashSet::<Fingerprint>::new();
+            for page in site.search(&pages).await.ok()? {
+                for child in Page::decode(&page?).ok()?.children() {
+                    match child.is_page() {
+                        true => waiting.extend(seen.insert(child).then_some(child)),
+                        false => _ = data.insert(child),
+                    }
+                }
+            }
+            if site.holds(&Vec::from_iter(data)).await.ok()?.contains(&false) {
+                return None;
+            }
+        }
+        Some(AllFound { layout })
+    }
+}
