@@ -1,4 +1,3 @@
-# Expected to fail
 """A write to a range that was zeroed with NO_HOLE does not fail for lack of space, as the NBD protocol has it."""
 
 import os

@@ -108,6 +108,7 @@ impl Errno {
     pub const INVALID: Self = Self(22);
     pub const NO_SPACE: Self = Self(28);
     pub const OVERFLOW: Self = Self(75);
+    pub const UNSUPPORTED: Self = Self(95);
 }
 
 impl std::fmt::Display for Errno {

@@ -367,6 +367,9 @@ fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<
         Err(Errno::INVALID)
     } else if request.offset.checked_add(request.len.into()).is_none_or(|end| end > export.size()) {
         Err(past_end)
+    } else if request.flags & command::FLAG_NO_HOLE != 0 {
+        // No export can set space aside. On this error, and no other, QEMU writes the zeros itself.
+        Err(Errno::UNSUPPORTED)
     } else {
         Ok(())
     }

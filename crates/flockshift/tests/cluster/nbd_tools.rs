@@ -69,6 +69,29 @@ async fn other_peoples_clients_read_and_write_served_disks() -> anyhow::Result<(
 }
 
 #[tokio::test]
+async fn zeroing_works_though_no_space_can_be_set_aside() -> anyhow::Result<()> {
+    let (lab, mut disk) = (&small_lab().await?, image(1));
+    lab.json(&["import", &flock_of(lab.dir(), "full", &disk)?, "east"]).await?;
+    let uri = &nbd_uris(&lab.json(&["launch", "east:full", "--disks-only"]).await?)?[0];
+
+    // Without -u this is a guest's request to zero and not unmap, for which QEMU sends NO_HOLE.
+    run("qemu-io", &["-f", "raw", uri, "-c", "write -z 512 35M"]).await?;
+    disk[512..][..35 * MIB].fill(0);
+    assert!(run("nbdcopy", &[uri, "-"]).await? == disk);
+
+    let sparse = lab.dir().join("sparse.raw");
+    for (period, least_hole) in [(2, "4k"), (3, "0")] {
+        std::fs::write(&sparse, image(period))?;
+        let convert = ["convert", "-n", "-f", "raw", "-O", "raw", "-S", least_hole];
+        run("qemu-img", &[&convert[..], &[text(&sparse), uri]].concat()).await?;
+        run("qemu-img", &["compare", "-f", "raw", "-F", "raw", text(&sparse), uri]).await?;
+    }
+    let refusal = run("nbdcopy", &["--allocated", text(&sparse), uri]).await.unwrap_err();
+    assert!(refusal.to_string().contains("not supported"), "{refusal}");
+    Ok(())
+}
+
+#[tokio::test]
 async fn qemu_writes_the_last_sector_of_a_disk_of_an_odd_length() -> anyhow::Result<()> {
     let (lab, mut disk) = (&small_lab().await?, noise(1, 1_000_000));
     lab.json(&["import", &flock_of(lab.dir(), "odd", &disk)?, "east"]).await?;
