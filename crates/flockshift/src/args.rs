@@ -1,8 +1,11 @@
 //! The spellings of things on the command line.
 
+use std::any::TypeId;
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::{PathBufValueParser, TypedValueParser};
 use format::Name;
 use jiff::Timestamp;
 
@@ -65,6 +68,25 @@ pub fn snapshot(text: &str) -> Result<Target, String> {
 
 pub fn site_or_flock(text: &str) -> Result<(Name, Option<Target>), String> {
     site(text).map(|site| (site, None)).or_else(|_| target(text).map(|t| (t.site.clone(), Some(t))))
+}
+
+/// Has every path that a command takes refuse a URL, which would else name a folder such as `s3:`.
+pub fn with_local_paths(command: clap::Command) -> clap::Command {
+    let check = |arg: clap::Arg| match arg.get_value_parser().type_id() == TypeId::of::<PathBuf>() {
+        true => arg.value_parser(PathBufValueParser::new().try_map(local_path)),
+        false => arg,
+    };
+    command.mut_args(check).mut_subcommands(with_local_paths)
+}
+
+fn local_path(path: PathBuf) -> Result<PathBuf, &'static str> {
+    match path.to_string_lossy().split_once('/').is_some_and(|(first, _)| first.ends_with(':')) {
+        true => {
+            Err("this takes a path on this machine, not a URL; use a local or mounted folder, \
+             or start with ./ if that is the name of one")
+        }
+        false => Ok(path),
+    }
 }
 
 /// Seconds, or a length with units such as `2m` or `1h 30m`.

@@ -28,7 +28,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use format::Name;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -191,7 +191,9 @@ async fn keep_a_blocking_thread() {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, globals } = Cli::try_parse().unwrap_or_else(|error| refuse(&error));
+    let matches = args::with_local_paths(Cli::command()).try_get_matches();
+    let parsed = matches.and_then(|matches| Cli::from_arg_matches(&matches));
+    let Cli { command, globals } = parsed.unwrap_or_else(|error| refuse(&error));
     let session = Session::new(globals);
     // A node keeps a connection to each peer, and an import or an export a file for each disk.
     let files = getrlimit(Resource::Nofile).maximum;
