@@ -40,6 +40,9 @@ pub struct Restored {
     /// The flock that keeps the replaced disks, if their last writes lie over data that is out of reach.
     #[serde(default)]
     pub set_aside_as: Option<String>,
+    /// The flock had been deleted at its home, and the promotion has brought it back.
+    #[serde(default)]
+    pub deleted_at_home: bool,
 }
 
 /// The snapshots that `rm` or `prune` deleted and those it left.
@@ -100,6 +103,9 @@ pub struct FlockSummary {
     pub state: FlockState,
     /// The site where it lives, as far as this one knows.
     pub home: String,
+    /// It is a copy of a flock that has been deleted at its home.
+    #[serde(default)]
+    pub deleted_at_home: bool,
     pub vm_count: usize,
     pub snapshot_count: usize,
     /// Some of its data is still only at another site.
@@ -120,6 +126,9 @@ pub struct FlockView {
     pub state: FlockState,
     /// The site where it lives, as far as this one knows.
     pub home: String,
+    /// It is a copy of a flock that has been deleted at its home.
+    #[serde(default)]
+    pub deleted_at_home: bool,
     /// Some of its data is still only at another site.
     pub depends_on_source: bool,
     /// The move that is taking it away or bringing it here.

@@ -49,6 +49,7 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         urgent: false,
         origin: None,
         isolated: false,
+        disks_only: false,
         off: Default::default(),
         wanted: Vec::new(),
     }

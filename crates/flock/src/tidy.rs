@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::commands::promote::PartnersTold;
 use crate::flocks::heir;
+use crate::protect::deletion::LastPlan;
 use crate::records::{
     Horizon, Incoming, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
 };
@@ -110,6 +111,7 @@ async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);
     tx.delete::<Placed>(&job.id);
+    tx.delete::<LastPlan>(&job.id);
     tx.delete::<PartnersTold>(&job.id);
     Ok(())
 }

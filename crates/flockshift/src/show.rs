@@ -44,7 +44,9 @@ pub struct Show {
 impl Show {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let (target, view) = (&self.target, session.view(&self.target).await?);
-        let mut head = format!("{target}: {}, at home in {}\n", word(view.state), view.home);
+        let deleted = if view.deleted_at_home { "deleted " } else { "" };
+        let mut head =
+            format!("{target}: {}, {deleted}at home in {}\n", word(view.state), view.home);
         head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
         head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
         head.extend(view.protection.as_ref().map(protect::describe));
@@ -55,10 +57,11 @@ impl Show {
 fn flocks(flocks: &[FlockSummary]) -> String {
     let row = |flock: &FlockSummary| {
         let arriving = if flock.depends_on_source { ", arriving" } else { "" };
+        let deleted = if flock.deleted_at_home { ", deleted at home" } else { "" };
         [
             flock.project.clone(),
             flock.name.clone(),
-            word(flock.state) + arriving,
+            word(flock.state) + arriving + deleted,
             flock.home.clone(),
             flock.vm_count.to_string(),
             flock.snapshot_count.to_string(),

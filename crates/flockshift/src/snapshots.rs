@@ -66,7 +66,11 @@ impl Promote {
         let request = PromoteRequest { snapshot: target.snapshot(), force, request_id: None };
         let done: Restored = session.act(&target, "promote", &request).await?;
         let promoted = format!("{}:{}@{}", target.site, done.flock, done.snapshot);
-        session.print(&done, format!("Promoted {promoted}. Launch it next.{}", saved_as(&done)))
+        let next = match done.deleted_at_home {
+            true => "It had been deleted at home, so launch it only if you want it back.",
+            false => "Launch it next.",
+        };
+        session.print(&done, format!("Promoted {promoted}. {next}{}", saved_as(&done)))
     }
 }
 

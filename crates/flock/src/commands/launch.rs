@@ -46,9 +46,9 @@ impl Flocks {
             if self.hostless.lock().is_some() {
                 return Err(host::HostError::NoHosts.into());
             }
-            // Some VMs join the others in their way.
+            let joins_others = !vms.is_empty() && flock.mode().is_some();
             let disks_only =
-                disks_only || (!vms.is_empty() && flock.mode() == Some(Mode::DisksOnly));
+                disks_only || ((joins_others || flock.keeps_mode) && flock.is_disks_only());
             let task = Task::Launch { disks_only, network, vms: vms.clone() };
             let mut job = Job::new(&self.name, &flock, task);
             if job.try_lock(&mut flock) || unfolded::overtake(&tx, &mut job, &mut flock).await? {
@@ -211,7 +211,7 @@ pub async fn run(runner: &Runner, disks_only: bool, network: bool, vms: &[Name])
     let placed = &Placed(vms::launch(runner, vms).await??);
     let finish = |tx: Txn, mut job: Job| async move {
         tx.put(&job.id, placed);
-        let flock = job.locked_flock(&tx).await?;
+        let flock = Flock { keeps_mode: false, ..job.locked_flock(&tx).await? };
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())
     };

@@ -10,6 +10,7 @@ use site::{Damage, Reprieve};
 use super::unfolded::Unfoldable;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Standing, Term};
+use crate::protect::deletion;
 use crate::protect::notice::relay;
 use crate::records::{
     Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
@@ -78,6 +79,8 @@ impl Flocks {
                 host::give_up_berths(&tx, id).await?;
             }
             let mut flock = Flock::load(&tx, key).await?;
+            let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;
+            flock.keeps_mode = true;
             // A hand-over from here that has had no answer is overruled by the new term.
             flock.moving = None;
             chosen.iter().for_each(|(label, _)| flock.retain(&label.id));
@@ -107,6 +110,7 @@ impl Flocks {
                 snapshot: name.to_string(),
                 saved_as: saved_as.map(|name| name.to_string()),
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
+                deleted_at_home,
             })
         })
         .await

@@ -9,7 +9,7 @@ use format::Name;
 use crate::commands::lease::Lease;
 use crate::commands::unfolded::is_stranded;
 use crate::flocks::{Once, optional_name};
-use crate::protect::notice;
+use crate::protect::{deletion, notice};
 use crate::records::{Entry, Flock, Key, Schedule};
 use crate::retention::Keep;
 use crate::transfer::incoming;
@@ -33,6 +33,10 @@ impl Flocks {
         };
         let _ = tokio::time::timeout(HAND_OVER_WAIT, self.catalog().wait(&key.path(), is_settled))
             .await;
+        let copies = &match name {
+            None => deletion::open_copies(self, key).await?,
+            Some(_) => Vec::new(),
+        };
         self.once(&once, |tx| async move {
             // A flock's first import is all that there is of it until the commit.
             if name.is_none()
@@ -61,17 +65,21 @@ impl Flocks {
             let holders =
                 BTreeSet::from_iter(flock.snapshots.iter().flat_map(|it| it.shared.clone()));
             let may_be_elsewhere = flock.deleted_order.is_some() || !holders.is_empty();
+            let before = flock.clone();
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
-            notice::post_deletion(&tx, &self.name, &flock, &removed, ends_at_home).await?;
+            notice::post_deletion(&tx, &self.name, &flock, &removed).await?;
             crate::mend::note_removed(&tx, key, &removed).await?;
             if name.is_none() {
                 retraction::retract(&tx, &mut flock).await?;
             }
             // A promotion that has been taken back made no home.
-            if ends_at_home && flock.standing.live && may_be_elsewhere {
-                notice::relay::note_end(&tx, &flock, holders).await?;
+            if ends_at_home && flock.standing.live {
+                deletion::announce(&tx, &before, copies).await?;
+                if may_be_elsewhere {
+                    notice::relay::note_end(&tx, &flock, holders).await?;
+                }
             }
             flock.save(&tx);
             for entry in &removed {
@@ -140,7 +148,7 @@ impl Flocks {
                 return Ok(report(&flock, &removed));
             }
             let removed = flock.remove_snapshots(&tx, is_doomed);
-            notice::post_deletion(&tx, &self.name, &flock, &removed, false).await?;
+            notice::post_deletion(&tx, &self.name, &flock, &removed).await?;
             crate::mend::note_removed(&tx, key, &removed).await?;
             flock.save(&tx);
             Ok(report(&flock, &removed))

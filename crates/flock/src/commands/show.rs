@@ -1,9 +1,12 @@
 //! `ls` and `show`.
 
+use std::collections::HashMap;
+
 use format::Name;
 
 use crate::description::idle_view;
-use crate::records::{Entry, Flock, Key};
+use crate::protect::deletion;
+use crate::records::{Entry, Flock, Key, Schedule};
 use crate::{
     FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, VmView, vms,
 };
@@ -11,11 +14,17 @@ use crate::{
 impl Flocks {
     /// With no `project`, everyone's.
     pub async fn list(&self, project: Option<&Name>) -> Result<FlockList> {
-        let summarise = |(_, flock): (String, Flock)| FlockSummary {
+        let prefix = &project.map(|project| format!("{project}/")).unwrap_or_default();
+        let catalog = self.catalog();
+        let (flocks, schedules) =
+            tokio::try_join!(catalog.list::<Flock>(prefix), catalog.list::<Schedule>(prefix))?;
+        let schedules: HashMap<_, _> = schedules.into_iter().collect();
+        let summarise = |(path, flock): (String, Flock)| FlockSummary {
             project: flock.key.project.to_string(),
             name: flock.key.to_string(),
             state: state(&flock),
             home: flock.standing.term.home.to_string(),
+            deleted_at_home: schedules.get(&path).is_some_and(|it| it.plan.says_deleted(&flock)),
             vm_count: match &flock.disks {
                 Some(disks) => disks.vms.len(),
                 None => flock.latest().map_or(0, |entry| entry.vm_count),
@@ -23,8 +32,6 @@ impl Flocks {
             snapshot_count: flock.committed().count(),
             depends_on_source: flock.arriving().is_some(),
         };
-        let prefix = project.map(|project| format!("{project}/")).unwrap_or_default();
-        let flocks = self.catalog().list::<Flock>(&prefix).await?;
         Ok(FlockList { flocks: flocks.into_iter().map(summarise).collect() })
     }
 
@@ -53,9 +60,11 @@ impl Flocks {
                 (None, None) => (Vec::new(), Vec::new()),
             };
             let protection = self.protection(&tx, &flock).await?;
-            Ok((entry, flock, specs, assigned, protection))
+            let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;
+            Ok((entry, flock, specs, assigned, protection, deleted_at_home))
         };
-        let (entry, flock, specs, assigned, protection) = self.transact(read).await?;
+        let (entry, flock, specs, assigned, protection, deleted_at_home) =
+            self.transact(read).await?;
         let off = flock.off();
         let statuses = self.hosts.status(&assigned).await;
         let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name)
@@ -71,6 +80,7 @@ impl Flocks {
             snapshot: entry.as_ref().map(|entry| entry.label.name.to_string()),
             state: state(&flock),
             home: flock.standing.term.home.to_string(),
+            deleted_at_home,
             depends_on_source: entry
                 .as_ref()
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),

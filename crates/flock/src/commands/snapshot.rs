@@ -67,6 +67,7 @@ impl Flocks {
                 snapshot: name.to_string(),
                 saved_as,
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
+                deleted_at_home: false,
             })
         })
         .await

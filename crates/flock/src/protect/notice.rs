@@ -74,14 +74,8 @@ pub fn post<'a>(
 
 /// Tells of snapshots that a command has `removed` at site `me`. Call it before saving the flock,
 /// which may delete its schedule.
-pub async fn post_deletion(
-    tx: &Txn,
-    me: &Name,
-    flock: &Flock,
-    removed: &[Entry],
-    ends_schedule: bool,
-) -> Result<()> {
-    if removed.is_empty() && !ends_schedule {
+pub async fn post_deletion(tx: &Txn, me: &Name, flock: &Flock, removed: &[Entry]) -> Result<()> {
+    if removed.is_empty() {
         return Ok(());
     }
     let schedule = Schedule::find(tx, flock).await?;
@@ -93,14 +87,7 @@ pub async fn post_deletion(
         sites.extend(&schedule.untold);
     }
     sites.remove(me);
-    let plan = schedule.as_ref().map(|schedule| match ends_schedule {
-        true => Plan {
-            is_homeless: true,
-            ..Plan::after(Some(&schedule.plan), flock, schedule.plan.rule.clone())
-        },
-        false => schedule.plan.clone(),
-    });
-    post(tx, flock, plan.as_ref(), sites);
+    post(tx, flock, schedule.as_ref().map(|schedule| &schedule.plan), sites);
     Ok(())
 }
 

@@ -67,9 +67,12 @@ pub struct Flock {
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
     pub isolated: bool,
-    /// It was last launched at this site with `--disks-only`.
+    /// It was last launched with `--disks-only`, here or where it came from.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_disks_only: bool,
+    /// It has been promoted and not launched since, so `launch` starts it as it last ran.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_mode: bool,
     /// Where each VM last ran at this site, or is about to.
     pub hosts: BTreeMap<Name, Name>,
     /// The job that is starting, cutting or stopping the VMs. It checks this in every transaction.
@@ -268,6 +271,7 @@ impl Flock {
             origin: None,
             isolated: false,
             was_disks_only: false,
+            keeps_mode: false,
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,

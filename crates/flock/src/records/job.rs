@@ -265,6 +265,9 @@ pub struct Cargo {
     pub urgent: bool,
     pub origin: Option<SnapshotRef>,
     pub isolated: bool,
+    /// Another hypervisor runs the flock's guests, as far as the source knows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disks_only: bool,
     /// The VMs that stay stopped at the destination of a move, as they were at its source.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub off: BTreeSet<Name>,

@@ -45,6 +45,7 @@ impl Cargo {
                 urgent: false,
                 origin,
                 isolated,
+                disks_only: flock.is_disks_only(),
                 off: flock.off(),
                 wanted: Vec::new(),
             },

@@ -11,6 +11,7 @@ use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
+use crate::protect::deletion::LastPlan;
 use crate::records::{
     Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Reading, Run, Schedule,
     Slowed, Step,
@@ -36,7 +37,10 @@ pub async fn letter(
     let (path, task) = (job.flock.path(), &job.task);
     let (flock, schedule) = tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path));
     let flock = flock?;
-    let plan = schedule?.filter(|_| flock.is_some()).map(|schedule| schedule.plan);
+    let plan = match flock {
+        Some(_) => schedule?.map(|schedule| schedule.plan),
+        None => tx.get(&job.id).await?.map(|LastPlan(plan)| plan),
+    };
     let standing = flock.as_ref().map(|flock| &flock.standing);
     let ask = ask.unwrap_or_else(|| match (&task.moving, &task.ending) {
         (Some(moving), _) => moving.departure.ask(standing),

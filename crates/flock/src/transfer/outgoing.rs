@@ -386,6 +386,7 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
     }
     moving.was = flock.mode();
     moving.disks_only |= flock.is_disks_only();
+    flock.was_disks_only = moving.disks_only;
     *step = Step::Following;
     sent.iter().for_each(|id| flock.retain(id));
     flock.remove_disks(tx).await?;
