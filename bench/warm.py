@@ -197,7 +197,7 @@ async def year():
     run("dev down --dir lab")
     for path in Path("lab").glob("**/east-*/**/catalog.redb"):
         path.unlink()
-    figures = {"restore_s": timed(f"site restore year.json --dir lab/east-1/node"),
+    figures = {"restore_s": timed(f"site restore year.json --force --dir lab/east-1/node"),
                "restore_mb": resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1000}
     os.unlink("year.json")
     began = time.monotonic()

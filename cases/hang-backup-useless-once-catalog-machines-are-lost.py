@@ -11,7 +11,9 @@ from verdict import need
 
 def trial(sites, control):  # In the control the catalog node keeps its own folder.
     def restore(name):
-        return sites.attempt("site", "restore", "backup.json", "--dir", sites.home / name / "node")
+        return sites.attempt(
+            "site", "restore", "--force", "backup.json", "--dir", sites.home / name / "node"
+        )
 
     def is_whole():
         sites.settle("east")
@@ -50,7 +52,14 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     shutil.rmtree(sites.home / "s1/node")
     shutil.rmtree(sites.home / "s1/data/catalog")
     sites.config.unlink()
-    words = [*sites.options("s1"), "--backup", "backup.json", "--write-config", sites.config]
+    words = [
+        *sites.options("s1"),
+        "--force",
+        "--backup",
+        "backup.json",
+        "--write-config",
+        sites.config,
+    ]
     if sites.attempt("site", "init", "west", *words)[0]:
         return False, "the backup was restored under another site's name"
     done, why = sites.attempt("site", "init", "east", *words)

@@ -27,9 +27,9 @@ def trial(sites, control):
     sites.stop(*sites.nodes)
     shutil.rmtree(sites.home / "e1/node")
     shutil.rmtree(sites.home / "e1/data/catalog")
-    if not sites.attempt("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))[
-        0
-    ]:
+    if not sites.attempt(
+        "site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1")
+    )[0]:
         return True, "the rebuild was refused"
     sites.start("e1")
     until(lambda: sites.status("east"), 30)

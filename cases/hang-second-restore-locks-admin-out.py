@@ -13,7 +13,7 @@ def trial(s, control):
     def restore(backup):
         s.stop("s1")
         (s.home / "s1/data/catalog/catalog.redb").unlink(missing_ok=True)
-        told = s.run("site", "restore", backup, "--dir", s.home / "s1/node")
+        told = s.run("site", "restore", "--force", backup, "--dir", s.home / "s1/node")
         if "token" in told:
             s.config.write_text(
                 re.sub('token = ".*"', f'token = "{told["token"]}"', s.config.read_text())

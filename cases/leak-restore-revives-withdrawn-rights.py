@@ -28,7 +28,9 @@ def trial(sites, control):  # In the control the backup is taken after the withd
     def restore():
         sites.stop("e1")
         (sites.home / "e1/data/catalog/catalog.redb").unlink()
-        told = sites.run("site", "restore", "backup.json", "--dir", sites.home / "e1/node")
+        told = sites.run(
+            "site", "restore", "--force", "backup.json", "--dir", sites.home / "e1/node"
+        )
         sites.start("e1")
         return told.get("grants"), told.get("paired_sites")
 

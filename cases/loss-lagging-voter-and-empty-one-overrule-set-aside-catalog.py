@@ -15,7 +15,7 @@ def trial(s, control):
     if control:
         s.stop("c0"), s.start("c0")
     s.stop("c2")
-    (voters.folder("c2") / "catalog.unreadable-1").unlink()  # As when its disk is replaced.
+    (voters.folder("c2") / "catalog.redb").unlink()  # As when its disk is replaced.
     s.start("c2")
     return voters.verdict("late")
 

@@ -1,4 +1,4 @@
-"""Confirmed snapshots outlive a passing read error on one voter's file, if the second lags and the third has copied only part of the log.
+"""Confirmed snapshots outlive a passing read error on one voter's file, if the second lags and the third, whose file was damaged, has copied only part of the log.
 
 Needs cc. In the control the third has copied all of it."""
 
@@ -14,8 +14,9 @@ def trial(s, control):
     s.stop("c0", "c2")
     s.start("c0")
     s.start("c1", env={"LD_PRELOAD": crash})
-    voters.lasting = f"{(voters.folder('c2') / 'catalog.redb').stat().st_ino} 0\n"
-    voters.restart_with_passing_error("c2", preload="" if control else crash)
+    with open(voters.folder("c2") / "catalog.redb", "r+b") as file:
+        file.write(b"Z" * 4096)
+    s.start("c2", env={"LD_PRELOAD": "" if control else crash})
     need(lambda: s.exit_status("c1"), 60, "c1 to die")
     if control:
         need(lambda: s.run("network", "set", "east", "lan", "--bridge", "br0"), 60, "a commit")

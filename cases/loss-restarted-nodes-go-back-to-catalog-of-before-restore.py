@@ -19,11 +19,11 @@ def restore_elsewhere(s, others):
     s.nodes["c1"]["roles"] = "catalog"  # Leaves its API out of the configuration.
     if NEW in STORES:
         s.stop(NEW)
-        s.run("site", "restore", "backup.json", "--dir", s.home / NEW / "node")
+        s.run("site", "restore", "--force", "backup.json", "--dir", s.home / NEW / "node")
         s.nodes[NEW]["roles"] = "catalog,link,storage"
     else:
         s.describe("east", NEW, "catalog,link")
-        s.run("site", "init", "east", "--backup", "backup.json", *s.options(NEW))
+        s.run("site", "init", "east", "--force", "--backup", "backup.json", *s.options(NEW))
     s.list_urls("east")
     s.start(NEW)
     token = need(lambda: s.token("east"), 60, "the restored catalog")

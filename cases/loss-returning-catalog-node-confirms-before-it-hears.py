@@ -15,7 +15,7 @@ def trial(s, control):
     old = s.home / "old.toml"
     old.write_text(s.config.read_text())
     s.stop("c1", "s1")
-    s.run("site", "restore", "backup.json", "--dir", s.home / "s1/node")
+    s.run("site", "restore", "--force", "backup.json", "--dir", s.home / "s1/node")
     s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
     s.list_urls("east")
     s.start("s1")

@@ -1,4 +1,4 @@
-"""Confirmed snapshots outlive a passing read error on the voters' files, also if one voter has an old `catalog.unreadable-1`.
+"""Confirmed snapshots outlive a passing read error on the voters' files, also if one voter has an old `catalog.unreadable-1` from 0.7.0.
 
 Needs cc. In the control the operator has deleted that file."""
 
@@ -10,8 +10,9 @@ def trial(s, control):
     voters = Voters(s)
     voters.restart_with_passing_error("c1")
     s.settle("east")
-    if control:
-        (voters.folder("c1") / "catalog.unreadable-1").unlink()
+    if not control:
+        folder = voters.folder("c1")
+        (folder / "catalog.damaged").rename(folder / "catalog.unreadable-1")
     voters.load("late")
     s.settle("east")
     voters.restart_with_passing_error(*VOTERS)

@@ -22,7 +22,7 @@ def trial(sites, control):
     sites.stop("e1", "e3")
     shutil.rmtree(sites.home / "e1/node")
     shutil.rmtree(sites.home / "e1/data/catalog")
-    sites.run("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))
+    sites.run("site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1"))
     sites.start("e1"), sites.start("e3" if control else "e2")
     if not until(lambda: sites.run("launch", "east:shop", "--disks-only"), 20, 1):
         return True, "east does not launch it"

@@ -27,7 +27,7 @@ def trial(sites, control):
     for name in east:
         shutil.rmtree(sites.home / name / "node")
     shutil.rmtree(sites.home / "e1/data/catalog")
-    sites.run("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))
+    sites.run("site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1"))
     sites.start("e1")
     need(lambda: sites.status("east"), 60, "the restored catalog")
     if not TWICE:

@@ -25,7 +25,9 @@ def trial(sites, control):
     else:
         shutil.rmtree(sites.home / "e1/node")
         shutil.rmtree(sites.home / "e1/data/catalog")
-        sites.run("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))
+        sites.run(
+            "site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1")
+        )
     sites.start("e1")
     need(lambda: sites.status("east"), 60, "the restored catalog")
     if until(lambda: sites.run("launch", "east:shop", "--disks-only"), 15):

@@ -36,6 +36,7 @@ def trial(s, control):
         "init",
         "east",
         *s.options("c1"),
+        "--force",
         "--backup",
         "backup.json",
         "--write-config",

@@ -14,7 +14,7 @@ SURVIVORS = ("s1", "s2", "s3", "h2")
 def restore_on_s1(s: Sites, removed: tuple[str, ...]) -> None:
     """As docs/catalog.md says. The flock then runs on h2."""
     s.stop("s1")
-    s.run("site", "restore", "backup.json", "--dir", s.home / "s1/node")
+    s.restore("s1", "backup.json")
     s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
     s.list_urls("east")
     s.start("s1")

@@ -187,10 +187,14 @@ class Sites:
             for peer in json.loads((self.home / name / "node/catalog-nodes.json").read_text())
         )
 
-    def restore(self, name: str, backup: Path) -> None:
-        """Step 2 of docs/catalog.md, "Backup and restore"."""
-        (Path(self.nodes[name]["data"][0]) / "catalog/catalog.redb").unlink(missing_ok=True)
-        self.run("site", "restore", backup, "--dir", self.home / name / "node")
+    def restore(self, name: str, backup: Path, lost=()):
+        """Restores on a stopped node, and drops what newer logs hold. Returns the report."""
+        flags = ["--force", *(f"--lost={node}" for node in lost)]
+        return self.run("site", "restore", backup, "--dir", self.home / name / "node", *flags)
+
+    def recover(self, name: str, lost=()):
+        flags = [f"--lost={node}" for node in lost]
+        return self.run("site", "recover", "--dir", self.home / name / "node", *flags)
 
     def restart_restored(self, name: str, backup: Path) -> None:
         """Kills the node, restores its catalog, starts it and waits for its site."""

@@ -3,7 +3,6 @@
 import os
 import signal
 import subprocess
-import time
 
 import bad_sectors
 from verdict import need, until
@@ -33,7 +32,7 @@ class Voters:
     def __init__(self, s):
         self.s = s
         self.sectors, self.library = bad_sectors.prepare(s)
-        self.lasting = ""  # Bad sectors that do not pass.
+        self.inodes = {}
         s.site("east", {**{name: "catalog,link" for name in VOTERS}, "s1": "storage"})
         need(lambda: s.voters("s1") == VOTERS, 30, "three voters")
         self.load("early")
@@ -44,26 +43,31 @@ class Voters:
     def folder(self, name):
         return self.s.home / name / "data/catalog"
 
-    def restart_with_passing_error(self, *names, preload=""):
-        def asides():
-            return {f.stat().st_ino for n in names for f in self.folder(n).glob("*unreadable*")}
+    def restart_with_passing_error(self, *names):
+        """It lasts until the verdict, or until that node's next start."""
+
+        def failures(name):
+            return self.s.log(name).count("until it can read its file")
 
         self.s.stop(*names, how=signal.SIGTERM)
-        inodes = {(self.folder(name) / "catalog.redb").stat().st_ino for name in names}
-        self.sectors.write_text(self.lasting + "".join(f"{inode} 0\n" for inode in inodes))
+        before = {name: failures(name) for name in names}
+        self.inodes |= {name: (self.folder(name) / "catalog.redb").stat().st_ino for name in names}
+        self.sectors.write_text("".join(f"{inode} 0\n" for inode in self.inodes.values()))
         for name in names:
-            self.s.start(name, env={"LD_PRELOAD": f"{self.library} {preload}"})
-        time.sleep(2 * len(names))
-        need(lambda: inodes <= asides(), 60, "the files to be set aside", 1)
-        self.sectors.write_text(self.lasting)
+            self.s.start(name, env={"LD_PRELOAD": str(self.library)})
+        need(lambda: all(failures(name) > before[name] for name in names), 60, "the read errors")
 
     def verdict(self, flock):
-        """Whether `flock` is there once all have been restarted, as their logs advise."""
+        """Whether `flock` is never missing, and is there once the error has passed, with no restart."""
         s = self.s
-        until(lambda: s.run("status", "east", timeout=5)["healthy"], 10)
-        s.stop(*VOTERS, how=signal.SIGTERM)
-        for name in VOTERS:
-            s.start(name)
-        s.settle("east")
+
+        def is_missing():
+            return flock not in [it["name"] for it in s.run("ls", "east", timeout=5)["flocks"]]
+
+        if until(is_missing, 10):
+            return False, "the site lists its flocks without the confirmed one"
+        self.sectors.write_text("")
+        if not until(lambda: s.status("east")["healthy"], 90):
+            return False, "the site is not healthy after the error has passed"
         worked, said = s.attempt("export", f"east:{flock}@one", s.home / "out")
         return worked, f"the site is healthy; export of the confirmed snapshot: {said}"

@@ -233,7 +233,7 @@ class Disaster:
             # The others take the restored catalog whatever their folders hold.
             for node in voters[: client.random.randint(1, 3)]:
                 (node.data / "catalog/catalog.redb").unlink()
-            folder = ("--dir", str(voters[0].data.with_name("node")))
+            folder = ("--dir", str(voters[0].data.with_name("node")), "--force")
             await client.once("site", "restore", str(foreign), *folder, purpose="foreign backup")
             reply = await client.succeed("site", "restore", str(self.backup), *folder)
             named = int(self.kept_key in reply.get("credentials", ()))

@@ -239,7 +239,7 @@ async def _members(client: Client, site: str) -> list[Json]:
 
 
 async def lost_catalog(client: Client, cluster: Cluster) -> None:
-    """Every voter loses its catalog. The backup's snapshots survive, and the later ones go."""
+    """Most voters lose their catalogs. The backup's snapshots survive, and the later ones go."""
     site, backup = client.random.choice(SITES), client.world.folder / "backup.json"
     kept, later = Flock(client, site, "kept"), Flock(client, site, "later")
     data = list(client.world.numbers(1500))
@@ -252,7 +252,7 @@ async def lost_catalog(client: Client, cluster: Cluster) -> None:
             for node in voters:
                 (node.data / "catalog/catalog.redb").unlink()
             folder = voters[0].data.with_name("node")
-            await client.succeed("site", "restore", str(backup), "--dir", str(folder))
+            await client.succeed("site", "restore", str(backup), "--dir", str(folder), "--force")
         await client.healthy(site)
     for _ in range(3):
         await client.succeed("gc", site)

@@ -1,6 +1,7 @@
 //! A whole catalog as one JSON document: a backup, or a new site's first records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -90,6 +91,29 @@ impl Dump {
         if let Some(table) = self.tables.get_mut(R::TABLE) {
             table.remove(key);
         }
+    }
+
+    /// The keys, by table, of the records that only one of the two has, or that differ.
+    pub fn differences(&self, other: &Self) -> BTreeMap<String, BTreeSet<String>> {
+        let mut found = BTreeMap::<String, BTreeSet<String>>::new();
+        for (one, other) in [(self, other), (other, self)] {
+            for (table, rows) in &one.tables {
+                let theirs = |key| other.tables.get(table)?.get(key).map(|value| value.0.plain());
+                for (key, _) in rows.iter().filter(|(key, it)| theirs(*key) != Some(it.0.plain())) {
+                    found.entry(table.clone()).or_default().insert(key.clone());
+                }
+            }
+        }
+        found
+    }
+
+    pub(crate) fn of_rows(revision: u64, rows: impl Iterator<Item = (Arc<str>, Packed)>) -> Self {
+        let mut dump = Self { revision, taken_us: Some(clock_us()), ..Self::default() };
+        for (path, value) in rows {
+            let (table, key) = path.split_once('/').unwrap_or((&path, ""));
+            dump.tables.entry(table.into()).or_default().insert(key.into(), Value(value));
+        }
+        dump
     }
 
     pub(crate) fn rows(&self) -> impl Iterator<Item = (String, Packed)> {

@@ -1,7 +1,7 @@
 //! A site's replicated records: a typed, transactional key-value store on Raft.
 //!
-//! Other crates define their own [`Record`] types and reach them through a [`Catalog`]. Nodes with
-//! the catalog role call [`start`]; they become voters, and replace dead ones, by themselves.
+//! Other crates define their own [`Record`] types and reach them through a [`Catalog`]. Catalog and
+//! storage nodes run a [`Keeper`]; they become voters, and replace dead ones, by themselves.
 
 mod client;
 mod dump;
@@ -18,4 +18,4 @@ pub use dump::Dump;
 pub use node::{Members, Node, NodeState, Role};
 pub use protocol::CHANGE_BYTES_MAX;
 pub use record::{CatalogError, Epoch, Record, Restored};
-pub use server::{Server, StartError, bootstrap, restore, start};
+pub use server::{Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, restore};

@@ -55,6 +55,9 @@ pub struct Node {
     /// The node says that others cannot look up its host name. Only `status` goes by this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub name_is_gone: bool,
+    /// It runs no [`crate::Keeper`]. Only tests of storage set this, to keep their catalog apart.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_votes: bool,
 }
 
 impl Record for Node {
@@ -76,6 +79,7 @@ impl Node {
             state: NodeState::Active,
             store_has_failed: false,
             name_is_gone: false,
+            never_votes: false,
         }
     }
 
@@ -92,6 +96,11 @@ impl Node {
 
     pub fn has(&self, role: Role) -> bool {
         self.roles.contains(&role)
+    }
+
+    /// Whether the catalog may give it a seat.
+    pub fn can_vote(&self) -> bool {
+        (self.has(Role::Catalog) || self.has(Role::Storage)) && !self.never_votes
     }
 }
 

@@ -7,8 +7,9 @@ use format::Name;
 use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 
+use crate::logs::listed;
 use crate::settings::DEFAULT_DIR;
-use crate::{Folder, Joined, Options, Restoration};
+use crate::{Folder, Joined, Losses, Options, Recovery, Restoration};
 
 /// Found a site, with this machine as its first node
 #[derive(Debug, clap::Args)]
@@ -22,13 +23,17 @@ pub struct SiteInit {
     /// Bring back the site of this catalog backup, whose catalog nodes' machines are lost
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
+    #[command(flatten)]
+    losses: Losses,
 }
 
 impl SiteInit {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let config = self.write_config.unwrap_or_else(|| self.options.dir.join("admin.toml"));
         if let Some(backup) = &self.backup {
-            let done = crate::init_from_backup(self.site, self.options, &config, backup)?;
+            let done =
+                crate::init_from_backup(self.site, self.options, &config, backup, &self.losses)
+                    .await?;
             let text =
                 format!("{}\nA new admin credential is in {}.", describe(&done), config.display());
             report(json, json!(done), text);
@@ -98,28 +103,86 @@ impl Run {
     }
 }
 
-/// Rebuild a lost catalog from a backup, on one stopped node
+/// Bring the catalog back from the logs that survive, with no backup
+///
+/// Run it on one surviving catalog or storage node, with the others running.
+#[derive(Debug, clap::Args)]
+pub struct Recover {
+    /// Nodes whose machines are off for good
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',')]
+    lost: Vec<Name>,
+    /// The node's own folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+impl Recover {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let lost = self.lost.into_iter().collect();
+        let done = crate::recover(&Folder::new(self.dir), &lost).await?;
+        let Recovery { lost_nothing, from, revision, to_start, has_new_roles, token } = &done;
+        let mut text = match lost_nothing {
+            true => "Most voters are left, so they go on and nothing is lost.".to_owned(),
+            false => format!(
+                "The catalog goes on from the log of {from}, at revision {revision}. Changes that \
+                 only the lost voters held are dropped, and every flock is stopped as after a restore."
+            ),
+        };
+        if !to_start.is_empty() {
+            text += &format!("\nStart these nodes: {}.", listed(to_start));
+        }
+        if *has_new_roles {
+            text +=
+                "\nThis node now has the link role. Put its API in your configuration's `urls`.";
+        }
+        if !lost.is_empty() {
+            text += &format!("\nThen run `node remove --force` for {}.", listed(&lost));
+        }
+        if let Some(token) = token {
+            text += &format!("\nThe site had no admin left. A new token is {token}");
+        }
+        report(json, json!(done), text);
+        Ok(())
+    }
+}
+
+/// Rebuild a lost catalog from a backup, on one stopped node, with the others running
 #[derive(Debug, clap::Args)]
 pub struct Restore {
     backup: PathBuf,
     /// The node's own folder
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
+    #[command(flatten)]
+    losses: Losses,
 }
 
 impl Restore {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let done = crate::restore(&Folder::new(self.dir), &self.backup)?;
+        let done = crate::restore(&Folder::new(self.dir), &self.backup, &self.losses).await?;
         report(json, json!(done), describe(&done));
         Ok(())
     }
 }
 
 fn describe(done: &Restoration) -> String {
-    let mut text = format!("Restored {} records. Start this node, then the others.", done.records);
+    let mut text = format!("Restored {} records. Start this node.", done.records);
+    text += &match &done.dropped {
+        Some(dropped) => format!("\nDropped from the log of {}: {dropped}.", dropped.node),
+        None => {
+            "\nNo newer log was found, so whatever was recorded after the backup is lost.".into()
+        }
+    };
+    if !done.unread.is_empty() {
+        text += &format!(
+            "\nThe logs of {} could not be read, and what only they hold is dropped.",
+            listed(&done.unread)
+        );
+    }
     if done.has_new_roles {
         text += "\nThis node now has the catalog and link roles. Put its API in your configuration's \
-                 `urls`, and repeat `node join` on each of the others, so that they find it.";
+                 `urls`. Unless it is a storage node, repeat `node join` on each of the others, so \
+                 that they find it.";
     }
     let sites = Vec::from_iter(done.paired_sites.iter().map(Name::to_string));
     let lists = [

@@ -10,7 +10,7 @@ use format::Name;
 use rpc::KeyId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Settings, folder};
+use crate::{Folder, Settings, folder};
 
 /// Names the node that the folder belongs to and, if it has several, which of them this is.
 const OWNER: &str = "owner";
@@ -104,6 +104,15 @@ fn names_a_node(label: &str) -> bool {
 
 pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
     settings.data_dir.join("catalog")
+}
+
+pub(crate) fn keeper(folder: &Folder, settings: &Settings) -> catalog::Keeper {
+    catalog::Keeper {
+        me: settings.peer(),
+        dir: catalog_dir(settings),
+        mark: folder.catalog_mark(),
+        has_role: settings.has(catalog::Role::Catalog),
+    }
 }
 
 pub(crate) fn host_dir(settings: &Settings) -> PathBuf {

@@ -9,11 +9,11 @@ use anyhow::{Context, ensure};
 use api::{Config, Credential, SiteConfig, Token};
 use catalog::{Dump, Role};
 use format::Name;
-use rpc::Authority;
+use rpc::{Authority, Endpoint, Identity};
 
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
-use crate::{Folder, Options, Restoration, Settings, data, folder, restore};
+use crate::{Folder, Losses, Options, Restoration, Settings, data, folder, restore};
 
 /// Founds a site on its first node, and adds an admin credential for it to the client
 /// configuration at `config`. Returns false, having changed nothing, if that was done before.
@@ -62,23 +62,36 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
 
 /// As [`init`], for a site that has lost its catalog nodes' machines. It keeps its authority and the
 /// backup's records, so its other nodes and their data still belong to it.
-pub fn init_from_backup(
+pub async fn init_from_backup(
     site: Name,
     options: Options,
     config: &Path,
     backup: &Path,
+    losses: &Losses,
 ) -> anyhow::Result<Restoration> {
     let folder = Folder::new(&options.dir);
     ensure!(folder.settings()?.is_none(), "this folder holds a node already; use `site restore`");
     let (settings, node) = options.resolve(site, None)?;
     require_first(&settings)?;
-    let (mut dump, authority) = restore::read(backup)?;
+    let (dump, authority) = restore::read(backup)?;
     let ca_pem = &authority.0.cert_pem;
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
     with_site(config, &settings, Token::generate().secret)?;
-    let cert_pem = restore::enrol(&folder, &mut dump, &authority, node.clone())?;
-    let mut done = restore::rebuild(&folder, &settings, dump, ca_pem, restore::Listing::Absent)?;
+    let key = folder.key()?;
+    let cert_pem = authority.issue(&node, &key.public_pem)?;
+    let (name, key_pem) = (settings.name.clone(), key.key_pem);
+    let endpoint = Endpoint::new(Identity {
+        name,
+        cert_pem: cert_pem.clone(),
+        key_pem,
+        ca_pem: ca_pem.clone(),
+    })?;
+    let enrol = |dump: &mut Dump| restore::enrol(&folder, dump, node.clone());
+    let listing = restore::Listing::Absent;
+    let mut done =
+        restore::pass_over_logs(&folder, &settings, &endpoint, dump, losses, listing, enrol)
+            .await?;
     let token = done.token.take().context("the restore made no admin credential")?;
     folder.save_place(&node)?;
     folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use api::Credential;
-use catalog::{Catalog, CatalogError, Node, Restored, Role, Txn};
+use catalog::{Catalog, CatalogError, Node, Restored, Txn};
 use disk::journal::Journals;
 use format::Name;
 use rpc::Peer;
@@ -77,7 +77,8 @@ async fn remember_nodes(folder: Folder, catalog: Catalog, me: Peer) {
     let mut members = catalog.members_loaded().await;
     loop {
         let now = members.borrow_and_update().clone();
-        let spares = Vec::from_iter(now.with_role(Role::Catalog).flat_map(Node::whereabouts));
+        let spares =
+            Vec::from_iter(now.nodes().filter(|node| node.can_vote()).flat_map(Node::whereabouts));
         catalog.endpoint().set_whereabouts(spares.iter().chain([&me]).cloned());
         let saved = folder
             .save_spares(spares)

@@ -14,18 +14,33 @@ use flock::Network;
 use format::Name;
 use jiff::Timestamp;
 use link::PairedSite;
-use rpc::KeyId;
+use rpc::{Endpoint, KeyId};
 use serde::Serialize;
 use store::Store;
 
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
+use crate::logs::{Dropped, Logs, audit_entry};
 use crate::revoke::{Refused, Revoked};
 use crate::{Folder, Settings, data};
 
-#[derive(Debug, Serialize)]
+/// What an operator says is lost.
+#[derive(Debug, Default, clap::Args)]
+pub struct Losses {
+    /// Nodes whose machines are off for good
+    #[arg(long, value_name = "NODE", num_args = 1.., value_delimiter = ',', requires = "backup")]
+    pub lost: Vec<Name>,
+    /// Drop what a surviving log holds and the backup does not
+    #[arg(long, requires = "backup")]
+    pub force: bool,
+}
+
+#[derive(Debug, Default, Serialize)]
 pub struct Restoration {
     pub records: usize,
+    pub dropped: Option<Dropped>,
+    /// The voters whose logs could not be read. What only they hold is dropped too.
+    pub unread: Vec<Name>,
     /// Those that work again, as `NAME` or `PROJECT/NAME`.
     pub credentials: Vec<String>,
     /// The networks that projects may use again, as `NETWORK/PROJECT`.
@@ -41,27 +56,60 @@ pub struct Restoration {
 
 /// Makes a stopped node the only voter of a catalog that holds a backup's records. One that lacks the
 /// catalog role gets it, and the link role too, so that the others can join it.
-pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
+pub async fn restore(
+    folder: &Folder,
+    backup: &Path,
+    losses: &Losses,
+) -> anyhow::Result<Restoration> {
     let earlier = folder.settings()?.context(
         "this folder holds no node; give the --dir of one that is left, or rebuild a lost one with \
          `site init --backup`",
     )?;
     let _stopped = folder.lock()?;
-    let (mut dump, authority) = read(backup)?;
-    let ca_pem = folder.identity(&earlier)?.ca_pem;
+    let (dump, authority) = read(backup)?;
+    let endpoint = Endpoint::new(folder.identity(&earlier)?)?;
+    let ca_pem = endpoint.identity().ca_pem;
     ensure!(authority.0.cert_pem == ca_pem, "{} is a backup of another site", backup.display());
     let listing = Listing::of(&dump, folder, &earlier.name)?;
     if earlier.has(Role::Catalog) {
-        let done = rebuild(folder, &earlier, dump, &ca_pem, listing)?;
+        let done =
+            pass_over_logs(folder, &earlier, &endpoint, dump, losses, listing, |_| Ok(())).await?;
         folder.save_seeds(&[earlier.peer()])?;
         return Ok(done);
     }
     let settings = earlier.able_to_lead()?;
     let (rack, weight) = folder.place()?.unwrap_or((String::new(), 1));
-    let cert_pem = enrol(folder, &mut dump, &authority, settings.record(rack, weight))?;
-    let done = rebuild(folder, &settings, dump, &ca_pem, listing)?;
+    let node = settings.record(rack, weight);
+    let cert_pem = authority.issue(&node, &folder.key()?.public_pem)?;
+    let enrol = |dump: &mut Dump| enrol(folder, dump, node);
+    let done = pass_over_logs(folder, &settings, &endpoint, dump, losses, listing, enrol).await?;
     folder.save(&settings, &cert_pem, &ca_pem, &[settings.peer()])?;
     Ok(Restoration { has_new_roles: true, ..done })
+}
+
+/// Puts a backup, as `edit` leaves it, in the place of whatever logs survive.
+pub(crate) async fn pass_over_logs(
+    folder: &Folder,
+    settings: &Settings,
+    endpoint: &Endpoint,
+    backup: Dump,
+    losses: &Losses,
+    listing: Listing,
+    edit: impl FnOnce(&mut Dump) -> anyhow::Result<()>,
+) -> anyhow::Result<Restoration> {
+    let (mut dump, lost) = (backup.clone(), BTreeSet::from_iter(losses.lost.clone()));
+    edit(&mut dump)?;
+    let logs = Logs::new(folder, settings, endpoint, &backup, true)?;
+    let survey = logs.survey(&lost).await?;
+    if !losses.force {
+        Dropped::require_none(&backup, &survey).await?;
+    }
+    // The old catalog could confirm changes until now.
+    let survey = logs.survey(&lost).await?;
+    let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
+    let (key, entry) = audit_entry("site restore", &lost, losses.force);
+    dump.put(&key, &entry);
+    Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing)? })
 }
 
 /// What a backup says of the node that restores it.
@@ -75,7 +123,7 @@ pub(crate) enum Listing {
 }
 
 impl Listing {
-    fn of(dump: &Dump, folder: &Folder, name: &Name) -> anyhow::Result<Self> {
+    pub fn of(dump: &Dump, folder: &Folder, name: &Name) -> anyhow::Result<Self> {
         let own_pem = folder.key()?.public_pem;
         let is_same = dump.get::<Enrolment>(name)?.is_none_or(|known| known.public_pem == own_pem);
         Ok(match dump.get::<Node>(name)?.filter(|_| is_same) {
@@ -94,14 +142,9 @@ pub(crate) fn read(backup: &Path) -> anyhow::Result<(Dump, SiteAuthority)> {
     Ok((dump, authority))
 }
 
-/// Lists the folder's node in a backup, as `node join` would in a catalog, and returns its
-/// certificate. The key of a lost machine that had its name is revoked.
-pub(crate) fn enrol(
-    folder: &Folder,
-    dump: &mut Dump,
-    authority: &SiteAuthority,
-    mut node: Node,
-) -> anyhow::Result<String> {
+/// Lists the folder's node in a backup, as `node join` would in a catalog. The key of a lost machine
+/// that had its name is revoked.
+pub(crate) fn enrol(folder: &Folder, dump: &mut Dump, mut node: Node) -> anyhow::Result<()> {
     let (name, public_pem) = (node.name.clone(), folder.key()?.public_pem);
     let key = KeyId::of_pem(&public_pem)?;
     ensure!(
@@ -120,40 +163,38 @@ pub(crate) fn enrol(
         let refused = Refused { here: keys.clone(), anywhere: keys };
         refused.records().for_each(|(key, revoked)| dump.put(key, &revoked));
     }
-    let cert_pem = authority.issue(&node, &public_pem)?;
     dump.put(&name, &node);
     dump.put(&name, &Enrolment { public_pem });
-    Ok(cert_pem)
+    Ok(())
 }
 
 /// Creates the catalog in the node's data folder.
 pub(crate) fn rebuild(
     folder: &Folder,
     settings: &Settings,
+    logs: &Logs,
     mut dump: Dump,
-    ca_pem: &str,
     listing: Listing,
 ) -> anyhow::Result<Restoration> {
-    data::claim(settings, ca_pem)?;
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
     ever_paired.extend(paired_sites(&dump)?);
     let (credentials, token) = revoke_again(folder, &mut dump, listing != Listing::CatalogNode)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
-    let dir = data::catalog_dir(settings);
     // Stamps start from a restore's number too, and outlast every other record of it.
     let stores = data::store_dirs(settings);
     let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
     let last_restore =
         stamps.fold(folder.restored()?.max(collect::stamp_ahead_of(&dump)?), u64::max);
-    catalog::restore(&dir, settings.peer(), dump, last_restore, |dump, floor| {
+    let adjust = |dump: &mut Dump, floor| {
         site::after_restore(dump, floor)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
-    })?;
-    Ok(Restoration { records, credentials, grants, paired_sites, has_new_roles: false, token })
+    };
+    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, last_restore, adjust))?;
+    Ok(Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() })
 }
 
 fn paired_sites(dump: &Dump) -> anyhow::Result<Vec<Name>> {

@@ -94,14 +94,10 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     catalog::reach::serve(&endpoint, &router);
 
     // First, because the other roles wait for a catalog that may need this node's vote.
-    if settings.has(Role::Catalog) {
-        let (dir, mark, me) =
-            (data::catalog_dir(&settings), folder.catalog_mark(), settings.peer());
-        let server =
-            catalog::start(&dir, mark, me, seeds, catalog.clone(), &router, stop.clone()).await?;
-        vital.spawn(
-            async move { server.stopped().await.context("this node's catalog has stopped") },
-        );
+    if settings.can_vote() {
+        let kept =
+            data::keeper(&folder, &settings).run(catalog.clone(), router.clone(), stop.clone());
+        vital.spawn(async move { kept.await.context("this node's catalog has stopped") });
     }
     remember::start(&folder, &catalog, settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());

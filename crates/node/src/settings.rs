@@ -191,7 +191,16 @@ impl Settings {
 
     /// With the catalog and link roles, which a site's first node needs.
     pub(crate) fn able_to_lead(mut self) -> anyhow::Result<Self> {
-        self.roles.extend([Role::Catalog, Role::Link]);
+        self.roles.insert(Role::Catalog);
+        self.with_link_role()
+    }
+
+    pub(crate) fn can_vote(&self) -> bool {
+        Node::new(self.peer(), self.roles.clone()).can_vote()
+    }
+
+    pub(crate) fn with_link_role(mut self) -> anyhow::Result<Self> {
+        self.roles.insert(Role::Link);
         self.api_address = Some(link_address(self.api_address, &self.address, API_STEP)?);
         self.wan_address = Some(link_address(self.wan_address, &self.address, WAN_STEP)?);
         Ok(self)

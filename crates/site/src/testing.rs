@@ -188,6 +188,7 @@ impl Cluster {
         self.restart(index).await;
         let record =
             catalog::Node::new(self.nodes[index].peer.clone(), self.options.roles.iter().copied());
+        let record = catalog::Node { never_votes: true, ..record };
         self.site.catalog().put(&record.name, &record).await.unwrap();
         index
     }

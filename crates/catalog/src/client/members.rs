@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::route::{PATIENCE, Route};
 use super::{mirror, restores};
 use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
-use crate::{Members, Node, Role};
+use crate::{Members, Node};
 
 pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
     let (sender, receiver) = watch::channel(Arc::default());
@@ -31,7 +31,7 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
     let records = async {
         loop {
             let nodes_now = nodes.borrow_and_update().clone();
-            let candidates = nodes_now.values().filter(|node| node.has(Role::Catalog));
+            let candidates = nodes_now.values().filter(|node| node.can_vote());
             *route.candidates.lock() = candidates.map(Node::peer).collect();
             members.send_modify(|members| Arc::make_mut(members).nodes = nodes_now);
             if nodes.changed().await.is_err() {

@@ -5,7 +5,8 @@ use futures::future::join_all;
 use rpc::Peer;
 
 use super::Catalog;
-use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find, VOTERS_MAX};
+use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find};
+use crate::server::seats;
 use crate::{CatalogError, Node, NodeState, Role};
 
 impl Catalog {
@@ -36,13 +37,16 @@ impl Catalog {
         let lagging = join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten();
 
         let is_spare = |node: &Node| {
-            node.has(Role::Catalog)
+            node.can_vote()
                 && node.state == NodeState::Active
                 && members.is_up(&node.name)
                 && voters.iter().all(|voter| voter.name != node.name)
         };
+        let staying = nodes.iter().map(|(_, node)| node);
+        let staying = staying.filter(|node| node.can_vote() && node.state != NodeState::Draining);
+        let seats = seats(staying.map(|node| node.has(Role::Catalog)));
         let spares = nodes.into_iter().map(|(_, node)| node).filter(is_spare);
-        let due = spares.take(VOTERS_MAX.saturating_sub(voters.len())).map(|node| node.name);
+        let due = spares.take(seats.saturating_sub(voters.len())).map(|node| node.name);
         Ok(lagging.chain(due).collect())
     }
 }

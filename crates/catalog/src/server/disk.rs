@@ -53,10 +53,6 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: Vec<Entry>,
     pub image: Image,
-    /// Whether a file that was set aside, and could not be read, may hold more than this.
-    pub lacks_a_file: bool,
-    /// Whether this began empty, and has yet to catch up.
-    pub refills: bool,
 }
 
 impl Contents {
@@ -153,8 +149,6 @@ fn read(database: &Database) -> Result<Contents, DiskError> {
         purged: meta_value(&meta, "purged")?,
         log: Vec::new(),
         image: Image { head: meta_value(&meta, "head")?.unwrap_or_default(), rows: Vec::new() },
-        lacks_a_file: false,
-        refills: false,
     };
     for item in tx.open_table(LOG).map_err(failed)?.iter().map_err(failed)? {
         contents.log.push(postcard::from_bytes(item.map_err(failed)?.1.value())?);

@@ -1,6 +1,5 @@
 //! A catalog node's folder: creating a catalog in it, restoring one, and opening it.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,16 +18,14 @@ use crate::dump::clock_us;
 use crate::{CatalogError, Dump, Restored};
 
 const DATABASE: &str = "catalog.redb";
-/// With a number, a file that was set aside.
-const UNREADABLE: &str = "catalog.unreadable-";
-/// With that number, an empty file: the catalog beside it has yet to catch up with the other voters'.
-const AWAITED: &str = "catalog.awaited-";
-/// In place of that number, for a catalog that began empty with no file to await.
-const NO_FILE: usize = 0;
-/// Starts the name of the folder in which [`rewrite`] prepares its file.
+/// A file that this node has done without, because it was damaged or stayed unreadable.
+const DAMAGED: &str = "catalog.damaged";
+/// A restored or recovered catalog that has yet to take the place of the node's own.
+const NEXT: &str = "catalog.next";
+/// The file whose place that took.
+const REPLACED: &str = "catalog.replaced";
+/// Starts the name of the folder in which [`prepare`] makes its file.
 const SCRATCH: &str = "catalog.rewrite-";
-const READ_RETRIES: usize = 3;
-const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long to wait for a process that is still exiting.
 const LOCK_WAIT: Duration = Duration::from_secs(10);
 
@@ -38,6 +35,8 @@ pub enum StartError {
     Exists(PathBuf),
     #[error("another process is using the catalog in {0}; stop it first")]
     InUse(PathBuf),
+    #[error("cannot read the catalog in {dir}: {cause}; check its disk")]
+    Unreadable { dir: PathBuf, cause: String },
     #[error("cannot use the catalog in {dir}: {cause}")]
     Storage { dir: PathBuf, cause: String },
     #[error(
@@ -54,7 +53,7 @@ pub fn storage_error(dir: &Path, cause: impl ToString) -> StartError {
 
 /// Creates a new site's catalog in `data_dir`, with `first` as its only voter.
 pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), StartError> {
-    create(data_dir, Asides::TakeBack, first_updates(first, &records, 1, Fates::default()))
+    create(data_dir, first_updates(first, &records, 1, Fates::default()))
 }
 
 /// Creates a catalog in `data_dir` from a backup, with `first` as its only voter. Start it with
@@ -90,7 +89,7 @@ pub fn restore(
     backup.put(Restored::KEY, &Restored { number_floor: floor });
     adjust(&mut backup, floor)?;
     let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));
-    create(data_dir, Asides::Leave, updates)
+    create(data_dir, updates)
 }
 
 /// Counters that are ahead of the clock overrule each later restore that does not know of them.
@@ -121,146 +120,154 @@ pub fn first_updates(first: Peer, records: &Dump, start: u64, fates: Fates) -> V
     vec![Update::Vote(vote), Update::Replace(image), Update::Purge(log_id)]
 }
 
-/// What becomes of files that were set aside as unreadable, if the folder has no other catalog.
-#[derive(PartialEq)]
-enum Asides {
-    TakeBack,
-    Leave,
-}
-
 /// One transaction, so a crash leaves either the whole catalog or none.
-fn create(dir: &Path, asides: Asides, updates: Vec<Update>) -> Result<(), StartError> {
-    // Already stopped, so that a full disk is an error instead of a wait.
-    let stop = CancellationToken::new();
-    stop.cancel();
-    let (database, contents, _) = open_with(dir, 0, asides, stop)?;
+fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
+    let (database, contents) = open_briefly(dir)?;
     if !contents.is_empty() {
         return Err(StartError::Exists(dir.to_owned()));
     }
-    stop_awaiting(dir).map_err(|error| storage_error(dir, error))?;
     disk::write(&database, updates).map_err(|error| storage_error(dir, error))
 }
 
 /// Replaces the folder's catalog in one step.
-pub fn rewrite(dir: &Path, updates: Vec<Update>) -> io::Result<()> {
-    let scratch = tempfile::TempDir::with_prefix_in(SCRATCH, dir)?;
-    create(scratch.path(), Asides::Leave, updates).map_err(io::Error::other)?;
-    fs::rename(scratch.path().join(DATABASE), dir.join(DATABASE))?;
-    File::open(dir)?.sync_all()
+pub fn rewrite(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
+    prepare(dir, DATABASE, |scratch| create(scratch, updates))
 }
 
-/// A damaged or unreadable file is set aside and the node starts empty, which the recovery rule makes
-/// safe. A node that has not caught up by a later start takes back one that has become readable.
+/// Leaves the catalog that `make` creates in an empty folder for [`take_next`].
+pub fn prepare_next(
+    dir: &Path,
+    make: impl FnOnce(&Path) -> Result<(), StartError>,
+) -> Result<(), StartError> {
+    prepare(dir, NEXT, make)
+}
+
+fn prepare(
+    dir: &Path,
+    name: &str,
+    make: impl FnOnce(&Path) -> Result<(), StartError>,
+) -> Result<(), StartError> {
+    let io = |error: io::Error| storage_error(dir, error);
+    fs::create_dir_all(dir).map_err(io)?;
+    let scratch = tempfile::TempDir::with_prefix_in(SCRATCH, dir).map_err(io)?;
+    make(scratch.path())?;
+    fs::rename(scratch.path().join(DATABASE), dir.join(name)).and_then(|()| sync(dir)).map_err(io)
+}
+
+pub fn has_next(dir: &Path) -> bool {
+    dir.join(NEXT).exists()
+}
+
+/// A crash leaves that file to be taken again.
+pub fn take_next(dir: &Path, mark: &Path) -> io::Result<()> {
+    unless_missing(fs::remove_file(mark))?;
+    for (_, awaited) in former_files(dir)? {
+        unless_missing(fs::remove_file(awaited))?;
+    }
+    unless_missing(fs::rename(dir.join(DATABASE), dir.join(REPLACED)))?;
+    fs::rename(dir.join(NEXT), dir.join(DATABASE))?;
+    sync(dir)
+}
+
+/// True also if that cannot be told.
+pub fn may_have_file(dir: &Path) -> bool {
+    dir.join(DATABASE).try_exists().unwrap_or(true)
+}
+
+/// From now on the node is one with an empty disk.
+pub fn give_up_file(dir: &Path) -> io::Result<()> {
+    for (file, _) in former_files(dir)? {
+        fs::rename(file, dir.join(DAMAGED))?;
+    }
+    fs::rename(dir.join(DATABASE), dir.join(DAMAGED))?;
+    sync(dir)
+}
+
+/// For a command, to which a full disk is an error instead of a wait.
+pub fn open_briefly(dir: &Path) -> Result<(Database, Contents), StartError> {
+    let stop = CancellationToken::new();
+    stop.cancel();
+    open(dir, 0, stop).map(|(database, contents, _)| (database, contents))
+}
+
+/// A file that fails its checksums is given up. One that cannot be read stays as it is.
 pub fn open(
     dir: &Path,
     reserve_bytes: u64,
     stop: CancellationToken,
 ) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
-    let opened = open_with(dir, reserve_bytes, Asides::TakeBack, stop)?;
+    let io = |error: io::Error| storage_error(dir, error);
+    let failed = |error: DiskError| match error.is_unreadable() {
+        true => StartError::Unreadable { dir: dir.to_owned(), cause: error.to_string() },
+        false => storage_error(dir, error),
+    };
+    fs::create_dir_all(dir).map_err(io)?;
+    let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
+    let path = dir.join(DATABASE);
+    let attempt = |path: &Path| -> Result<Result<_, DiskError>, StartError> {
+        let file = file::open(path).map_err(io)?;
+        lock(dir, &file)?;
+        sync(dir).map_err(io)?;
+        let file = DatabaseFile { file, reserve: reserve.clone() };
+        file.settle().map_err(io)?;
+        Ok(disk::open(file))
+    };
+    let mut opened = attempt(&path)?;
+    if let Err(error) = &opened
+        && error.is_damage()
+    {
+        tracing::error!(%error, "the catalog's file is damaged, so this node copies the others'");
+        fs::rename(&path, dir.join(DAMAGED)).map_err(io)?;
+        opened = attempt(&path)?;
+    }
+    let (mut database, mut contents) = opened.map_err(failed)?;
+    for (file, awaited) in former_files(dir).map_err(io)? {
+        if contents.is_empty() || awaited.exists() {
+            match attempt(&file)? {
+                Ok(former) if former.1.last() > contents.last() => {
+                    fs::rename(&file, &path).and_then(|()| sync(dir)).map_err(io)?;
+                    (database, contents) = former;
+                }
+                Err(error) if !error.is_damage() => return Err(failed(error)),
+                Ok(_) | Err(_) => {}
+            }
+            unless_missing(fs::remove_file(awaited)).map_err(io)?;
+        }
+    }
     // With no catalog, an interrupted rewrite may have left the only good copy.
-    let is_whole = !opened.1.is_empty() && !opened.1.lacks_a_file;
-    for entry in fs::read_dir(dir).into_iter().flatten().flatten().filter(|_| is_whole) {
-        if entry.file_name().to_string_lossy().starts_with(SCRATCH)
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten() {
+        if !contents.is_empty()
+            && entry.file_name().to_string_lossy().starts_with(SCRATCH)
             && let Err(error) = fs::remove_dir_all(entry.path())
         {
             tracing::warn!(%error, path = ?entry.path(), "cannot delete an unfinished catalog");
         }
     }
-    Ok(opened)
-}
-
-fn open_with(
-    dir: &Path,
-    reserve_bytes: u64,
-    earlier_files: Asides,
-    stop: CancellationToken,
-) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
-    let io = |error: io::Error| storage_error(dir, error);
-    fs::create_dir_all(dir).map_err(io)?;
-    let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
-    let path = dir.join(DATABASE);
-    let sync = || -> io::Result<()> {
-        let dir = dir.canonicalize()?;
-        dir.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
-    };
-    let attempt = |path: &Path| -> Result<Result<_, DiskError>, StartError> {
-        let file = file::open(path).map_err(io)?;
-        lock(dir, &file)?;
-        sync().map_err(io)?;
-        let file = DatabaseFile { file, reserve: reserve.clone() };
-        file.settle().map_err(io)?;
-        Ok(disk::open(file))
-    };
-    let unreadable = |number: usize| dir.join(format!("{UNREADABLE}{number}"));
-    let mut opened = attempt(&path)?;
-    for _ in 0..READ_RETRIES {
-        if opened.as_ref().is_err_and(DiskError::is_unreadable) {
-            std::thread::sleep(READ_RETRY_PAUSE);
-            opened = attempt(&path)?;
-        }
-    }
-    if let Err(error) = &opened
-        && (error.is_damage() || error.is_unreadable())
-    {
-        let aside = if error.is_damage() {
-            path.with_extension("damaged")
-        } else {
-            unreadable(numbers(dir, UNREADABLE).map_err(io)?.last().map_or(1, |last| last + 1))
-        };
-        tracing::error!(%error, ?aside, "setting the catalog's file aside to copy from the others; if none has it, check the disk and restart this node");
-        fs::rename(&path, aside).map_err(io)?;
-        opened = attempt(&path)?;
-    }
-    let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
-    // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
-    let mark = |number: usize| {
-        file::open(&dir.join(format!("{AWAITED}{number}"))).and_then(|_| sync()).map_err(io)
-    };
-    let awaited = numbers(dir, AWAITED).map_err(io)?;
-    for number in numbers(dir, UNREADABLE).map_err(io)?.into_iter().rev() {
-        // An older file must not take the place of one that cannot be read.
-        if earlier_files == Asides::Leave || contents.lacks_a_file {
-            break;
-        }
-        if !contents.is_empty() && !awaited.contains(&number) {
-            continue;
-        }
-        let aside = unreadable(number);
-        match attempt(&aside)? {
-            Ok(earlier) if earlier.1.last() <= contents.last() => {}
-            Ok(earlier) => {
-                fs::rename(&aside, &path).and_then(|()| sync()).map_err(io)?;
-                (database, contents) = earlier;
-            }
-            Err(_) => {
-                mark(number)?;
-                contents.lacks_a_file = true;
-            }
-        }
-    }
-    contents.refills =
-        awaited.contains(&NO_FILE) || (contents.is_empty() && !contents.lacks_a_file);
-    if contents.refills {
-        mark(NO_FILE)?;
-    } else if earlier_files == Asides::TakeBack && !contents.lacks_a_file {
-        stop_awaiting(dir).map_err(io)?;
-    }
     Ok((database, contents, reserve))
 }
 
-/// From now on the folder's catalog stands without the files that were set aside.
-pub fn stop_awaiting(dir: &Path) -> io::Result<()> {
-    numbers(dir, AWAITED)?.into_iter().try_for_each(|number| {
-        fs::remove_file(dir.join(format!("{AWAITED}{number}")))?;
-        File::open(dir)?.sync_all()
-    })
+/// Release 0.7.0 renamed a file that it could not read. These are such files, newest first, each
+/// with another that exists if the node never caught up without it.
+fn former_files(dir: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+    let mut files = std::collections::BTreeMap::<usize, _>::new();
+    for entry in fs::read_dir(dir)? {
+        let name = entry?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_prefix("catalog.unreadable-"));
+        if let Some(Ok(number)) = number.map(str::parse) {
+            files.insert(number, (dir.join(&name), dir.join(format!("catalog.awaited-{number}"))));
+        }
+    }
+    Ok(files.into_values().rev().collect())
 }
 
-/// An operator may have deleted any of those files.
-fn numbers(dir: &Path, prefix: &str) -> io::Result<BTreeSet<usize>> {
-    let number =
-        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
-    fs::read_dir(dir)?.filter_map(|entry| entry.map(number).transpose()).collect()
+pub fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    result
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+/// Makes the names in the folder durable, and its own.
+fn sync(dir: &Path) -> io::Result<()> {
+    dir.canonicalize()?.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
 }
 
 fn lock(dir: &Path, file: &File) -> Result<(), StartError> {

@@ -15,7 +15,7 @@ use super::image::Arriving;
 use super::machine::snapshot_of;
 use super::peers::{Append, CONTROL_LANE, Canvass, HandOver, Piece};
 use super::recovery::{Gate, Refusal, Report, Standing, Verdict};
-use super::types::{Id, Vote, ballot_of, id_of, position_of};
+use super::types::{Id, Vote, ballot_of, id_of, position_of, standing_of};
 
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -25,13 +25,13 @@ const NAME_ABSENT_AFTER: Duration = Duration::from_millis(250);
 const WARN_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
-struct Poll {
+pub struct Poll {
     absent: BTreeSet<Id>,
 }
 
 impl Method for Poll {
     const NAME: &'static str = "catalog.poll.v1";
-    /// With the addresses of the nodes that the report's log names. `None` while stopping, or awaiting a file.
+    /// With the addresses of the nodes that the report's log names. `None` unless its file is open.
     type Reply = Option<(Report, Vec<Peer>)>;
 }
 
@@ -39,8 +39,7 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, Poll { absent }| async move {
         voter.gate.lock().doubt(voter.id, &absent);
         let (standing, peers) = voter.standing().await?;
-        let gate = voter.gate.lock();
-        (!gate.awaits_a_file()).then(|| (gate.report(standing), peers))
+        Some((voter.gate.lock().report(standing), peers))
     });
     router.handle_with(voter, |voter, _, Append { from, request }| async move {
         let ballot = ballot_of(&request.vote);
@@ -114,18 +113,8 @@ impl Voter {
 
     pub(super) async fn standing(&self) -> Option<(Standing, Vec<Peer>)> {
         let read = self.raft.with_raft_state(|state| {
-            let membership = state.membership_state.effective().membership();
-            let standing = Standing {
-                vote: ballot_of(state.vote_ref()),
-                log: position_of(state.log_ids.last()),
-                voters: membership
-                    .get_joint_config()
-                    .iter()
-                    .filter(|set| !set.is_empty())
-                    .cloned()
-                    .collect(),
-            };
-            (standing, membership.nodes().map(|(_, peer)| peer.clone()).collect())
+            let members = state.membership_state.effective().membership();
+            standing_of(state.vote_ref(), state.log_ids.last(), members)
         });
         read.await.ok()
     }
@@ -150,20 +139,11 @@ impl Voter {
             }
             if Instant::now() > warn_at {
                 warn_at += WARN_PERIOD;
-                if self.standing().await.is_some_and(|(own, _)| own.log < self.marked) {
-                    tracing::error!("{}", super::mark::BEHIND_THE_MARK);
-                }
-                if self.gate.lock().lacks_a_file() {
-                    tracing::error!(
-                        "the newest catalog.unreadable-N may hold changes that the other voters \
-                         lack; mend the disk, or delete that file to give them up, and restart this node"
-                    );
-                }
                 let asked: Vec<Peer> = self.known.lock().values().cloned().collect();
                 tracing::warn!(
                     ?asked,
                     "this catalog node abstains until enough other voters answer; \
-                     start them, or restore the catalog from a backup if they are lost"
+                     start them, or run `site recover` if they or their disks are lost"
                 );
             }
             sleep(pause).await;
@@ -180,11 +160,7 @@ impl Voter {
         let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
         let mut replies = FuturesUnordered::new();
         loop {
-            let logs = reports.values().map(|report: &Report| report.standing.log);
-            let verdict = match logs.fold(own.log, Ord::max) < self.marked {
-                true => Verdict::Wait,
-                false => self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports),
-            };
+            let verdict = self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports);
             if verdict == Verdict::Open {
                 return verdict;
             }

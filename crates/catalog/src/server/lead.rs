@@ -7,12 +7,12 @@ use std::time::Duration;
 use format::Name;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
 use super::presence::TICK;
 use super::roster::{Candidate, Health, Roster, Step};
-use super::types::{Types, id_of};
+use super::types::{Id, Types, id_of};
 use crate::protocol::{HEARTBEAT_PERIOD, NotLeader};
 use crate::record::{decode, path};
 use crate::{Node, NodeState, Role, reach};
@@ -82,13 +82,13 @@ impl Voter {
             if nodes.refresh(self) {
                 self.attend(|all| nodes.by_name.keys().for_each(|name| all.expect(name)))?;
             }
-            // Only a catalog node is likely to have died with the old leader, and knocking on every
+            // Only a voter is likely to have died with the old leader, and knocking on every
             // door would add to the rush of handshakes.
             let quiet = self.attend(|all| all.tick())?;
             for node in quiet
                 .iter()
                 .filter_map(|name| nodes.by_name.get(name))
-                .filter(|node| node.has(Role::Catalog))
+                .filter(|node| self.raft.voter_ids().any(|id| id == id_of(&node.name)))
             {
                 let (voter, peer) = (self.clone(), node.peer());
                 tokio::spawn(async move {
@@ -106,12 +106,12 @@ impl Voter {
         while self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await.is_err() {
             sleep(TICK).await;
         }
-        let mut nodes = Nodes::default();
+        let (mut nodes, mut mute) = (Nodes::default(), BTreeMap::new());
         loop {
             nodes.refresh(self);
-            let (roster, unfinished) = self.roster(&nodes)?;
-            let mut pause =
-                if roster.members.len() > roster.voters.len() { STEP_PAUSE } else { TICK };
+            let (mut roster, unfinished) = self.roster(&nodes)?;
+            self.pass_over_mute(&mut roster, &mut mute);
+            let mut pause = if roster.is_changing() { STEP_PAUSE } else { TICK };
             let next = match roster.next_step().filter(|_| nodes.complete && unfinished.is_none()) {
                 Some(Step::SetVoters(voters)) if !self.answers_now(&voters).await => None,
                 next => next,
@@ -125,6 +125,27 @@ impl Voter {
                 let _ = self.raft.trigger().transfer_leader(heir).await;
             }
             sleep(pause).await;
+        }
+    }
+
+    /// A node can be up and yet not answer Raft, as when it cannot read its file. It then counts as
+    /// dead, but is tried again now and then. `mute` has when each was first seen so.
+    fn pass_over_mute(&self, roster: &mut Roster, mute: &mut BTreeMap<Id, Instant>) {
+        let beats = self.raft.metrics().borrow_watched().heartbeat.clone().unwrap_or_default();
+        let patience = self.options.replace_after;
+        mute.retain(|_, since| since.elapsed() < 10 * patience);
+        for (id, candidate) in &mut roster.candidates {
+            let answered = beats.get(id).and_then(Option::as_ref);
+            if candidate.health != Health::Up
+                || answered.is_some_and(|at| at.elapsed() < LAG_TIME_MAX)
+            {
+                mute.remove(id);
+            } else if *id != self.id && roster.members.contains_key(id) {
+                mute.entry(*id).or_insert_with(Instant::now);
+            }
+            if mute.get(id).is_some_and(|since| since.elapsed() > patience) {
+                candidate.health = Health::Dead;
+            }
         }
     }
 
@@ -152,7 +173,7 @@ impl Voter {
         let eligible = nodes
             .by_name
             .values()
-            .filter(|node| node.has(Role::Catalog) && node.state != NodeState::Draining);
+            .filter(|node| node.can_vote() && node.state != NodeState::Draining);
         let candidates = self.attend(|all| {
             let candidate = |node: &Node| {
                 let health = match node.state {
@@ -163,7 +184,12 @@ impl Voter {
                 };
                 (
                     id_of(&node.name),
-                    Candidate { peer: node.peer(), rack: node.rack.clone(), health },
+                    Candidate {
+                        peer: node.peer(),
+                        rack: node.rack.clone(),
+                        health,
+                        is_preferred: node.has(Role::Catalog),
+                    },
                 )
             };
             eligible.map(candidate).collect()
@@ -192,7 +218,7 @@ impl Voter {
     /// Whether a majority of these answers from now on. One that answered a moment ago may have died
     /// since, and a change of voters that its successors cannot commit stops the catalog.
     async fn answers_now(&self, voters: &BTreeSet<u64>) -> bool {
-        let (asked, mut metrics) = (tokio::time::Instant::now(), self.raft.metrics());
+        let (asked, mut metrics) = (Instant::now(), self.raft.metrics());
         let _ = self.raft.trigger().heartbeat().await;
         let has_answered = |metrics: &RaftMetrics<Types>, id: &u64| {
             let sent = metrics.heartbeat.as_ref().and_then(|beats| beats.get(id)?.as_ref());

@@ -53,9 +53,8 @@ impl Log {
         })
     }
 
-    /// Returns once all that has been appended is durable.
-    pub async fn flush(&self) -> io::Result<()> {
-        self.disk.write(Update::Append(Vec::new())).await
+    pub fn entries(&self) -> Vec<Entry> {
+        self.memory.lock().entries.values().cloned().collect()
     }
 
     pub fn bytes(&self) -> usize {

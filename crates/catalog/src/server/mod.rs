@@ -1,4 +1,4 @@
-//! A node with the catalog role.
+//! A node that keeps a copy of the catalog.
 
 mod checked;
 mod disk;
@@ -6,6 +6,7 @@ mod file;
 mod folder;
 mod gated;
 mod image;
+mod keeper;
 mod lead;
 mod listings;
 mod log;
@@ -20,12 +21,14 @@ mod recovery;
 mod returning;
 mod roster;
 mod service;
+mod survey;
+mod survivors;
 #[cfg(test)]
 mod tests;
 mod types;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -44,12 +47,15 @@ use self::disk::{Contents, Disk};
 use self::file::Reserve;
 use self::folder::storage_error;
 pub use self::folder::{StartError, bootstrap, restore};
+pub use self::keeper::Keeper;
 use self::log::Log;
 use self::machine::Machine;
 use self::mark::{BEHIND_THE_MARK, Mark};
 use self::peers::Network;
 use self::presence::Attendance;
-use self::recovery::{Gate, Position};
+use self::recovery::Gate;
+pub(crate) use self::roster::seats;
+pub use self::survey::{Plan, Survey, SurveyError};
 use self::types::{Id, Raft, id_of, position_of};
 use crate::Catalog;
 use crate::protocol::{Leader, Presence};
@@ -73,6 +79,8 @@ pub struct Options {
     pub mark: Option<PathBuf>,
     /// The node's own client, through which it hears of restores.
     pub client: Option<Catalog>,
+    /// The voters that an operator gave up while this node was stopped.
+    pub lost: BTreeSet<Id>,
 }
 
 impl Default for Options {
@@ -85,6 +93,7 @@ impl Default for Options {
             simulated_sync: None,
             mark: None,
             client: None,
+            lost: BTreeSet::new(),
         }
     }
 }
@@ -119,26 +128,10 @@ impl Server {
     }
 }
 
-/// Runs the catalog role on whatever `data_dir` holds, even nothing. Never creates a catalog.
+/// Runs a voter on whatever `data_dir` holds, even nothing. Never creates a catalog.
 ///
 /// `seeds` must be the last [`crate::Catalog::voters`] that this node saved, outside `data_dir`.
-/// A site's first node starts with only itself. `mark` is a file outside `data_dir` too, by which a
-/// lone voter knows an old disk. `client` is the node's own.
-pub async fn start(
-    data_dir: &Path,
-    mark: PathBuf,
-    me: Peer,
-    seeds: Vec<Peer>,
-    client: Catalog,
-    router: &Router,
-    stop: CancellationToken,
-) -> Result<Server, StartError> {
-    let endpoint = client.endpoint().clone();
-    let options = Options { mark: Some(mark), client: Some(client), ..Options::default() };
-    start_with(options, data_dir, me, seeds, endpoint, router, stop).await
-}
-
-/// [`start`] with other [`Options`].
+/// A site's first node starts with only itself.
 pub async fn start_with(
     options: Options,
     data_dir: &Path,
@@ -186,12 +179,11 @@ struct Voter {
     presence: watch::Sender<Presence>,
     gate: Arc<Mutex<Gate>>,
     seeds: Vec<Peer>,
-    /// How far this node's log had come when it last voted alone.
-    marked: Position,
     /// Other catalog nodes heard of during recovery.
     known: Mutex<BTreeMap<Id, Peer>>,
     /// A snapshot's checksum, and as much of it as has arrived.
     incoming: Mutex<(u64, image::Arriving)>,
+    outgoing: Mutex<Option<survey::Outgoing>>,
 }
 
 async fn run(
@@ -206,20 +198,19 @@ async fn run(
     let (disk, writer) = Disk::new(database);
     let close_disk = CancellationToken::new();
     let mark = options.mark.as_ref().map(|path| Mark::open(path, id_of(&me.name), &contents));
-    let (mark, marked) = mark.transpose()?.unzip();
-    let last = contents.last();
+    let (mark, held) = mark.transpose()?.unzip();
+    let last = position_of(contents.last().as_ref());
+    let held = held.unwrap_or(mark::held(last, None, false));
     // With others to ask, it abstains until one of them has what it lacks.
-    if last.is_some()
-        && Some(position_of(last.as_ref())) < marked
-        && seeds.iter().all(|seed| seed.name == me.name)
-    {
+    if !contents.is_empty() && last < held && seeds.iter().all(|seed| seed.name == me.name) {
         return Err(io::Error::other(BEHIND_THE_MARK));
     }
     let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let id = id_of(&me.name);
-    let gate = Arc::new(Mutex::new(Gate::new(id, contents.lacks_a_file, contents.refills)));
+    let gate = Arc::new(Mutex::new(Gate::new(held)));
+    gate.lock().give_up(options.lost.clone());
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let voter = Arc::new(Voter {
@@ -239,12 +230,13 @@ async fn run(
         presence: watch::Sender::default(),
         gate,
         seeds,
-        marked: marked.unwrap_or_default(),
         known: Mutex::default(),
         incoming: Mutex::default(),
+        outgoing: Mutex::default(),
     });
     gated::serve(&voter, router);
     service::serve(&voter, router);
+    survey::serve(&voter, router);
     crate::reach::serve(&voter.endpoint, router);
     Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk, dir))))
 }
@@ -263,7 +255,7 @@ impl Voter {
                 biased;
                 self.ask_whether_restored(),
                 self.rejoin(),
-                self.become_whole(dir.as_deref()),
+                self.forget_the_lost(),
                 self.poll_while_stranded(),
                 self.watch_leader(),
                 self.stay_connected(),

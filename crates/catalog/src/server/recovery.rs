@@ -14,9 +14,12 @@
 //! Every majority that includes this voter includes one who answered, so whatever its lost
 //! promises were counted towards is either in the reports or can never be completed.
 //!
-//! A voter that has set its file aside as unreadable may yet get it back. Until it has caught up it
-//! reports that it doubts itself. It and all who hear that abstain while most voters are like it,
-//! empty, still refilling an empty disk or silent, since that file may then have the only copy of an entry.
+//! That covers one voter that has forgotten without knowing it. Most know, by their
+//! [mark](super::mark), and any number of those is covered too: nobody opens while a majority is
+//! silent or has [lost more than the rest hold](holds_every_commit).
+//!
+//! `site recover` names voters that will never answer. The poll then does without them, and so
+//! trusts each of the rest to know what it has forgotten.
 //!
 //! Voters from before a restore take up the restored catalog's term as soon as it overrules them.
 //! None votes for an old log under such a term, or the old catalog would outrank the restored one.
@@ -38,6 +41,10 @@ pub struct Position {
 }
 
 impl Position {
+    /// Past every log.
+    pub const UNKNOWN: Self =
+        Self { ballot: Ballot { term: u64::MAX, candidate: u64::MAX }, index: u64::MAX };
+
     /// Whether `ballot` comes from a catalog that was restored after this log was written. A restore
     /// sets the term to the time in microseconds, and no run of failed campaigns raises it as far.
     pub fn predates_restore_in(self, ballot: Ballot) -> bool {
@@ -67,9 +74,22 @@ pub struct Standing {
 pub struct Report {
     pub standing: Standing,
     pub ballot_floor: Ballot,
-    /// Includes the sender if it lacks a file. That costs a reader on 0.6.0 at most an election.
-    /// Includes the complement of its id, which is no node's, while it refills an empty disk.
     pub doubted: BTreeSet<Id>,
+    /// How far the sender's log may have reached before its start, until it has caught up.
+    pub held: Position,
+    /// The voters that an operator has given up.
+    pub lost: BTreeSet<Id>,
+}
+
+/// Whether some voter that has reported holds every entry that these voters have committed. It does
+/// if each majority has a member that has reported, and that never held more than one still does.
+pub fn holds_every_commit<'a>(
+    voters: &[BTreeSet<Id>],
+    report_of: impl Fn(&Id) -> Option<&'a Report>,
+) -> bool {
+    let best = voters.iter().flatten().filter_map(&report_of).map(|it| it.standing.log).max();
+    let may_have_had_more = |id: &&Id| report_of(id).is_none_or(|it| Some(it.held) > best);
+    voters.iter().all(|set| set.iter().filter(may_have_had_more).count() <= set.len() / 2)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,25 +121,25 @@ pub struct Gate {
     voter: bool,
     doubts: BTreeMap<Id, u64>,
     tickets: u64,
-    /// This node's own id, while a file that it has set aside may hold more than its log.
-    lacks_a_file: Option<Id>,
-    /// The complement of that id, from a start on an empty disk until it has caught up.
-    refills: Option<Id>,
+    /// See [`Report::held`].
+    held: Position,
+    lost: BTreeSet<Id>,
 }
 
 impl Gate {
-    pub fn new(me: Id, lacks_a_file: bool, refills: bool) -> Self {
-        Self {
-            lacks_a_file: lacks_a_file.then_some(me),
-            refills: refills.then_some(!me),
-            ..Self::default()
-        }
+    pub fn new(held: Position) -> Self {
+        Self { held, ..Self::default() }
+    }
+
+    /// Has polls do without these voters, both this node's and those that it answers.
+    pub fn give_up(&mut self, lost: BTreeSet<Id>) {
+        self.lost = lost;
     }
 
     /// Call this *before* reading the standing for a report, and check a request with the gate
     /// again *after* Raft has handled it. Then each promise is either reported or withheld.
     pub fn doubt(&mut self, me: Id, absent: &BTreeSet<Id>) {
-        for &peer in absent.iter().filter(|&&peer| peer != me && peer != !me) {
+        for &peer in absent.iter().filter(|&&peer| peer != me) {
             self.tickets += 1;
             self.doubts.insert(peer, self.tickets);
         }
@@ -127,15 +147,11 @@ impl Gate {
 
     pub fn report(&self, standing: Standing) -> Report {
         Report {
+            held: if self.is_caught_up(standing.log) { Position::default() } else { self.held },
             standing,
             ballot_floor: self.ballot_floor,
-            doubted: self
-                .doubts
-                .keys()
-                .copied()
-                .chain(self.lacks_a_file)
-                .chain(self.refills)
-                .collect(),
+            doubted: self.doubts.keys().copied().collect(),
+            lost: self.lost.clone(),
         }
     }
 
@@ -169,27 +185,20 @@ impl Gate {
         let alone = best.voters.iter().flatten().all(|&voter| voter == me);
         let mine = self.report(own.clone());
         let report_of = |voter: &Id| if *voter == me { Some(&mine) } else { reports.get(voter) };
-        let lacks = |voter: &Id| report_of(voter).is_some_and(|it| it.doubted.contains(voter));
+        let is_lost =
+            |id: &Id| !alone && reports.values().chain([&mine]).any(|it| it.lost.contains(id));
         let mut missing = BTreeSet::new();
         for voters in
             best.voters.iter().chain(alone.then_some(seeds).filter(|seeds| !seeds.is_empty()))
         {
             let unheard = || voters.iter().copied().filter(|voter| !reports.contains_key(voter));
-            if unheard().count() > voters.len() / 2 && unheard().any(|voter| voter != me) {
-                return Verdict::Wait;
-            }
-            let blank = voters.iter().filter(|voter| {
-                lacks(voter)
-                    || report_of(voter).is_none_or(|it| {
-                        it.standing.log == Position::default() || it.doubted.contains(&!**voter)
-                    })
-            });
-            if voters.iter().any(lacks) && blank.count() > voters.len() / 2 {
+            let awaited = || unheard().filter(|voter| !is_lost(voter));
+            if awaited().count() > voters.len() / 2 && awaited().any(|voter| voter != me) {
                 return Verdict::Wait;
             }
             missing.extend(unheard().filter(|&voter| voter != me));
         }
-        if best.voters.is_empty() {
+        if best.voters.is_empty() || !holds_every_commit(&best.voters, report_of) {
             return Verdict::Wait;
         }
         if !missing.is_subset(absent) {
@@ -202,10 +211,7 @@ impl Gate {
             .fold(self.ballot_floor, Ballot::max);
         self.log_floor = Some(best.log);
         self.voter = best.voters.iter().any(|voters| voters.contains(&me));
-        for (sender, report) in reports {
-            missing
-                .extend(report.doubted.iter().filter(|&peer| peer != sender && *peer != !sender));
-        }
+        missing.extend(reports.values().flat_map(|report| &report.doubted));
         self.doubt(me, &missing);
         Verdict::Open
     }
@@ -234,24 +240,6 @@ impl Gate {
         } else {
             Err(Refusal::LogBehind)
         }
-    }
-
-    /// If so it answers no poll, or the others would go on without that file.
-    pub fn awaits_a_file(&self) -> bool {
-        self.lacks_a_file() && !self.is_open()
-    }
-
-    pub fn lacks_a_file(&self) -> bool {
-        self.lacks_a_file.is_some()
-    }
-
-    pub fn is_partial(&self) -> bool {
-        self.lacks_a_file() || self.refills.is_some()
-    }
-
-    /// Call this once the disk holds a log that [is caught up](Self::is_caught_up).
-    pub fn note_whole(&mut self) {
-        (self.lacks_a_file, self.refills) = (None, None);
     }
 
     pub fn is_open(&self) -> bool {

@@ -11,12 +11,27 @@ use crate::protocol::VOTERS_MAX;
 /// to return than the site is to be better off without it.
 const VOTERS_MIN: usize = 3;
 
-/// A node whose record gives it the catalog role, and that is not draining.
+/// How many vote, given whether each node that could [is preferred](Candidate::is_preferred).
+///
+/// A second or fourth voter would be one more that can fail, with no more failures survived. So
+/// two vote only if the operator has chosen both.
+pub fn seats(are_preferred: impl Iterator<Item = bool>) -> usize {
+    match Vec::from_iter(are_preferred.take(VOTERS_MAX))[..] {
+        [true, true] => 2,
+        [] | [_] | [_, _] => 1,
+        [_, _, _] | [_, _, _, _] => VOTERS_MIN,
+        _ => VOTERS_MAX,
+    }
+}
+
+/// A node that can vote, and is not draining.
 #[derive(Clone, Debug)]
 pub struct Candidate {
     pub peer: Peer,
     pub rack: String,
     pub health: Health,
+    /// It has the catalog role.
+    pub is_preferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,13 +64,17 @@ pub enum Step {
 impl Roster {
     pub fn next_step(&self) -> Option<Step> {
         let wanted = self.wanted();
-        if let Some(&id) =
-            self.members.keys().find(|id| !self.voters.contains(id) && !wanted.contains(id))
+        // A lone voter's log would die with it, so the other node keeps a copy.
+        let is_kept = |id: &Id| {
+            wanted.contains(id) || (self.seats() == 1 && self.candidates.contains_key(id))
+        };
+        if let Some(&id) = self.members.keys().find(|id| !self.voters.contains(id) && !is_kept(id))
         {
             return Some(Step::DropLearner(id));
         }
-        for (id, Candidate { peer, .. }) in &self.candidates {
-            if self.members.get(id).map_or(wanted.contains(id), |known| known != peer) {
+        for (id, Candidate { peer, health, .. }) in &self.candidates {
+            let is_due = is_kept(id) && *health == Health::Up;
+            if self.members.get(id).map_or(is_due, |known| known != peer) {
                 return Some(Step::SetNode(*id, peer.clone()));
             }
         }
@@ -67,9 +86,18 @@ impl Roster {
             self.voters.iter().filter(|id| !wanted.contains(id) && self.caught_up.contains(id));
         voters.extend(leaving.take(pending));
         let dead = self.voters.iter().filter(|id| self.health(id) == Some(Health::Dead));
-        voters.extend(dead.take(VOTERS_MIN.saturating_sub(voters.len())));
+        voters.extend(dead.take(VOTERS_MIN.min(self.seats()).saturating_sub(voters.len())));
         let has_quorum = voters.intersection(&self.caught_up).count() > voters.len() / 2;
         (voters != self.voters && has_quorum).then_some(Step::SetVoters(voters))
+    }
+
+    /// Whether a learner is to vote once it has caught up.
+    pub fn is_changing(&self) -> bool {
+        !self.wanted().is_subset(&self.voters)
+    }
+
+    fn seats(&self) -> usize {
+        seats(self.candidates.values().map(|candidate| candidate.is_preferred))
     }
 
     fn health(&self, id: &Id) -> Option<Health> {
@@ -81,18 +109,23 @@ impl Roster {
     }
 
     /// The voters that may stay, then spares: first learners, then those in the emptiest racks.
-    /// Seats that are all taken and unevenly spread change hands one at a time.
+    /// Seats that are all taken and could be better filled change hands one at a time.
     fn wanted(&self) -> BTreeSet<Id> {
         let stays = |id: &&Id| matches!(self.health(id), Some(Health::Up | Health::Away));
         let mut wanted: BTreeSet<Id> = self.voters.iter().filter(stays).copied().collect();
-        if wanted.len() == VOTERS_MAX
+        let seats = self.seats();
+        while wanted.len() > seats {
+            let order = |id: &Id| (!self.caught_up.contains(id), self.turn_to_go(id, &wanted));
+            wanted.iter().copied().max_by_key(order).map(|id| wanted.remove(&id));
+        }
+        if wanted.len() == seats
             && let Some((leaving, coming)) = self.trade(&wanted)
         {
             wanted.remove(&leaving);
             wanted.insert(coming);
         }
-        while wanted.len() < VOTERS_MAX {
-            let order = |id: &Id| (!self.members.contains_key(id), self.in_rack_of(id, &wanted));
+        while wanted.len() < seats {
+            let order = |id: &Id| (!self.members.contains_key(id), self.drawback(id, &wanted));
             match self.spares(&wanted).min_by_key(order) {
                 Some(id) => wanted.insert(id),
                 None => break,
@@ -101,14 +134,22 @@ impl Roster {
         wanted
     }
 
-    /// A voter that should give its seat to a spare in an emptier rack, and that spare.
+    /// A voter that should give its seat to a spare that would fill it better, and that spare.
     fn trade(&self, seated: &BTreeSet<Id>) -> Option<(Id, Id)> {
-        let crowd = |id: &Id| self.in_rack_of(id, seated);
-        // One that is away keeps its seat. Of equals the leader goes last, to spare an election.
+        // One that is away keeps its seat.
         let present = seated.iter().filter(|id| self.health(id) == Some(Health::Up));
-        let leaving = *present.max_by_key(|&id| (crowd(id), *id != self.leader))?;
-        let better = self.spares(seated).filter(|spare| crowd(spare) + 1 < crowd(&leaving));
-        Some((leaving, better.min_by_key(|id| (!self.members.contains_key(id), crowd(id)))?))
+        let trades = present.filter_map(|&leaving| {
+            let rest = seated - &BTreeSet::from([leaving]);
+            let drawback = |id: &Id| self.drawback(id, &rest);
+            let better = self.spares(seated).filter(|spare| drawback(spare) < drawback(&leaving));
+            Some((leaving, better.min_by_key(|id| (!self.members.contains_key(id), drawback(id)))?))
+        });
+        trades.max_by_key(|(leaving, _)| self.turn_to_go(leaving, seated))
+    }
+
+    /// Of equals the leader goes last, to spare an election.
+    fn turn_to_go(&self, id: &Id, seated: &BTreeSet<Id>) -> impl Ord + use<> {
+        (self.drawback(id, seated), *id != self.leader)
     }
 
     fn spares<'a>(&'a self, seated: &'a BTreeSet<Id>) -> impl Iterator<Item = Id> + 'a {
@@ -116,8 +157,10 @@ impl Roster {
         up.map(|(&id, _)| id).filter(|id| !seated.contains(id))
     }
 
-    fn in_rack_of(&self, id: &Id, seated: &BTreeSet<Id>) -> usize {
-        let rack = &self.candidates[id].rack;
-        seated.iter().filter(|other| self.candidates[other].rack == *rack).count()
+    /// First how many other voters would fail with its rack, and then whether it lacks the role.
+    fn drawback(&self, id: &Id, seated: &BTreeSet<Id>) -> (usize, bool) {
+        let Candidate { rack, is_preferred, .. } = &self.candidates[id];
+        let beside = seated.iter().filter(|&it| it != id && self.candidates[it].rack == *rack);
+        (beside.count(), !is_preferred)
     }
 }

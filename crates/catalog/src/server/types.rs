@@ -6,7 +6,7 @@ use format::Name;
 use openraft::type_config::alias;
 use rpc::Peer;
 
-use super::recovery::Position;
+use super::recovery::{Position, Standing};
 use crate::protocol::{Ballot, Commit, Outcome, Voters};
 
 openraft::declare_raft_types!(
@@ -43,6 +43,17 @@ pub fn position_of(log_id: Option<&LogId>) -> Position {
         ballot: Ballot { term: log_id.leader_id.term, candidate: log_id.leader_id.node_id },
         index: log_id.index,
     })
+}
+
+/// With the addresses of the voters and learners.
+pub fn standing_of(
+    vote: &Vote,
+    last: Option<&LogId>,
+    members: &openraft::Membership<Id, Peer>,
+) -> (Standing, Vec<Peer>) {
+    let voters = members.get_joint_config().iter().filter(|set| !set.is_empty()).cloned().collect();
+    let standing = Standing { vote: ballot_of(vote), log: position_of(last), voters };
+    (standing, members.nodes().map(|(_, peer)| peer.clone()).collect())
 }
 
 pub fn voters_of(membership: &Membership) -> Voters {

@@ -1,6 +1,6 @@
 //! Every catalog node's background work.
 
-use std::path::Path;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,10 +8,10 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
+use super::Voter;
 use super::metrics::METRICS;
 use super::peers::{CONTROL_LANE, ENTRIES_LANE};
 use super::types::{Vote, ballot_of, position_of, voters_of};
-use super::{Voter, folder};
 use crate::protocol::Leader;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -99,19 +99,16 @@ impl Voter {
         }
     }
 
-    /// Counts as any other voter once the disk holds as much as the poll's best log.
-    pub(super) async fn become_whole(&self, dir: Option<&Path>) {
-        while let Some(dir) = dir.filter(|_| self.gate.lock().is_partial()).map(Path::to_owned) {
-            // Raft counts a snapshot as its log before it is stored, but not as applied.
-            let applied = self.raft.data_metrics().borrow_watched().last_applied;
-            let is_caught_up = self.gate.lock().is_caught_up(position_of(applied.as_ref()));
-            if is_caught_up
-                && self.log.flush().await.is_ok()
-                && let Ok(Ok(())) = rpc::spawn_blocking(move || folder::stop_awaiting(&dir)).await
+    /// An operator's word that voters are lost is for one outage, and lasts until the next commit.
+    pub(super) async fn forget_the_lost(&self) {
+        let mut metrics = self.raft.data_metrics();
+        let mut before = metrics.borrow_watched().last_applied;
+        while metrics.changed().await.is_ok() {
+            let applied = metrics.borrow_watched().last_applied;
+            if std::mem::replace(&mut before, applied) != applied && self.leader.borrow().is_some()
             {
-                self.gate.lock().note_whole();
+                self.gate.lock().give_up(BTreeSet::new());
             }
-            sleep(STAGGER).await;
         }
     }
 

@@ -54,7 +54,11 @@ async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
     cluster.stop(0).await;
     let aside = dir.join("catalog.unreadable-1");
     std::fs::rename(dir.join("catalog.redb"), &aside).unwrap();
-    restore(&dir, cluster.peer(0), backup, 0, |_, _| Ok(())).unwrap();
+    std::fs::write(dir.join("catalog.awaited-1"), "").unwrap();
+    let (me, mark) = (cluster.peer(0), dir.with_extension("mark"));
+    let keeper = catalog::Keeper { me, dir, mark, has_role: true };
+    keeper.prepare_next(|dir| restore(dir, cluster.peer(0), backup, 0, |_, _| Ok(()))).unwrap();
+    keeper.take_next().unwrap();
     cluster.restart(0).await;
     assert_eq!(catalog.get::<Text>("lost").await, Ok(None));
     assert!(aside.exists());

@@ -2,21 +2,13 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use catalog::Node;
 use catalog::testing::Cluster;
+use catalog::{Keeper, Node, Plan, Survey, SurveyError};
 
 use crate::{Count, increment};
 
 fn database(cluster: &Cluster, node: usize) -> impl AsRef<Path> + use<> {
     cluster.data_dir(node).join("catalog.redb")
-}
-
-async fn three_whole_voters() -> Cluster {
-    let cluster = Cluster::start(3).await;
-    while (0..3).any(|node| cluster.data_dir(node).join("catalog.awaited-0").exists()) {
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
-    cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -188,7 +180,7 @@ async fn a_lone_voter_starts_only_on_its_latest_disk() {
     let (endpoint, router, _) = cluster.listen("catalog0").await;
     let (mark, me, stop) = (dir.with_extension("mark"), cluster.peer(0), Default::default());
     let own = catalog::Catalog::connect(endpoint, cluster.seeds());
-    let started = catalog::start(&dir, mark, me, cluster.seeds(), own, &router, stop).await;
+    let started = Keeper { me, dir, mark, has_role: true }.run(own, router, stop).await;
     assert!(started.is_err_and(|error| error.to_string().contains("lacks changes")));
 
     fs::write(database(&cluster, 0), &disks[1]).unwrap();
@@ -197,7 +189,7 @@ async fn a_lone_voter_starts_only_on_its_latest_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better() {
+async fn a_file_that_the_last_release_set_aside_is_taken_back_by_a_voter_with_nothing_better() {
     let mut cluster = Cluster::start(1).await;
     increment(&cluster.catalog(), "a").await.unwrap();
     for aside in ["catalog.unreadable-1", "catalog.unreadable-2"] {
@@ -209,61 +201,77 @@ async fn a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn most_voters_wait_for_their_newest_files_until_those_are_deleted() {
-    let mut cluster = three_whole_voters().await;
-    let catalog = cluster.catalog();
+async fn two_of_three_voters_go_on_after_a_power_cut_once_the_third_is_given_up() {
+    let mut cluster = Cluster::start(3).await;
+    let (catalog, lost) = (cluster.catalog(), [cluster.peer(2).name].into());
     increment(&catalog, "n").await.unwrap();
-    let leader = cluster.leader().await;
-    let others = [(leader + 1) % 3, (leader + 2) % 3];
-    for node in others {
+    for node in 0..3 {
         cluster.stop(node).await;
-        let dir = cluster.data_dir(node);
-        fs::rename(database(&cluster, node), dir.join("catalog.unreadable-1")).unwrap();
-        fs::write(dir.join("catalog.unreadable-2"), [0x5a; 8192]).unwrap();
     }
-    for node in [leader, others[0], others[1]] {
+    cluster.restart(0).await;
+    let survey = survey(&cluster).await;
+    assert_eq!(survey.plan(&lost, true).unwrap(), Plan::Elect);
+    assert!(
+        matches!(survey.plan(&lost, false), Err(SurveyError::Silent(it)) if it == ["catalog1"])
+    );
+    survey.give_up(&lost).await.unwrap();
+    // It has the word from the other.
+    cluster.restart(1).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(2));
+}
+
+async fn survey(cluster: &Cluster) -> Survey {
+    Survey::take(&cluster.endpoint("operator"), cluster.seeds(), Vec::new(), None).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_and_an_old_one_do_not_elect_a_lagging_voter() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    cluster.stop(2).await;
+    let old = fs::read(database(&cluster, 2)).unwrap();
+    cluster.restart(2).await;
+    let up = cluster.peer(2).name;
+    catalog.members().wait_for(|members| members.is_up(&up)).await.unwrap();
+    while !catalog.unready_voters().await.unwrap().is_empty() {}
+    cluster.stop(1).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(1));
+    cluster.stop(2).await;
+    let latest = fs::read(database(&cluster, 2)).unwrap();
+    fs::write(database(&cluster, 2), old).unwrap();
+    cluster.wipe(0).await;
+    for node in 0..3 {
         cluster.restart(node).await;
     }
     let answer = tokio::time::timeout(Duration::from_secs(4), catalog.get::<Count>("n")).await;
-    assert!(answer.is_err(), "voters without their newest files answered {answer:?}");
-    fs::remove_file(cluster.data_dir(others[0]).join("catalog.unreadable-2")).unwrap();
-    cluster.restart(others[0]).await;
+    assert!(answer.is_err(), "voters that lack the commit answered {answer:?}");
+    assert_eq!(survey(&cluster).await.plan(&[].into(), true).unwrap(), Plan::NewEpoch);
+
+    cluster.stop(2).await;
+    fs::write(database(&cluster, 2), latest).unwrap();
+    cluster.restart(2).await;
     assert_eq!(increment(&catalog, "n").await, Ok(2));
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_site_restarts_with_one_voters_file_unreadable() {
-    let mut cluster = three_whole_voters().await;
-    increment(&cluster.catalog(), "n").await.unwrap();
-    cluster.stop(1).await;
-    cluster.stop(2).await;
-    cluster.wipe(0).await;
-    fs::create_dir_all(cluster.data_dir(0)).unwrap();
-    fs::write(cluster.data_dir(0).join("catalog.unreadable-1"), [0x5a; 8192]).unwrap();
-    for node in 0..3 {
-        cluster.restart(node).await;
+async fn the_last_voters_log_gives_every_record_without_a_leader() {
+    let mut cluster = Cluster::start(3).await;
+    let (catalog, large) = (cluster.catalog(), crate::Text("x".repeat(3 << 20)));
+    for key in ["a", "b", "c", "d"] {
+        catalog.put(key, &large).await.unwrap();
     }
-    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_voter_awaits_its_file_only_until_it_has_caught_up() {
-    let mut cluster = three_whole_voters().await;
-    increment(&cluster.catalog(), "n").await.unwrap();
+    catalog.delete::<crate::Text>("a").await.unwrap();
+    let (last, backup) = (cluster.leader().await, catalog.backup().await.unwrap());
     for node in 0..3 {
-        let dir = cluster.data_dir(node);
         cluster.stop(node).await;
-        fs::remove_file(database(&cluster, node)).unwrap();
-        fs::write(dir.join("catalog.unreadable-1"), [0x5a; 8192]).unwrap();
-        cluster.restart(node).await;
-        while dir.join("catalog.awaited-1").exists() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
     }
-    for node in 0..3 {
-        cluster.restart(node).await;
-    }
-    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
+    cluster.restart(last).await;
+    let lost = (0..3).filter(|&node| node != last).map(|node| cluster.peer(node).name).collect();
+    let survey = survey(&cluster).await;
+    assert_eq!(survey.plan(&lost, true).unwrap(), Plan::NewEpoch);
+    let records = survey.records().await.unwrap();
+    assert_eq!(records.differences(&backup), [].into());
+    assert_eq!(records.differences(&catalog::Dump::new())["text"].len(), 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

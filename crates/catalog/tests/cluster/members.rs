@@ -56,8 +56,15 @@ async fn a_node_that_is_up_without_its_copy_of_the_catalog_is_unready() {
     soon(catalog.members().wait_for(|now| now.is_up(&name))).await.unwrap();
     soon(unready_are(&[])).await;
 
-    let (_endpoint, _router, spare) = cluster.listen("spare").await;
-    catalog.put(&spare.name, &Node::new(spare.clone(), [Role::Catalog])).await.unwrap();
-    catalog.heartbeat(spare.name.clone(), CancellationToken::new());
-    soon(unready_are(&[&spare.name])).await;
+    // A fourth node is due no seat until there is a fifth.
+    let mut spares = Vec::new();
+    for name in ["spare4", "spare5"] {
+        assert_eq!(catalog.unready_voters().await, Ok(Vec::new()));
+        let (endpoint, _router, spare) = cluster.listen(name).await;
+        catalog.put(name, &Node::new(spare.clone(), [Role::Catalog])).await.unwrap();
+        catalog.heartbeat(spare.name.clone(), CancellationToken::new());
+        soon(catalog.members().wait_for(|now| now.is_up(&spare.name))).await.unwrap();
+        spares.push((spare.name, endpoint));
+    }
+    soon(unready_are(&[&spares[0].0, &spares[1].0])).await;
 }

@@ -109,10 +109,15 @@ impl Plan {
         let seeds = self.seeds.borrow().clone();
         endpoint.listen("0.0.0.0:1", router.clone()).await?;
         let catalog = Catalog::connect(endpoint.clone(), seeds.clone());
-        if node.has(Role::Catalog) {
-            let (dir, client) = (dir.join("catalog"), catalog.clone());
-            let mark = self.data_dir(me).with_extension("mark");
-            catalog::start(&dir, mark, node.peer(), seeds, client, router, stop.clone()).await?;
+        if node.can_vote() {
+            let keeper = catalog::Keeper {
+                me: node.peer(),
+                dir: dir.join("catalog"),
+                mark: dir.with_extension("mark"),
+                has_role: node.has(Role::Catalog),
+            };
+            let kept = keeper.run(catalog.clone(), router.clone(), stop.clone());
+            tokio::spawn(async { kept.await.expect("the catalog's node works") });
         }
         let site = Site::connect(catalog.clone(), endpoint);
         if node.has(Role::Storage) {

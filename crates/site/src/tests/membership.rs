@@ -214,6 +214,7 @@ async fn a_node_that_was_given_up_for_lost_hands_over_the_last_copies() {
     assert_eq!(site.find(&ids(&stored)).await.unwrap(), vec![None; 300]);
 
     let record = catalog::Node::new(cluster.peer(4), [catalog::Role::Storage]);
+    let record = catalog::Node { never_votes: true, ..record };
     site.catalog().put(&record.name, &record).await.unwrap();
     cluster.restart(4).await;
     assert_fully_stored(&cluster, &ids(&stored), 2).await;

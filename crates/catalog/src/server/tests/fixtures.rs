@@ -36,9 +36,8 @@ async fn a_voters_file_is_opened_and_its_log_replayed() {
     let me = Peer { name, address: endpoint.listen("127.0.0.1:0", router.clone()).await.unwrap() };
     let mark = dir.path().join("mark");
     let catalog = Catalog::connect(endpoint, vec![me.clone()]);
-    crate::start(dir.path(), mark, me.clone(), vec![me], catalog.clone(), &router, stop)
-        .await
-        .unwrap();
+    let keeper = crate::Keeper { me, dir: dir.path().into(), mark, has_role: true };
+    tokio::spawn(keeper.run(catalog.clone(), router, stop));
 
     let node = tokio::time::timeout(Duration::from_secs(60), catalog.get::<Node>("east-1")).await;
     assert_eq!(node.unwrap().unwrap().unwrap().weight, 7);

@@ -7,3 +7,4 @@ mod records;
 mod restore_model;
 mod roster;
 mod simulation;
+mod survivors_model;

@@ -10,7 +10,9 @@ fn peer(id: u64) -> Peer {
 
 /// The first `voters` vote. `None` is a live node that has no record or is draining.
 fn roster(voters: u64, nodes: &[Option<Health>]) -> Roster {
-    let candidate = |id, health| (id, Candidate { peer: peer(id), rack: String::new(), health });
+    let candidate = |id, health| {
+        (id, Candidate { peer: peer(id), rack: String::new(), health, is_preferred: true })
+    };
     Roster {
         leader: 0,
         voters: (0..voters).collect(),
@@ -63,15 +65,14 @@ fn a_spare_in_an_unused_rack_comes_first() {
     assert_eq!(roster.next_step(), Some(Step::SetNode(5, peer(5))));
 }
 
-#[test]
-fn seats_change_hands_until_they_are_spread_over_the_racks() {
-    let mut roster = roster(5, &[Some(Up); 9]);
-    roster.candidates.iter_mut().for_each(|(id, node)| node.rack = format!("r{}", id / 3));
-    for _ in 0..10 {
+/// Takes every step, with each learner catching up once it is added. Returns the voters.
+fn settle(roster: &mut Roster) -> Vec<u64> {
+    for _ in 0..20 {
         match roster.next_step() {
             Some(Step::SetNode(id, peer)) => {
                 roster.members.insert(id, peer);
-                assert_eq!(roster.next_step(), None, "nobody leaves before it has caught up");
+                let early = matches!(roster.next_step(), Some(Step::SetVoters(it)) if it.contains(&id) || it.len() < roster.voters.len());
+                assert!(!early, "nobody comes or leaves before {id} has caught up");
                 roster.caught_up.insert(id);
             }
             Some(Step::SetVoters(voters)) => roster.voters = voters,
@@ -80,5 +81,42 @@ fn seats_change_hands_until_they_are_spread_over_the_racks() {
         }
     }
     assert_eq!(roster.next_step(), None);
-    assert_eq!(Vec::from_iter(roster.voters), [0, 1, 3, 4, 6]);
+    Vec::from_iter(roster.voters.clone())
+}
+
+/// All are up, and only the `preferred` have the catalog role.
+fn with_storage(voters: u64, nodes: usize, preferred: &[u64]) -> Roster {
+    let mut roster = roster(voters, &vec![Some(Up); nodes]);
+    roster.candidates.iter_mut().for_each(|(id, node)| node.is_preferred = preferred.contains(id));
+    roster
+}
+
+#[test]
+fn seats_change_hands_until_they_are_spread_over_the_racks() {
+    let mut roster = roster(5, &[Some(Up); 9]);
+    roster.candidates.iter_mut().for_each(|(id, node)| node.rack = format!("r{}", id / 3));
+    assert_eq!(settle(&mut roster), [0, 1, 3, 4, 6]);
+}
+
+#[test]
+fn storage_nodes_fill_three_or_five_seats() {
+    let seated = (1..8).map(|nodes| settle(&mut with_storage(1, nodes, &[0])).len());
+    assert_eq!(Vec::from_iter(seated), [1, 1, 3, 3, 5, 5, 5]);
+    assert_eq!(settle(&mut with_storage(4, 4, &[0, 1, 2, 3])), [0, 1, 2]);
+}
+
+#[test]
+fn a_second_node_keeps_a_copy_and_votes_only_with_the_role() {
+    let mut roster = with_storage(1, 2, &[0]);
+    assert_eq!((settle(&mut roster), roster.members.len()), (vec![0], 2));
+    assert!(!roster.is_changing());
+    assert_eq!(settle(&mut with_storage(1, 2, &[0, 1])), [0, 1]);
+}
+
+#[test]
+fn racks_count_for_more_than_the_catalog_role() {
+    assert_eq!(settle(&mut with_storage(5, 7, &[0, 5, 6])), [0, 1, 2, 5, 6]);
+    let mut roster = with_storage(5, 8, &[0, 1, 2, 3, 4]);
+    (5..8).for_each(|id| roster.candidates.get_mut(&id).unwrap().rack = format!("r{}", id / 2));
+    assert_eq!(settle(&mut roster), [0, 1, 5, 6, 7]);
 }

@@ -263,7 +263,7 @@ impl World {
             (self.history.borrow().writes.len() + 5, self.history.borrow().last_tick + 5);
         loop {
             self.pass(Duration::from_millis(500));
-            let voters = self.machines.len().min(5);
+            let voters = if self.machines.len() < 5 { 3 } else { 5 };
             let machines = || self.machines.iter().map(|machine| machine.borrow());
             let indexes: Vec<u64> = machines().map(|machine| machine.drive.last_index()).collect();
             let history = self.history.borrow();

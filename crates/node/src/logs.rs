@@ -1,0 +1,181 @@
+//! The catalog's logs, as a command on one node's machine finds them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display};
+use std::path::Path;
+
+use anyhow::{bail, ensure};
+use api::AuditEntry;
+use catalog::{Dump, Keeper, Node, Record, StartError, Survey};
+use format::Name;
+use jiff::Timestamp;
+use rpc::{Endpoint, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Folder, Settings, data};
+
+/// A message names no more than this many things of a kind.
+const LISTED_MAX: usize = 20;
+
+pub(crate) struct Logs {
+    endpoint: Endpoint,
+    keeper: Keeper,
+    is_stopped: bool,
+    voters: Vec<Peer>,
+    others: Vec<Peer>,
+}
+
+impl Logs {
+    /// Those of the nodes that `folder` or `records` name, and of the nodes that those name.
+    pub fn new(
+        folder: &Folder,
+        settings: &Settings,
+        endpoint: &Endpoint,
+        records: &Dump,
+        is_stopped: bool,
+    ) -> anyhow::Result<Self> {
+        if is_stopped {
+            data::claim(settings, &endpoint.identity().ca_pem)?;
+        }
+        let mut others = folder.spares()?;
+        for (_, node) in records.list::<Node>()?.iter().filter(|(_, node)| node.can_vote()) {
+            others.extend(node.whereabouts());
+        }
+        others.push(settings.peer());
+        let voters = folder.settings()?.map(|_| folder.seeds()).transpose()?.unwrap_or_default();
+        let keeper = data::keeper(folder, settings);
+        Ok(Self { endpoint: endpoint.clone(), keeper, is_stopped, voters, others })
+    }
+
+    pub async fn survey(&self, lost: &BTreeSet<Name>) -> anyhow::Result<Survey> {
+        let (voters, others) = (self.voters.clone(), self.others.clone());
+        let stopped = self.is_stopped.then_some(&self.keeper);
+        let survey = Survey::take(&self.endpoint, voters, others, stopped).await?;
+        // A new machine may have the name of a lost one.
+        let runs = |name: &&Name| **name != self.keeper.me.name && survey.has_answered(name);
+        if let Some(name) = lost.iter().find(runs) {
+            bail!("node {name} is running; leave it out of --lost, or switch it off for good");
+        }
+        Ok(survey)
+    }
+
+    /// Gives this node the catalog that `make` creates in an empty folder.
+    pub fn replace_own(
+        &self,
+        make: impl FnOnce(&Path) -> Result<(), StartError>,
+    ) -> Result<(), StartError> {
+        self.keeper.prepare_next(make)?;
+        if self.is_stopped { self.keeper.take_next() } else { Ok(()) }
+    }
+}
+
+/// What the best log that could be reached holds, and a backup does not.
+#[derive(Debug, Serialize)]
+pub struct Dropped {
+    /// Whose log that is.
+    pub node: Name,
+    pub revision: u64,
+    /// As `PROJECT/FLOCK@SNAPSHOT`.
+    pub snapshots: BTreeSet<String>,
+    /// Those that were made, changed or deleted, as `PROJECT/FLOCK`.
+    pub flocks: BTreeSet<String>,
+    /// How many records differ in each table.
+    pub records: BTreeMap<String, usize>,
+}
+
+impl Dropped {
+    pub(crate) async fn by(backup: &Dump, survey: &Survey) -> anyhow::Result<Option<Self>> {
+        let Some((node, _)) = survey.best().filter(|(_, last)| *last > backup.revision()) else {
+            return Ok(None);
+        };
+        let newer = survey.records().await?;
+        let mut keys = newer.differences(backup);
+        let records = BTreeMap::from_iter(keys.iter().map(|(table, it)| (table.clone(), it.len())));
+        let snapshots = &snapshots_in(&newer)? - &snapshots_in(backup)?;
+        let flocks = keys.remove(Flock::TABLE).unwrap_or_default();
+        let dropped = Self { node, revision: newer.revision(), snapshots, flocks, records };
+        Ok(Some(dropped).filter(|dropped| !dropped.records.is_empty()))
+    }
+
+    /// Fails if a restore of `backup` may drop what a log that was reached holds.
+    pub(crate) async fn require_none(backup: &Dump, survey: &Survey) -> anyhow::Result<()> {
+        // The backup's own entry is completed after it was taken.
+        let matters = |dropped: &Self| dropped.records != [(AuditEntry::TABLE.into(), 1)].into();
+        if let Some(dropped) = Self::by(backup, survey).await?.filter(matters) {
+            bail!(
+                "node {} has a newer log than the backup, so a restore would drop {dropped}. Run \
+                 `site recover` to keep all that, or add --force to drop it",
+                dropped.node
+            );
+        }
+        let unread = survey.unread();
+        ensure!(
+            unread.is_empty(),
+            "the catalog's file on {} cannot be read, and may be newer than the backup; mend that \
+             disk and run `site recover`, or add --force to drop it",
+            listed(unread)
+        );
+        Ok(())
+    }
+}
+
+/// As much of a flock's record as names its snapshots.
+#[derive(Serialize, Deserialize)]
+struct Flock {
+    snapshots: Vec<serde_json::Value>,
+}
+
+impl Record for Flock {
+    const TABLE: &str = "flock";
+}
+
+fn snapshots_in(dump: &Dump) -> anyhow::Result<BTreeSet<String>> {
+    let each = |(key, flock): (String, Flock)| {
+        let name =
+            move |it: serde_json::Value| Some(format!("{key}@{}", it["label"]["name"].as_str()?));
+        flock.snapshots.into_iter().filter_map(name)
+    };
+    Ok(dump.list()?.into_iter().flat_map(each).collect())
+}
+
+impl Display for Dropped {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let count: usize = self.records.values().sum();
+        write!(f, "changes to {count} records (tables: {}", listed(self.records.keys()))?;
+        for (kind, names) in [("flocks", &self.flocks), ("snapshots", &self.snapshots)] {
+            if !names.is_empty() {
+                write!(f, "; {kind}: {}", listed(names))?;
+            }
+        }
+        f.write_str(")")
+    }
+}
+
+pub(crate) fn listed(names: impl IntoIterator<Item = impl Display>) -> String {
+    let names = Vec::from_iter(names.into_iter().map(|name| name.to_string()));
+    match names.split_at_checked(LISTED_MAX) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+/// For a command that has no credential but the node's own key. With its key in the catalog.
+pub(crate) fn audit_entry(
+    command: &str,
+    lost: &BTreeSet<Name>,
+    force: bool,
+) -> (String, AuditEntry) {
+    let words = lost.iter().map(|name| format!("lost={name}")).chain(force.then(|| "force".into()));
+    let entry = AuditEntry {
+        at: Timestamp::now(),
+        credential: "(node key)".into(),
+        role: api::Role::Admin,
+        credential_project: None,
+        address: "local".into(),
+        project: None,
+        path: command.into(),
+        details: Vec::from_iter(words).join(" "),
+        outcome: Some("ok".into()),
+    };
+    (format!("{:020}.node", entry.at.as_nanosecond()), entry)
+}

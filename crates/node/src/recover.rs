@@ -1,0 +1,125 @@
+//! Bringing a catalog back from the logs that survive.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use catalog::{Catalog, Dump, Node, Plan, Role, Survey};
+use format::Name;
+use rpc::Endpoint;
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::logs::{Logs, audit_entry, listed};
+use crate::restore::{self, Listing};
+use crate::{Folder, Settings};
+
+const ELECTION_TRIES: usize = 20;
+const ELECTION_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Serialize)]
+pub struct Recovery {
+    /// False if the lost voters may have confirmed changes that no other had. The catalog has then
+    /// begun a new epoch, as after a restore.
+    pub lost_nothing: bool,
+    /// The node with the best log.
+    pub from: Name,
+    pub revision: u64,
+    /// The nodes that have yet to be started, this one among them if it is stopped.
+    pub to_start: Vec<Name>,
+    /// Every link node was lost, so this node has taken that role.
+    pub has_new_roles: bool,
+    /// A new admin's token, if the catalog has no other.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+}
+
+/// The folder's node may be running or stopped.
+pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<Recovery> {
+    let settings = folder.required_settings()?;
+    let stopped = folder.lock().ok();
+    let endpoint = Endpoint::new(folder.identity(&settings)?)?;
+    ensure!(
+        !lost.contains(&settings.name),
+        "{} is this node; leave it out of --lost, even if its disk was lost",
+        settings.name
+    );
+    let logs = Logs::new(folder, &settings, &endpoint, &Dump::new(), stopped.is_some())?;
+    let survey = logs.survey(lost).await?;
+    let plan = survey.plan(lost, true)?;
+    let records = survey.records().await?;
+    let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
+    let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
+    if let Some(name) = lost.iter().find(|name| !is_known(name)) {
+        bail!("the site has no node {name}; it has {}", listed(nodes.iter().map(|it| &it.name)));
+    }
+
+    let mut to_start = BTreeSet::from_iter(survey.silent(lost));
+    to_start.extend(stopped.as_ref().map(|_| settings.name.clone()));
+    let (survey, token) = match plan {
+        Plan::Elect if stopped.is_some() => survey.give_up(lost).await.map(|()| (survey, None))?,
+        Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| (survey, None))?,
+        Plan::NewEpoch => begin_epoch(folder, &settings, &logs, (survey, records), lost).await?,
+    };
+    let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
+    if has_new_roles {
+        let me = endpoint.identity();
+        folder.save(&settings.with_link_role()?, &me.cert_pem, &me.ca_pem, &folder.seeds()?)?;
+    }
+    let (from, revision) = survey.best().ok_or(catalog::SurveyError::NoLog)?;
+    let (lost_nothing, to_start) = (plan == Plan::Elect, Vec::from_iter(to_start));
+    Ok(Recovery { lost_nothing, from, revision, to_start, has_new_roles, token })
+}
+
+/// Returns once the voters that are left have committed.
+async fn elect(
+    folder: &Folder,
+    endpoint: &Endpoint,
+    survey: &Survey,
+    lost: &BTreeSet<Name>,
+) -> anyhow::Result<()> {
+    let catalog = Catalog::connect(endpoint.clone(), folder.seeds()?).also_asking(folder.spares()?);
+    let (key, entry) = audit_entry("site recover", lost, false);
+    for _ in 0..ELECTION_TRIES {
+        survey.give_up(lost).await?;
+        if let Ok(Ok(())) = timeout(ELECTION_WAIT, catalog.put(&key, &entry)).await {
+            return Ok(());
+        }
+    }
+    match &survey.silent(lost)[..] {
+        [] => bail!(
+            "the voters that are left have confirmed nothing; their logs say what they wait for"
+        ),
+        silent => bail!(
+            "the catalog still waits for {}; start them, or add them to --lost",
+            listed(silent)
+        ),
+    }
+}
+
+/// Makes this node the only voter of a catalog that holds the best log's records.
+async fn begin_epoch(
+    folder: &Folder,
+    settings: &Settings,
+    logs: &Logs,
+    (before, mut records): (Survey, Dump),
+    lost: &BTreeSet<Name>,
+) -> anyhow::Result<(Survey, Option<String>)> {
+    let listing = Listing::of(&records, folder, &settings.name)?;
+    ensure!(
+        settings.can_vote() && listing != Listing::Absent,
+        "this node cannot vote in the catalog that is left; run `site recover` on {}",
+        listed(before.best().map(|(name, _)| name))
+    );
+    // The old catalog could confirm changes until now.
+    let survey = logs.survey(lost).await?;
+    survey.plan(lost, false)?;
+    if !survey.agrees_with(&before) {
+        records = survey.records().await?;
+    }
+    let (key, entry) = audit_entry("site recover", lost, false);
+    records.put(&key, &entry);
+    let done = restore::rebuild(folder, settings, logs, records, Listing::CatalogNode)?;
+    folder.save_seeds(&[settings.peer()])?;
+    Ok((survey, done.token))
+}
