@@ -1,5 +1,5 @@
-"""A guest with two CPUs moves live to a newer QEMU, which emulates more of its processor. One that
-has been shown those features is refused by the older QEMU, in a message that names the processor.
+"""A guest with two CPUs moves live to a newer QEMU, which emulates more of its processor. Once it has
+been shown those features the older QEMU refuses it, in a message that names the processor.
 
 In the control both hosts have the same QEMU."""
 
@@ -15,16 +15,17 @@ def check():
         restart_hosts(
             c, "west", cpu_model="Haswell-v4", **{} if CONTROL else {"qemu": newer_qemu()}
         )
+        file = c.scratch / "f.toml"
+        file.write_text(
+            'name = "f"\n[[vm]]\nname = "vm"\ncpus = 2\nmemory = "128MiB"\n'
+            'disks = [{ name = "root", size = "1MiB" }]\n'
+        )
+        c.run("import", file, "east")
+        c.run("launch", "east:f")
 
         def move(here, there):
-            file = c.scratch / "f.toml"
-            file.write_text(
-                f'name = "of-{here}"\n[[vm]]\nname = "vm"\ncpus = 2\nmemory = "128MiB"\n'
-                'disks = [{ name = "root", size = "1MiB" }]\n'
-            )
-            c.run("import", file, here)
-            c.run("launch", f"{here}:of-{here}")
-            return attempt(c, "move", f"{here}:of-{here}", there, "--live", "--max-pause", "30s")[1]
+            moved, error = attempt(c, "move", f"{here}:f", there, "--live", "--max-pause", "30s")
+            return error or attempt(c, "job", "wait", moved["job"])[1]
 
         if error := move("east", "west"):
             return False, error
