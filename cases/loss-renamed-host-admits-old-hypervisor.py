@@ -41,7 +41,7 @@ def trial(s, control):
             )
         return True, "the fenced QEMU was kept out of the next launch"
     finally:
-        old.hang_up()
+        old.close()
 
 
 main(trial)

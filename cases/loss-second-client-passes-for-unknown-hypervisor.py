@@ -1,4 +1,3 @@
-# Expected to fail
 """After an agent's restart, `stop` waits for a slow guest behind a relay, also if another client has written to its disk."""
 
 from other_hypervisor import hung_up_on, judge_stops

@@ -1,4 +1,3 @@
-# Expected to fail
 """A hooked guest that obeyed a `stop` is booted again if that `stop` failed because a reader has its disk open.
 
 In the control the reader leaves just after the `stop`."""

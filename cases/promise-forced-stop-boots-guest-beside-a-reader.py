@@ -6,7 +6,7 @@ import signal
 import time
 
 from bios_disks import await_nodes, flock_of
-from hooked_guest import START, STOP
+from hooked_guest import START, STATUS, STOP
 from nbd import Disk
 from real_guests import killing_qemus, qemus, tiny, vm
 from sites_by_hand import main
@@ -17,7 +17,7 @@ def trial(s, control):
     s.site("east", {"e": "catalog,link,storage"})
     for host in "h1", "h2":
         flags = []
-        for kind, text in ("start", START), ("stop", STOP):
+        for kind, text in ("start", START), ("stop", STOP), ("status", STATUS):
             hook = s.home / f"{host}.{kind}"
             hook.write_text(text.format(s.home, tiny()))
             hook.chmod(0o755)

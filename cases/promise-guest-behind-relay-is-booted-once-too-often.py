@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A guest that was booted again after a failed `stop` stays off when it next powers off, also if it first dials after its start hook has ended."""
 
 import subprocess

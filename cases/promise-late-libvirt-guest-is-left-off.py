@@ -18,10 +18,10 @@ def check():
         load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT))
         virt = Libvirt(c, c.nodes("east", "host")[0], "f", ["a"])
         try:
-            start, stop = virt.swap_hooks("f/a").values()
+            start, stop, status = virt.swap_hooks("f/a").values()
             if CONTROL:  # libvirt has dropped the domain by the time that the hook looks.
                 start = start.replace("\n", "\nsleep 3\n", 1)
-            set_hooks(c, c.nodes("east", "host")[0], start=start, stop=stop)
+            set_hooks(c, c.nodes("east", "host")[0], start=start, stop=stop, status=status)
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")
             need(lambda: "FLOCK-READY" in virt.console("a"), 90, "the guest")
             for boot in range(1, 9):

@@ -3,7 +3,7 @@
 import time
 
 from cluster import cluster
-from hooks import set_hooks
+from hooks import set_hooks, status_by
 from real_guests import kill_qemus, load, qemus, shown, tiny, vm
 from verdict import (
     CONTROL,
@@ -33,7 +33,7 @@ def check():
     with cluster("--nodes", 3, "--hosts", 1) as c:
         start, stop = (text.format(c.scratch, c.home, tiny()) for text in (START, STOP))
         for node in c.nodes("east", "host") + c.nodes("west", "host"):
-            set_hooks(c, node, start=start, stop=stop)
+            set_hooks(c, node, start=start, stop=stop, status=status_by(f"{c.scratch}/pid"))
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT))
             c.run("launch", "east:f", "--disks-only")

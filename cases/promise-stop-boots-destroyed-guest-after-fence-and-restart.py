@@ -1,4 +1,3 @@
-# Expected to fail
 """`stop` works once a fenced QEMU has been destroyed, also if a reader was cut off too and the agent then restarted."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail
 """`stop` works for a hooked guest whose hypervisor is no QEMU, and has ended without dialling an agent that had restarted."""
 
 import subprocess

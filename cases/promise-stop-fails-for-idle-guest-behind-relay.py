@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After an agent's restart, `stop` works for a hooked guest behind a relay that obeys at once, and has nothing to write."""
 
 from other_hypervisor import hung_up_on, stop_all

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import nbd
 from cluster import cluster
+from hooks import status_by
 from two_sites import attempt, make
 from verdict import CONTROL, conclude, need, until
 
@@ -29,7 +30,7 @@ def check():
         (host,), pid = c.nodes("east", "host"), c.scratch / "pid"
         (c.scratch / "hypervisor.py").write_text(HYPERVISOR)
         with open(c.home / host["name"] / "node/node.toml", "a") as settings:
-            for kind, text in ("start", START), ("stop", STOP):
+            for kind, text in ("start", START), ("stop", STOP), ("status", status_by("{}/pid")):
                 hook = c.scratch / kind
                 hook.write_text(text.format(c.scratch, Path(nbd.__file__).parent, sys.executable))
                 hook.chmod(0o755)

@@ -5,7 +5,7 @@ import signal
 import time
 
 from cluster import cluster
-from hooked_guest import START, STOP, log
+from hooked_guest import START, STATUS, STOP, log
 from hooks import set_hooks
 from real_guests import kill_qemus, load, qemus, shown, tiny, vm
 from two_sites import attempt, snapshots
@@ -16,8 +16,8 @@ SCRIPT = "while date > /mnt/now && sync; do echo SYNCED; sleep 0.5; done"
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link", "1mbit", "--cache", "64MiB") as c:
-        start, stop = (text.format(c.scratch, tiny()) for text in (START, STOP))
-        set_hooks(c, c.nodes("east", "host")[0], "east.", start=start, stop=stop)
+        start, stop, status = (text.format(c.scratch, tiny()) for text in (START, STOP, STATUS))
+        set_hooks(c, c.nodes("east", "host")[0], "east.", start=start, stop=stop, status=status)
         (host,) = c.nodes("east", "host")
 
         def writes(seconds):

@@ -3,7 +3,7 @@
 import time
 
 from cluster import cluster
-from hooks import set_hooks
+from hooks import set_hooks, status_by
 from real_guests import kill_qemus, load, tiny, vm
 from verdict import CONTROL, conclude, need, until
 
@@ -24,7 +24,7 @@ def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
         start, stop = (text.format(c.scratch, c.home, tiny()) for text in (START, STOP))
         for node in c.nodes("east", "host") + c.nodes("west", "host"):
-            set_hooks(c, node, start=start, stop=stop)
+            set_hooks(c, node, start=start, stop=stop, status=status_by(f"{c.scratch}/$2.pid"))
 
         def log(name):
             return (c.scratch / f"{name}.log").read_text(errors="replace")

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from nbd import Disk
 from other_hypervisor import boots, hung_up_on, stop_all
 from verdict import CONTROL, conclude, need, until
 
@@ -13,7 +14,9 @@ FLOCK = "idle-relayed"
 def check():
     with hung_up_on([FLOCK]) as c:
         if not CONTROL:
-            print("stop:", stop_all(c, [FLOCK], "--timeout", "5s"))
+            reader = Disk(c.disks(f"east:{FLOCK}")[0])
+            need(lambda: stop_all(c, [FLOCK], "--timeout", "5s"), 0, "the reader to fail the `stop`")
+            reader.close()
             c.run("launch", f"east:{FLOCK}", "--disks-only")
             need(lambda: boots(c, FLOCK) == 2, 30, "the second boot")
         unasked = 0

@@ -21,7 +21,8 @@ if [ "$FLOCKSHIFT_ACTION" = kill ]; then
   exit
 fi
 
-# The agent ends a guest that is in the way within a second or two, unless it died while starting it.
+# libvirt may list a guest that has just ended for a moment longer. One whose monitor has gone was
+# left by an agent that died while starting it.
 for _ in $(seq 50); do
   other=$(monitor_in "$xml")
   [ "$other" != "$FLOCKSHIFT_MONITOR" ] || exit 0

@@ -12,7 +12,11 @@ shift 2
 
 # An agent that dies during this hook runs it again.
 running=$(virsh list --name)
-if echo "$running" | grep -qxF "$name"; then exit; fi
+if echo "$running" | grep -qxF "$name"; then
+  if virsh dumpxml "$name" | grep -qF "/${1##*/}"; then exit; fi
+  echo "the domain $name of an earlier launch still runs, without disks; destroy it" >&2
+  exit 1
+fi
 
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT

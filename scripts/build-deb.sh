@@ -17,6 +17,7 @@ put 644 packaging/flockshift.service lib/systemd/system/flockshift.service
 put 755 packaging/libvirt-start.sh usr/share/flockshift/libvirt-start
 put 755 packaging/libvirt-qemu.sh usr/share/flockshift/libvirt-qemu
 put 755 packaging/libvirt-stop.sh usr/share/flockshift/libvirt-stop
+put 755 packaging/libvirt-status.sh usr/share/flockshift/libvirt-status
 put 644 packaging/alerts.yml usr/share/flockshift/alerts.yml
 put 644 packaging/modules-load.conf usr/lib/modules-load.d/flockshift.conf
 put 755 packaging/postinst.sh DEBIAN/postinst

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from cluster import Cluster, cluster
-from hooked_guest import START, STOP, log
+from hooked_guest import START, STATUS, STOP, log
 from hooks import set_hooks
 from real_guests import kill_qemus, load, shown, tiny, vm
 from two_sites import snapshots
@@ -25,8 +25,8 @@ def launched(script=SYNCING, ready="SYNCED", options="", disks="") -> Iterator[C
     """Waits until `script` prints `ready`. QEMU gets `options` too, and the VM more `disks`."""
     nodes = "--nodes", 1, "--link-nodes", 1, "--hosts", 1
     with cluster(*nodes, "--link", "1mbit", "--cache", "64MiB") as c:
-        start, stop = (text.format(c.scratch, tiny()) for text in (START, STOP))
-        set_hooks(c, host(c), "east.", start=f"{start.rstrip()} {options}\n", stop=stop)
+        start, stop, status = (text.format(c.scratch, tiny()) for text in (START, STOP, STATUS))
+        set_hooks(c, host(c), "east.", start=f"{start.rstrip()} {options}\n", stop=stop, status=status)
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=script, disks=disks))
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")

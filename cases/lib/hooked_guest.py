@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from cluster import Cluster, cluster
-from hooks import set_hooks
+from hooks import set_hooks, status_by
 from real_guests import kill_qemus, load, qemus, tiny, vm
 from verdict import need
 
@@ -19,6 +19,7 @@ qemu-system-x86_64 -M q35 -nodefaults -display none -m 128 -daemonize -pidfile $
 STOP = """#!/bin/sh
 at={0}/$(basename "$0" .stop); [ ! -e $at.pid ] || echo system_powerdown | socat - unix:$at.mon
 """
+STATUS = status_by('{0}/$(basename "$0" .status).pid')
 
 
 def log(c: Cluster, site: str) -> str:
@@ -29,9 +30,9 @@ def log(c: Cluster, site: str) -> str:
 def hooked_guest(script: str) -> Iterator[Cluster]:
     """At each boot `script` prints the file as FOUND [...], writes `paid` to it, and prints WRITTEN."""
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        start, stop = (text.format(c.scratch, tiny()) for text in (START, STOP))
+        start, stop, status = (text.format(c.scratch, tiny()) for text in (START, STOP, STATUS))
         for site in "east", "west":
-            set_hooks(c, c.nodes(site, "host")[0], f"{site}.", start=start, stop=stop)
+            set_hooks(c, c.nodes(site, "host")[0], f"{site}.", start=start, stop=stop, status=status)
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=script))
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")

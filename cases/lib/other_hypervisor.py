@@ -16,7 +16,7 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from cluster import Cluster, binary, cluster
-from hooks import set_hooks
+from hooks import set_hooks, status_by
 from two_sites import attempt, make
 from verdict import need
 
@@ -47,6 +47,7 @@ START = """#!/bin/sh
 cd {}; name=${{1#*/}}; [ -e $name.pid ] && exit
 before=$(cat $name.boots)
 PYTHONPATH={} setsid {} hypervisor.py $name "$3" < /dev/null > /dev/null 2>&1 &
+until [ -s $name.pid ]; do sleep 0.1; done
 case $name in *lazy*) exit;; esac
 while [ "$(cat $name.boots)" = "$before" ]; do sleep 0.1; done
 """
@@ -66,7 +67,7 @@ def hung_up_on(flocks: list[str], first: Path | None = None, restarts=True) -> I
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
         (c.scratch / "hypervisor.py").write_text(HYPERVISOR)
         start = START.format(c.scratch, Path(__file__).parent, sys.executable)
-        set_hooks(c, c.nodes("east", "host")[0], start=start, stop=STOP.format(c.scratch))
+        set_hooks(c, c.nodes("east", "host")[0], start=start, stop=STOP.format(c.scratch), status=status_by(f"{c.scratch}/${{1#*/}}.pid"))
 
         def is_served(flock):
             return c.run("show", f"east:{flock}")["vms"][0]["state"] == "serving"

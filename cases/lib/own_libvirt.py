@@ -87,14 +87,14 @@ class Libvirt:
 
     def swap_hooks(self, domain: str) -> dict[str, str]:
         """Drops the QEMU hook, and leaves the power button of `domain` to its script. Returns the
-        packaged start and stop hooks."""
+        packaged start, stop and status hooks."""
         xml, toml = self.home / f"default/{domain}.xml", self.folder / "node/node.toml"
         xml.write_text(xml.read_text().replace("rdinit=", "flock=deaf rdinit="))
         toml.write_text(toml.read_text().replace("qemu_hook", "# qemu_hook"))
         hook = (self.home / "hook").read_text()
         return {
             it: hook.replace("libvirt-qemu", str(Path(f"packaging/libvirt-{it}.sh").resolve()))
-            for it in ("start", "stop")
+            for it in ("start", "stop", "status")
         }
 
     def console(self, vm: str) -> str:

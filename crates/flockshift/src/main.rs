@@ -191,6 +191,7 @@ async fn keep_a_blocking_thread() {
 }
 
 fn main() -> ExitCode {
+    host::keep_hook_if_asked();
     let matches = args::with_local_paths(Cli::command()).try_get_matches();
     let parsed = matches.and_then(|matches| Cli::from_arg_matches(&matches));
     let Cli { command, globals } = parsed.unwrap_or_else(|error| refuse(&error));

@@ -1,12 +1,12 @@
-//! The packaged start hook, with stand-ins for the programs that it runs.
+//! The packaged hooks, with stand-ins for the programs that they run.
 
 use std::os::unix::fs::PermissionsExt;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::{env, fs};
 
 use anyhow::Result;
 
-const HOOK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/libvirt-start.sh");
+const HOOKS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 
 /// The arguments that the hook gives `flockshift` on a German host with this release of libvirt.
 fn arguments_under(libvirt: &str) -> Result<String> {
@@ -16,15 +16,19 @@ fn arguments_under(libvirt: &str) -> Result<String> {
            version) echo 'Verwende Bibliothek: libvirt {libvirt}' ;;
          esac"
     );
+    Ok(String::from_utf8(run("start", &virsh)?.stderr)?)
+}
+
+fn run(hook: &str, virsh: &str) -> Result<Output> {
     let dir = tempfile::tempdir()?;
-    for (name, body) in [("virsh", virsh.as_str()), ("flockshift", "echo \"$@\" >&2; exit 1")] {
+    for (name, body) in [("virsh", virsh), ("flockshift", "echo \"$@\" >&2; exit 1")] {
         let program = dir.path().join(name);
         fs::write(&program, format!("#!/bin/sh\n{body}\n"))?;
         fs::set_permissions(&program, fs::Permissions::from_mode(0o755))?;
     }
     let path = format!("{}:{}", dir.path().display(), env::var("PATH")?);
-    let hook = Command::new("sh").args([HOOK, "p/shop", "vm", "URI"]).env("PATH", path).output()?;
-    Ok(String::from_utf8(hook.stderr)?)
+    let hook = format!("{HOOKS}/libvirt-{hook}.sh");
+    Ok(Command::new("sh").args([&hook, "p/shop", "vm", "URI"]).env("PATH", path).output()?)
 }
 
 #[test]
@@ -32,5 +36,23 @@ fn disks_reconnect_wherever_libvirt_can_in_any_language() -> Result<()> {
     assert_eq!(arguments_under("9.0.0")?, "libvirt --no-reconnect --disks URI\n");
     assert_eq!(arguments_under("9.2.0")?, "libvirt --disks URI\n");
     assert_eq!(arguments_under("10.0.0")?, "libvirt --disks URI\n");
+    Ok(())
+}
+
+#[test]
+fn a_domain_is_off_only_if_libvirt_answers_and_does_not_list_it() -> Result<()> {
+    assert_eq!(run("status", "echo p:shop:vm")?.stdout, b"on\n");
+    assert_eq!(run("status", "echo p:shop:vm2")?.stdout, b"off\n");
+    let silent = run("status", "exit 1")?;
+    assert!(!silent.status.success() && silent.stdout.is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_domain_of_an_earlier_launch_does_not_pass_for_this_ones() -> Result<()> {
+    let on = |socket| run("start", &format!("[ $1 = list ] && echo p:shop:vm || echo /{socket}"));
+    assert!(on("URI")?.status.success());
+    let stale = on("old")?;
+    assert!(!stale.status.success() && String::from_utf8(stale.stderr)?.contains("destroy it"));
     Ok(())
 }

@@ -58,7 +58,7 @@ impl Hosts {
     }
 
     /// Picks a host for each VM, by name. A VM stays on the host given in `earlier` if that one is
-    /// up and active, which keeps its URIs and its warm cache. The rest go to the least loaded.
+    /// up and active, which keeps its warm cache. The rest go to the least loaded.
     pub async fn choose(
         &self,
         vms: &[VmSpec],
@@ -68,8 +68,8 @@ impl Hosts {
     }
 
     /// As [`choose`](Self::choose), among the hosts that know of no obstacle to starting the VM.
-    /// The inner error says why some VM can start on none. A host that does not answer, such as one
-    /// of an earlier release, is taken to be able.
+    /// The inner error says why some VM can start on none. A host that does not answer is taken
+    /// to be able.
     pub async fn choose_able(
         &self,
         vms: &[VmSpec],

@@ -1,8 +1,10 @@
 //! The settings of a host's operator. No API caller can change them.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+
+const PACKAGED_START_HOOK: &str = "/usr/share/flockshift/libvirt-start";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -26,14 +28,33 @@ pub struct Config {
     pub start_hook: Option<PathBuf>,
     /// Run to shut a `--disks-only` VM down.
     pub stop_hook: Option<PathBuf>,
+    /// Prints whether a `--disks-only` VM is `on` or `off`.
+    pub status_hook: Option<PathBuf>,
     /// Starts and destroys a `--disks-only` VM's QEMU, which the agent then steers and can move live.
-    /// It takes the place of the start and stop hooks.
+    /// It takes the place of the start, stop and status hooks.
     pub qemu_hook: Option<PathBuf>,
     /// Run when a guest has come to this host with its memory, to move its routes.
     pub arrive_hook: Option<PathBuf>,
     /// Off only in the simulation, whose seeds would not replay if the real machine's load counted.
     #[serde(skip)]
     pub measures_speed: bool,
+    /// Takes the place of the start, stop and status hooks.
+    #[cfg(feature = "testing")]
+    #[serde(skip)]
+    pub fake: Option<crate::testing::FakeHypervisor>,
+}
+
+impl Config {
+    /// The packaged start hook comes with its own.
+    pub(crate) fn status_program(&self) -> Option<PathBuf> {
+        let packaged =
+            self.start_hook.as_deref().filter(|it| *it == Path::new(PACKAGED_START_HOOK));
+        self.status_hook.clone().or(packaged.map(|it| it.with_file_name("libvirt-status")))
+    }
+
+    pub(crate) fn lacks_status_hook(&self) -> bool {
+        self.start_hook.is_some() && self.status_program().is_none()
+    }
 }
 
 impl Default for Config {
@@ -48,9 +69,12 @@ impl Default for Config {
             firmware: "/usr/share/OVMF/OVMF_CODE_4M.fd".into(),
             start_hook: None,
             stop_hook: None,
+            status_hook: None,
             qemu_hook: None,
             arrive_hook: None,
             measures_speed: true,
+            #[cfg(feature = "testing")]
+            fake: None,
         }
     }
 }

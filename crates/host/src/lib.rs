@@ -13,16 +13,18 @@ mod cut;
 mod freeze;
 mod grant;
 mod hook;
+mod hypervisor;
 mod moving;
 mod paths;
 mod placement;
+mod process;
 mod qemu;
 mod record;
-mod sockets;
 mod spec;
 mod status;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tickets;
 mod wire;
 
 use std::os::unix::fs::PermissionsExt;
@@ -33,13 +35,14 @@ pub use berth::{Berth, Landing, berths, give_up_berths};
 pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
+pub use hook::{HookError, keep_hook_if_asked};
+pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
     Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, reprieve, revise,
     unassign, vm_counts,
 };
-pub use sockets::{Sockets, enrol};
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 

@@ -124,14 +124,13 @@ impl Hosts {
         self.tend(berths, Visit).await.map(drop)
     }
 
-    /// At the source: the guests that may yet obey a shut-down that failed, and for how long. A host
-    /// of 0.6.0 does not say.
+    /// At the source: the guests that may yet obey a shut-down that failed, and for how long.
     pub async fn lateness(&self, berths: &[Berth]) -> BTreeMap<Name, Duration> {
         let each = self.tend(berths, Lateness).await.unwrap_or_default();
         each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
     }
 
-    /// At the source: the disk that each guest would reboot from. A host of 0.6.0 does not say.
+    /// At the source: the disk that each guest would reboot from.
     pub async fn boot_disks(&self, berths: &[Berth]) -> BTreeMap<Name, Option<usize>> {
         self.tend(berths, BootDisk).await.unwrap_or_default()
     }

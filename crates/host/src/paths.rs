@@ -56,19 +56,34 @@ impl RunDir {
         }
         create_private(&dir)?;
         create_private(&dir.join("launches"))?;
-        Ok(Self(dir))
+        let dir = Self(dir);
+        create_private(&dir.hook_turns()).map(|()| dir)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// A file whose absence shows that the folder has been emptied since an agent made it.
+    pub fn stamp(&self) -> PathBuf {
+        self.0.join(format!("stamp-{}", boot()))
+    }
+
+    pub fn hook_turns(&self) -> PathBuf {
+        self.0.join(format!("hooks-{}", boot()))
+    }
+
+    /// The same for every launch of the VM.
+    pub fn hook_turn(&self, flock: &str, vm: &Name) -> PathBuf {
+        self.hook_turns().join(hash(format!("{flock}\n{vm}").as_bytes()))
     }
 
     pub fn socket(&self, vm: &Assignment) -> PathBuf {
-        self.socket_since(vm, vm.sockets.present())
+        self.socket_named(vm, vm.sockets.last())
     }
 
-    pub fn retired_sockets(&self, vm: &Assignment) -> Vec<PathBuf> {
-        vm.sockets.retired().map(|launch| self.socket_since(vm, launch)).collect()
-    }
-
-    fn socket_since(&self, vm: &Assignment, launch: Option<&str>) -> PathBuf {
-        let suffix = launch.map(|launch| format!("\n{launch}")).unwrap_or_default();
+    pub fn socket_named(&self, vm: &Assignment, name: Option<&String>) -> PathBuf {
+        let suffix = name.map(|name| format!("\n{name}")).unwrap_or_default();
         self.0.join(format!("{}.sock", hash((vm.id().key() + &suffix).as_bytes())))
     }
 
@@ -101,9 +116,13 @@ impl LaunchDir {
         self.0.join("owner.json")
     }
 
-    /// Names the process that a start hook's guest runs in, so each boot has its own.
-    pub fn hypervisor_file(&self) -> PathBuf {
-        self.0.join(format!("hypervisor-{}", boot()))
+    pub fn run_dir(&self) -> RunDir {
+        RunDir(self.0.ancestors().nth(2).unwrap_or(&self.0).into())
+    }
+
+    /// Receives the error output of each hook but the status hook.
+    pub fn hook_log(&self) -> PathBuf {
+        self.0.join("hook.log")
     }
 
     /// Has the number of the disk that QEMU was told to boot from.
@@ -152,27 +171,14 @@ impl LaunchDir {
         self.0.join("qemu.log")
     }
 
-    /// When the launch was first served since the host booted, in the unit of a process's start.
-    pub fn first_served(&self) -> io::Result<u64> {
-        let path = self.0.join(format!("served-{}", boot()));
-        if let Some(ticks) = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok())
-        {
-            return Ok(ticks);
-        }
-        let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
-        let rate = rustix::param::clock_ticks_per_second();
-        let ticks = now.tv_sec as u64 * rate + now.tv_nsec as u64 * rate / 1_000_000_000;
-        std::fs::write(path, ticks.to_string()).map(|()| ticks)
+    /// Tickets name processes, so each boot has its own. Those that a fence has cut off lie apart.
+    pub fn tickets(&self, are_cut_off: bool) -> PathBuf {
+        self.0.join(format!("{}-{}", if are_cut_off { "cut-off" } else { "tickets" }, boot()))
     }
 
-    /// Where the gate keeps its tickets. They name processes, so each boot has its own.
-    pub fn tickets(&self) -> PathBuf {
-        self.0.join(format!("tickets-{}", boot()))
-    }
-
-    /// Where the tickets go of the connections that a fence leaves with only errors.
-    pub fn cut_off_tickets(&self) -> PathBuf {
-        self.0.join(format!("cut-off-{}", boot()))
+    pub fn has_tickets(&self) -> bool {
+        let found = self.tickets(false).read_dir();
+        found.map_or_else(|_| self.has(Mark::Writable), |mut all| all.next().is_some())
     }
 
     pub fn has(&self, mark: Mark) -> bool {
@@ -225,8 +231,8 @@ pub enum Mark {
     Off,
     /// Someone else's hypervisor has been told to start the guest.
     Started,
-    /// Someone else's hypervisor is connected, and will come back after a restart.
-    Connected,
+    /// Someone else's hypervisor may have been let in.
+    Writable,
     /// A guest that a hook started has run under this launch, so a pause is its hypervisor's doing.
     Begun,
     /// The guest came from another host, and has yet to be announced.
@@ -241,18 +247,10 @@ pub enum Mark {
     Asked,
     /// A shut-down has failed, and the guest may yet obey it.
     Late,
-    /// Someone else's hypervisor has hung up since it was last told to start the guest.
-    Left,
-    /// The disks were fenced under someone else's hypervisor, which may then end unseen.
-    Fenced,
-    /// A start hook's guest has obeyed a shut-down that failed, and nobody has connected since.
-    Owed,
     /// A boot is being readied, and its guest has not been told to run.
     Unbegun,
     /// The guest is to run, and its boot waits.
     PutOff,
-    /// A start hook has begun and has not succeeded, so what it started may dial at any time.
-    Starting,
 }
 
 impl Mark {
@@ -260,7 +258,7 @@ impl Mark {
         match self {
             Self::Off => "off",
             Self::Started => "started",
-            Self::Connected => "connected",
+            Self::Writable => "connected",
             Self::Begun => "begun",
             Self::Arrived => "arrived",
             Self::Ran => "ran",
@@ -268,12 +266,8 @@ impl Mark {
             Self::Frozen => "frozen",
             Self::Asked => "asked",
             Self::Late => "late",
-            Self::Left => "left",
-            Self::Fenced => "fenced",
-            Self::Owed => "owed",
             Self::Unbegun => "unbegun",
             Self::PutOff => "put-off",
-            Self::Starting => "starting",
         }
     }
 }
@@ -327,8 +321,7 @@ mod tests {
     fn only_the_wish_to_stay_off_outlives_a_reboot() {
         let folder = tempfile::tempdir().unwrap();
         let dir = LaunchDir(folder.path().into());
-        for (mark, outlives) in
-            [(Mark::Off, true), (Mark::Started, false), (Mark::Connected, false)]
+        for (mark, outlives) in [(Mark::Off, true), (Mark::Started, false), (Mark::Writable, false)]
         {
             dir.set(mark, true);
             assert!(dir.has(mark));

@@ -14,9 +14,9 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::VmSpec;
 use crate::paths::RunDir;
 use crate::spec::is_zero;
-use crate::{Sockets, VmSpec, sockets};
 
 /// One VM that a host should be serving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,9 +33,9 @@ pub struct Assignment {
     /// Where to fetch the kernel and initrd from, if the site may not hold them yet.
     #[serde(default)]
     pub arriving: Option<Transfer>,
-    /// Chosen by [`assign`].
-    #[serde(default, skip_serializing_if = "Sockets::is_first")]
-    pub sockets: Sockets,
+    /// The last of these names its socket. [`assign`] chooses one, but stored launches have any number.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sockets: Vec<String>,
     /// Names a paused QEMU that this launch takes over. Otherwise its QEMU is named as the launch is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guest: Option<String>,
@@ -120,16 +120,12 @@ pub(crate) struct HostFacts {
     /// These let a VM's URIs and console be given while the host is away.
     pub run_dir: RunDir,
     pub consoles: PathBuf,
-    /// Always true. Without it, a link node of 0.5.0 would give every launch the same socket.
-    #[serde(default)]
-    pub retires_sockets: bool,
     /// It has a hook by which to shut `--disks-only` VMs down.
     #[serde(default)]
     pub stops_guests: bool,
-    /// The machine's boot in which its agent last started. Release 0.6.0 does not say.
+    /// The machine's boot in which its run folder was last [stamped](RunDir::stamp).
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub boot: Option<String>,
-    /// Release 0.6.0 does not say this either.
+    pub stamped_in: Option<String>,
     #[serde(default)]
     pub lacks_qemu_hook: bool,
 }
@@ -178,7 +174,8 @@ impl Assignment {
 /// Records that a host should serve this VM, which must have no assignment yet.
 /// Nothing runs until [`Hosts::start`](crate::Hosts::start).
 pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogError> {
-    vm.sockets = sockets::choose(tx, &vm).await?;
+    // No client of an earlier launch knows it. A guest that goes on with its memory keeps its URIs.
+    vm.sockets = vec![vm.guest_id().launch];
     vm.save(tx);
     Ok(vm)
 }
@@ -246,6 +243,5 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
         dump.delete::<Load>(&vm.load_key());
         dump.delete::<Assignment>(&key);
     }
-    crate::berth::after_restore(dump)?;
-    sockets::after_restore(dump)
+    crate::berth::after_restore(dump)
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use format::{Name, Root};
 use serde::{Deserialize, Serialize};
 
+use crate::Doubt;
+
 /// The [`VmStatus::error`] of a guest that was moved live but could not go on.
 pub const MEMORY_LOST: &str =
     "its memory was lost with its host, so it booted as after a power cut";
@@ -105,11 +107,8 @@ pub enum HostError {
          give it a longer --timeout, or use --force"
     )]
     StillRunning { vm: Name, timeout: Duration },
-    #[error(
-        "another hypervisor or NBD client is still connected to VM {vm} on host {host}; \
-         shut it down first, or use --force"
-    )]
-    InUse { vm: Name, host: Name },
+    #[error("VM {vm} on host {host} cannot be stopped safely: {doubt}, or use --force")]
+    InUse { vm: Name, host: Name, doubt: Doubt },
     #[error("the stop hook of host {host} failed for VM {vm}: {cause}; fix it, or use --force")]
     HookFailed { vm: Name, host: Name, cause: String },
     /// No VM is left paused. Worth trying again.

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use link::Link;
 use site::testing::{Node, Options};
 
+pub use crate::hypervisor::FakeHypervisor;
 use crate::record::HostFacts;
 use crate::{Config, Hosts};
 
@@ -78,7 +79,7 @@ impl Cluster {
 }
 
 async fn kill_guests(dir: PathBuf) {
-    crate::kill_guests(&for_node(Config::default(), &dir), &dir).await.unwrap();
+    crate::kill_guests(&for_node(Config::default(), &dir), &dir.join("host")).await.unwrap();
 }
 
 impl Drop for Cluster {

@@ -148,11 +148,8 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         if is_same && node == known {
             return Ok(false);
         }
-    } else {
-        host::enrol(&tx, name);
-        if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
-            Revoked::record(&tx, &old);
-        }
+    } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
+        Revoked::record(&tx, &old);
     }
     tx.put(name, &node);
     tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });

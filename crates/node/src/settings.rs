@@ -70,8 +70,11 @@ pub struct Options {
     /// What a host runs, with FLOCK VM URI..., to shut a --disks-only VM down
     #[arg(long, value_name = "PROGRAM")]
     pub stop_hook: Option<PathBuf>,
-    /// What a host runs in place of those two, to start a --disks-only VM's QEMU so that it can move live
-    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["start_hook", "stop_hook"])]
+    /// What a host runs, with FLOCK VM URI..., to print whether a --disks-only VM is `on` or `off`. A start hook needs one
+    #[arg(long, value_name = "PROGRAM")]
+    pub status_hook: Option<PathBuf>,
+    /// What a host runs in place of those three, to start a --disks-only VM's QEMU so that it can move live
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["start_hook", "stop_hook", "status_hook"])]
     pub qemu_hook: Option<PathBuf>,
 }
 
@@ -168,6 +171,7 @@ impl Options {
         host.run_dir = absolute(&self.run_dir)?.or(host.run_dir);
         host.start_hook = absolute(&self.start_hook)?.or(host.start_hook);
         host.stop_hook = absolute(&self.stop_hook)?.or(host.stop_hook);
+        host.status_hook = absolute(&self.status_hook)?.or(host.status_hook);
         host.qemu_hook = absolute(&self.qemu_hook)?.or(host.qemu_hook);
         Ok(host)
     }

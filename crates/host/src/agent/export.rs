@@ -14,18 +14,15 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio_util::sync::CancellationToken;
 
 pub use self::gate::Gate;
-use self::gate::{Pass, STOPPING};
+use self::gate::Pass;
 use super::flash::Flash;
-use super::process::Process;
 use super::throttle::{Throttle, Throttles};
 use super::vm::Disks;
-use crate::record::VmId;
+use crate::process::Process;
 
 /// Further connections to one socket are closed at once.
 const CONNECTIONS_MAX: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-const RETIRED: &str =
-    "this socket belongs to a launch that has ended; `show` gives the present URI";
 
 /// Who comes in by a socket.
 #[derive(Clone)]
@@ -36,23 +33,11 @@ pub enum Access {
     Through(Arc<Gate>),
 }
 
-/// How a socket keeps the clients of earlier launches out.
-#[derive(Clone)]
-pub enum Guard {
-    /// None of them knows it.
-    Unneeded,
-    /// They may all dial it, and it lets nobody near a disk. A QEMU from before this launch gets
-    /// errors, since it would dial again for ever. Anyone else is told why.
-    Retired { served_since: u64 },
-}
-
 #[derive(Clone)]
 pub struct Door {
-    pub vm: VmId,
     pub disks: Arc<Mutex<Disks>>,
     pub flash: Arc<Flash>,
     pub access: Access,
-    pub guard: Guard,
     pub throttles: Arc<Throttles>,
     /// The launch is over.
     pub ended: CancellationToken,
@@ -109,16 +94,6 @@ struct Caller {
     process: Option<Process>,
 }
 
-impl Caller {
-    fn is_stale(&self) -> Result<bool, String> {
-        match (&self.door.guard, self.process.and_then(Process::qemu_since)) {
-            (Guard::Unneeded, _) => Ok(false),
-            (Guard::Retired { served_since }, Some(started)) if started < *served_since => Ok(true),
-            (Guard::Retired { .. }, _) => Err(RETIRED.into()),
-        }
-    }
-}
-
 impl nbd::Exports for Caller {
     type Export = Export;
 
@@ -127,45 +102,35 @@ impl nbd::Exports for Caller {
     }
 
     fn open(&self, name: &str) -> Result<Export, String> {
-        let Door { vm, disks, access, stop, .. } = &*self.door;
+        let Door { disks, access, .. } = &*self.door;
         let disks = disks.lock().clone();
         let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
         let (disk_name, disk) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
-        let gate = match access {
-            Access::Through(gate) => Some(gate),
+        let holder = self.process.map(|process| (process, disk_name.clone()));
+        let pass = match access {
+            Access::Through(gate) => Some(gate.enter(holder)?),
             Access::ReadOnly => None,
         };
-        if gate.is_some_and(|gate| gate.is_shut()) {
-            return Err(STOPPING.into());
-        }
-        let is_stale = self.is_stale()?;
-        // A client of an earlier launch must not pass for the one that this launch expects back.
-        let pass = gate.filter(|_| !is_stale).map(|gate| gate.enter(self.process, disk_name, stop));
-        if is_stale {
-            tracing::warn!(vm = %vm.vm, "a client of an earlier launch came back, and gets only errors");
-        }
         Ok(Export {
             // QEMU rounds the length up, and its guest may then write what it thinks is there.
             size: match self.process.is_some_and(|process| process.counts_sectors) {
                 true => disk.capacity(),
                 false => disk.size(),
             },
-            disk: (!is_stale).then(|| disk.clone()),
-            // A hypervisor that found its disk read-only would hang up, and dial again.
-            read_only: matches!(access, Access::ReadOnly) && !is_stale,
+            disk: disk.clone(),
+            read_only: pass.is_none(),
             served: None,
             flash: Some(self.door.flash.clone()).filter(|it| it.disk.as_ref() == Some(disk_name)),
             throttle: self.door.throttles.of(disk_name),
-            pass: pass.transpose()?,
+            pass,
         })
     }
 }
 
 pub struct Export {
     size: u64,
-    /// `None` for a client of an earlier launch.
-    disk: Option<Arc<LiveDisk>>,
+    disk: Arc<LiveDisk>,
     read_only: bool,
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
@@ -183,7 +148,7 @@ impl Export {
         throttle: Throttle,
     ) -> Self {
         let (size, served) = (disk.capacity(), Some((served, number)));
-        Self { size, disk: Some(disk), read_only: false, served, flash: None, throttle, pass: None }
+        Self { size, disk, read_only: false, served, flash: None, throttle, pass: None }
     }
 
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
@@ -194,14 +159,10 @@ impl Export {
         }
     }
 
-    fn disk(&self) -> Result<&LiveDisk, Errno> {
-        self.disk.as_deref().ok_or(Errno::IO)
-    }
-
     /// The disk, once its limit allows a request that carries `bytes`.
-    async fn admitted(&self, bytes: u64) -> Result<&LiveDisk, Errno> {
+    async fn admitted(&self, bytes: u64) -> &LiveDisk {
         self.throttle.admit(bytes).await;
-        self.disk()
+        &self.disk
     }
 }
 
@@ -225,16 +186,15 @@ impl nbd::Export for Export {
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
         let parts =
-            self.admitted(len.into()).await?.read(offset, len.into()).await.map_err(errno)?;
+            self.admitted(len.into()).await.read(offset, len.into()).await.map_err(errno)?;
         self.note(offset, &parts);
         Ok(parts.into_iter().map(Piece::Data).collect())
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
-        self.pass.iter().for_each(Pass::note_write);
         self.throttle.brake().pass().await;
         self.note(offset, std::slice::from_ref(&data));
-        let disk = self.admitted(data.len() as u64).await?;
+        let disk = self.admitted(data.len() as u64).await;
         let Some(flash) = &self.flash else {
             return disk.write(offset, data, fua).await.map_err(errno);
         };
@@ -243,17 +203,15 @@ impl nbd::Export for Export {
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
-        self.pass.iter().for_each(Pass::note_write);
-        self.admitted(0).await?.zero(offset, len.into(), fua).await.map_err(errno)
+        self.admitted(0).await.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
     async fn flush(&self) -> Result<(), Errno> {
-        self.pass.iter().for_each(Pass::note_write);
-        self.disk()?.flush().await.map_err(errno)
+        self.disk.flush().await.map_err(errno)
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {
-        let runs = self.admitted(0).await?.block_status(offset, len.into()).await.map_err(errno)?;
+        let runs = self.admitted(0).await.block_status(offset, len.into()).await.map_err(errno)?;
         Ok(runs.into_iter().map(|run| Extent { len: run.len as u32, zero: run.zero }).collect())
     }
 }

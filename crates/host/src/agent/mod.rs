@@ -6,14 +6,13 @@ mod boot_files;
 mod clock;
 mod console;
 mod doorway;
+mod ended;
 mod export;
 mod flash;
 mod freezer;
 mod heirs;
 mod moving;
-mod occupancy;
 mod owner;
-pub(crate) mod process;
 mod reprieves;
 mod requests;
 mod speed;
@@ -45,15 +44,16 @@ use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, LaunchDir, RunDir};
 use crate::record::{HostFacts, Load, VmId};
+use crate::tickets::{Tickets, TicketsByLaunch};
 use crate::wire::Power;
-use crate::{Assignment, Config, HostError, qemu, sockets};
+use crate::{Assignment, Config, Doubt, HostError, hook, qemu};
 
 const CONSOLES: &str = "consoles";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-const SWEEP_CONSOLES_EVERY: Duration = Duration::from_secs(300);
+const SWEEP_EVERY: Duration = Duration::from_secs(300);
 const SERVE_WAIT: Duration = Duration::from_secs(3);
-/// For another node with the same run folder to serve its launches again, if it is restarting.
-const CLAIM_WAIT: Duration = Duration::from_secs(20);
+/// A file in the data folder: the run folder went with the guests, so no record was lost with it.
+const UNPLUGGED: &str = "unplugged";
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
 ///
@@ -81,7 +81,14 @@ pub async fn start(
         });
     }
     let run_dir = RunDir::create(&config, &data_dir)?;
+    ended::listen(&run_dir, &stop)?;
+    if config.lacks_status_hook() {
+        tracing::warn!("{}", Doubt::NoStatusHook);
+    }
     let host = Host {
+        tickets: TicketsByLaunch::default(),
+        saved_sockets: SetOnce::new(),
+        unplugged: data_dir.join(UNPLUGGED),
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
         owner: Owner::new(&site.endpoint().identity())?,
@@ -104,10 +111,15 @@ pub async fn start(
         let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };
         tokio::join!(
             limiting,
+            hook::sweep(&host.run_dir),
             speed::report(&host),
             tending.tend_heirs(),
             tending.tend_reprieves(),
-            host.repeat_facts_after_restores()
+            async {
+                // Not before the run folder has been stamped.
+                tending.loads.wait().await;
+                host.repeat_facts_after_restores().await
+            }
         );
     }));
     let recovering = agent.clone();
@@ -120,7 +132,8 @@ pub async fn start(
             if let Err(error) = recovering.sweep_consoles().await {
                 tracing::warn!(error, "cannot remove the consoles of deleted VMs");
             }
-            tokio::time::sleep(SWEEP_CONSOLES_EVERY).await;
+            ended::forget_oldest(&recovering.host.run_dir);
+            tokio::time::sleep(SWEEP_EVERY).await;
         }
     }));
     let _goes_on_regardless = tokio::time::timeout(SERVE_WAIT, agent.serving()).await;
@@ -132,20 +145,15 @@ pub async fn start(
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
     kill_all(&run_dir.launches()?).await?;
+    let _or_its_launches_need_force = std::fs::write(data_dir.join(UNPLUGGED), "");
     run_dir.remove()
 }
 
 /// Pulls the plug on the guests that `node` has run. Its run folder may be another node's by now.
 pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
-    let (owner, consoles) = (Owner::new(node)?, std::path::absolute(data_dir)?.join(CONSOLES));
-    let launches = RunDir::create(config, data_dir)?.launches()?.into_iter();
-    let (own, others): (Vec<_>, _) = launches.partition(|dir| owner.owns(dir, &consoles));
-    kill_all(&own).await?;
-    let suspects = ownerless(others).await;
-    if !suspects.is_empty() {
-        tokio::time::sleep(CLAIM_WAIT).await;
-    }
-    kill_all(&ownerless(suspects).await).await
+    let (owner, mut launches) = (Owner::new(node)?, RunDir::create(config, data_dir)?.launches()?);
+    launches.retain(|dir| owner.owns(dir));
+    kill_all(&launches).await
 }
 
 /// Makes the guests of earlier nodes of its name those of `node`, which has just joined, to end.
@@ -157,13 +165,7 @@ pub fn inherit_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::
     }
 }
 
-async fn ownerless(launches: Vec<LaunchDir>) -> Vec<LaunchDir> {
-    let verdicts = join_all(launches.iter().map(Owner::is_missing)).await;
-    launches.into_iter().zip(verdicts).filter_map(|(dir, is_so)| is_so.then_some(dir)).collect()
-}
-
 async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
-    launches.iter().for_each(crate::hook::Trace::end_both);
     let are_gone = join_all(launches.iter().map(qemu::kill)).await;
     if let Some((dir, _)) = launches.iter().zip(are_gone).find(|(_, is_gone)| !is_gone) {
         return Err(io::Error::other(format!("cannot kill the QEMU of {}", dir.0.display())));
@@ -179,6 +181,9 @@ struct Host {
     link: Link,
     disks: Disks,
     run_dir: RunDir,
+    unplugged: PathBuf,
+    tickets: TicketsByLaunch,
+    saved_sockets: SetOnce<ended::Saved>,
     owner: Owner,
     berths: Berths,
     limiter: Limiter,
@@ -223,12 +228,30 @@ impl Host {
             memory_bytes,
             run_dir: self.run_dir.clone(),
             consoles: self.consoles.clone(),
-            retires_sockets: true,
             stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
-            boot: Some(paths::boot()),
+            stamped_in: Some(paths::boot()),
             lacks_qemu_hook: self.config.qemu_hook.is_none(),
         };
-        sockets::introduce(self.site.catalog(), &self.me, facts).await
+        self.site.catalog().put(&self.me, facts).await
+    }
+
+    /// A run folder that was emptied since the machine booted took the record of the clients with
+    /// it. They may still run, so no launch of that time can count them as gone.
+    async fn stamp_run_dir(&self) -> Result<(), HostError> {
+        let (catalog, stamp) = (self.site.catalog(), self.run_dir.stamp());
+        let was_stamped = |facts: HostFacts| facts.stamped_in == Some(paths::boot());
+        if !stamp.exists()
+            && !self.unplugged.exists()
+            && catalog.get(&self.me).await?.is_some_and(was_stamped)
+        {
+            for (_, load) in catalog.list::<Load>(&format!("{}/", self.me)).await? {
+                let noted = Tickets::note_strangers(&self.run_dir.launch(&load.id));
+                noted.map_err(|error| HostError::Unavailable(error.to_string()))?;
+            }
+        }
+        let _or_the_next_agent_doubts = std::fs::write(stamp, "");
+        let _was_not_unplugged = std::fs::remove_file(&self.unplugged);
+        Ok(())
     }
 
     /// A restored catalog has a host's facts as of its backup, or none.
@@ -250,7 +273,10 @@ impl Agent {
     async fn recover(self: &Arc<Self>) -> Result<(), HostError> {
         let host = &self.host;
         let catalog = host.site.catalog();
+        host.stamp_run_dir().await?;
         host.introduce().await?;
+        let _set_by_an_earlier_attempt =
+            host.saved_sockets.set(ended::Saved::read(catalog, &host.me).await?);
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
         self.recover_berths().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
@@ -267,9 +293,11 @@ impl Agent {
         {
             qemu::clear_away(dir, qemu::kill(dir).await, &host.stop);
         }
+        let sockets = Vec::from_iter(assigned.iter().map(|vm| host.run_dir.socket(vm)));
+        ended::retire_all_but(&host.run_dir, &sockets).await;
         let mut flocks = BTreeMap::<_, Vec<_>>::new();
         for assignment in assigned {
-            export::Gate::expect_cut_off(&host.run_dir.launch(&assignment.guest_id()));
+            hook::adopt(&host.run_dir.launch(&assignment.guest_id()), &assignment);
             self.admit(assignment.clone(), &loads).adopt().await;
             flocks.entry(assignment.flock.clone()).or_default().push(assignment);
         }
@@ -418,7 +446,6 @@ impl Agent {
             () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
             () = vm.revive_if_late() => {}
-            () = vm.boot_while_owed() => {}
             () = vm.boot_when_due() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => {

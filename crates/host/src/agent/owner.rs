@@ -2,16 +2,13 @@
 //! all with one run folder.
 
 use std::io;
-use std::path::Path;
 
 use format::Name;
 use rpc::{Identity, KeyId, NodeKey};
 use serde::{Deserialize, Serialize};
-use tokio::net::UnixStream;
 
-use super::process::Process;
 use crate::paths::{self, LaunchDir};
-use crate::qemu;
+use crate::process::Process;
 
 #[derive(Serialize, Deserialize)]
 pub struct Owner {
@@ -53,19 +50,8 @@ impl Owner {
         std::fs::write(dir.owner_file(), serde_json::to_vec(&owner)?)
     }
 
-    /// A launch of 0.6.0 or earlier names no owner, but its QEMU writes to that node's `consoles`.
-    pub fn owns(&self, dir: &LaunchDir, consoles: &Path) -> bool {
-        let is_mine = |owner: Self| owner.key == self.key || owner.heir.as_ref() == Some(&self.key);
-        Self::of(dir).map_or_else(|| qemu::writes_in(dir, consoles), is_mine)
-    }
-
-    /// Whether it is a hooked launch that names no owner, and that no agent serves.
-    pub async fn is_missing(dir: &LaunchDir) -> bool {
-        dir.is_hooked()
-            && !dir.owner_file().exists()
-            && UnixStream::connect(dir.disk_socket())
-                .await
-                .is_err_and(|error| qemu::is_nobody_there(&error))
+    pub fn owns(&self, dir: &LaunchDir) -> bool {
+        Self::of(dir).is_some_and(|it| it.key == self.key || it.heir.as_ref() == Some(&self.key))
     }
 
     /// Whether the launch is that of another node, which is running.

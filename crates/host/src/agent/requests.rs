@@ -49,7 +49,8 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         all(vms.map(|vm| async move { vm.shut_down(timeout).await })).await
     });
     router.handle_with(agent, |agent, _, wire::GetPower(ids)| async move {
-        Ok(agent.open(&ids).await?.iter().map(|vm| vm.power()).collect())
+        let vms = agent.open(&ids).await?.into_iter();
+        all(vms.map(|vm| async move { Ok(vm.observed_power().await) })).await
     });
     router.handle_with(agent, |agent, _, wire::End(ids)| async move {
         let ending = async {

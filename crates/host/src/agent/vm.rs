@@ -1,14 +1,12 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
-mod foreign;
 mod put_off;
 mod reprieve;
 mod steered;
+mod stopping;
 
-use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use catalog::Txn;
 use disk::LiveDisk;
@@ -19,24 +17,21 @@ use futures::{FutureExt, StreamExt};
 use memory::Served;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::doorway::Doorway;
-use super::export::{Access, Door, Gate, Guard};
+use super::export::{Access, Door, Gate};
 use super::flash::Flash;
 use super::freezer::Freezer;
-use super::occupancy::Occupancy;
 use super::throttle::Throttles;
-use super::{Host, moving};
-use crate::hook::{Hook, Trace};
-use crate::paths::{self, LaunchDir, Mark};
-use crate::qemu::{self, Guest, Phase, Wish};
+use super::{Host, ended, moving};
+use crate::hypervisor::{Doubt, Hooks, Hypervisor, Monitor, Seen};
+use crate::paths::{LaunchDir, Mark};
+use crate::qemu::{self, Guest, Phase};
 use crate::wire::Report;
 use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
-/// A little over the longest that QEMU waits between attempts to reconnect.
-const RECONNECT_GRACE: Duration = Duration::from_secs(18);
+const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -56,22 +51,19 @@ pub struct Vm {
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
-    occupancy: Occupancy,
+    hypervisor: Box<dyn Hypervisor>,
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
     /// What the sockets offer, from just before they listen.
     exported: Arc<Mutex<Disks>>,
-    guest: Mutex<Option<Arc<Guest>>>,
+    guest: Arc<Mutex<Option<Arc<Guest>>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
     error: Mutex<Option<String>>,
     /// Orders starting, shutting down and ending.
     busy: tokio::sync::Mutex<()>,
-    /// An earlier launch of this VM that must let go of the socket first.
+    /// An earlier launch of this VM that must let go of its disks first.
     earlier: Vec<watch::Receiver<Option<bool>>>,
-    /// Until when a client of the previous agent may still be on its way back.
-    expected_back: OnceLock<Instant>,
     reprieved: Notify,
-    owed: Notify,
     /// The guest is to run, and [`Self::boot_when_due`] sees to it.
     put_off: watch::Sender<bool>,
     pub ended: CancellationToken,
@@ -88,14 +80,20 @@ impl Vm {
     ) -> Self {
         let dir = host.run_dir.launch(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
-        let was_foreign =
-            [Mark::Started, Mark::Connected, Mark::Fenced].iter().any(|it| dir.has(*it));
+        let was_foreign = dir.has(Mark::Started) || dir.has(Mark::Writable);
         let is_steered = assignment.mode != Mode::DisksOnly
             || dir.is_hooked()
             || (host.config.qemu_hook.is_some() && !was_foreign);
         let blank =
             || Arc::new(Served::new(if is_steered { assignment.spec.memory_bytes } else { 0 }));
         let ended = host.stop.child_token();
+        let (guest, tickets) = (Arc::default(), host.tickets.of(&dir));
+        let hypervisor: Box<dyn Hypervisor> = match &host.config {
+            _ if is_steered => Box::new(Monitor { guest: Arc::clone(&guest), dir: dir.clone() }),
+            #[cfg(feature = "testing")]
+            crate::Config { fake: Some(fake), .. } => Box::new(fake.clone()),
+            config => Box::new(Hooks::new(config, dir.clone(), tickets.clone())),
+        };
         Self {
             throttles: host.limiter.for_vm(&assignment.flock, ended.clone()),
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
@@ -104,20 +102,18 @@ impl Vm {
             exported: Arc::default(),
             assignment,
             is_steered,
-            gate: Arc::new(Gate::new(dir.clone())),
+            gate: Arc::new(Gate::new(tickets, dir.has(Mark::Off))),
             freezer: Freezer::new(dir.clone()),
             leaving: Arc::default(),
-            occupancy: Occupancy::default(),
+            hypervisor,
             dir,
             disks: watch::Sender::new(None),
-            guest: Mutex::default(),
+            guest,
             doorway: Mutex::default(),
             error: Mutex::default(),
             busy: tokio::sync::Mutex::default(),
             earlier,
-            expected_back: OnceLock::new(),
             reprieved: Notify::new(),
-            owed: Notify::new(),
             put_off: watch::Sender::new(false),
             ended,
             done: watch::Sender::new(None),
@@ -163,11 +159,7 @@ impl Vm {
             self.attach().boxed().await?;
             // A guest that lies paused for this launch does not boot, so it must be given them too.
             // One that has gone boots with them, in its turn.
-            self.take_over().boxed().await;
-            let is_paused = self.guest().is_some_and(|guest| *guest.wish.borrow() != Wish::Run);
-            if self.assignment.guest.is_some() && is_paused && !self.dir.has(Mark::Off) {
-                self.start_now(true).boxed().await?;
-            }
+            self.wake_paused().boxed().await?;
             if let Some(guest) = self.guest() {
                 let fitted = guest.fit(&revised.spec, &self.dir).await;
                 // One that has gone meanwhile boots with them.
@@ -187,14 +179,11 @@ impl Vm {
     }
 
     pub async fn adopt(&self) {
-        // Its time limit went with its agent. A shut-down that is still wanted is asked for again.
-        Trace::of_stop(&self.dir).end(false);
         let mut guest = Guest::adopt(&self.dir).await;
         guest.iter_mut().for_each(|guest| guest.is_inherited = true);
         *self.guest.lock() = guest.map(Arc::new);
     }
 
-    /// An agent of 0.6.0 left no mark either way.
     fn may_have_begun(&self) -> bool {
         let is_inherited = self.guest.lock().as_ref().is_some_and(|guest| guest.is_inherited);
         (is_inherited || self.dir.has(Mark::Ran)) && !self.dir.has(Mark::Unbegun)
@@ -207,17 +196,7 @@ impl Vm {
 
     /// Serves the disks and readies the guest. With `run`, the guest also begins.
     pub async fn start(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        self.exclusively(self.start_again(run)).await
-    }
-
-    async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        // Its guest may have powered off, and a start hook does nothing to one that runs.
-        let signs = [Mark::Connected, Mark::Left, Mark::Fenced, Mark::Owed];
-        let has_come = signs.into_iter().any(|mark| self.dir.has(mark));
-        if run && has_come && self.gate.is_vacant() {
-            self.dir.set(Mark::Started, false);
-        }
-        self.start_now(run).await
+        self.exclusively(self.start_now(run)).await
     }
 
     /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
@@ -228,7 +207,12 @@ impl Vm {
             // An adopted guest may have powered off while no agent was there.
             OptionFuture::from(guest.as_ref().map(|g| g.reach(|phase| *phase != Phase::Loading)))
                 .await;
-            if self.dir.has(Mark::Off) { self.attach().await } else { self.start_now(true).await }
+            // One that another hypervisor was told to start is on, or is off by its own choice.
+            if self.dir.has(Mark::Off) || self.dir.has(Mark::Started) {
+                self.attach().await
+            } else {
+                self.start_now(true).await
+            }
         };
         self.exclusively(resume).await
     }
@@ -271,10 +255,7 @@ impl Vm {
         let assigned = |tx: Txn| async move { self.assignment.stands(&tx).await };
         let attach = |id| self.host.disks.attach_if(id, assigned);
         let attaching = Vec::from_iter(revised.disks[disks.len()..].iter().map(|id| attach(id)));
-        let admits_writers = served.is_none() && !self.is_steered && !self.gate.is_shut();
-        let occupying = OptionFuture::from(admits_writers.then(|| self.occupy()));
-        let (attached, occupied) = tokio::join!(join_all(attaching), occupying);
-        occupied.transpose()?;
+        let attached = join_all(attaching).await;
         for (spec, disk) in revised.spec.disks[disks.len()..].iter().zip(attached) {
             disks.push((spec.name.clone(), disk.map_err(failed)?));
         }
@@ -283,12 +264,11 @@ impl Vm {
         self.host.owner.claim(&self.dir).map_err(|error| self.did_not_start(error))?;
         if self.is_steered {
             self.let_guest_in(&disks).map_err(|error| self.did_not_start(error))?;
+        } else {
+            self.gate.tickets.begin().map_err(|error| self.did_not_start(error))?;
         }
         if served.is_none() {
             self.listen().map_err(|error| self.did_not_start(error))?;
-            if self.dir.has(Mark::Connected) {
-                self.expected_back.get_or_init(|| Instant::now() + RECONNECT_GRACE);
-            }
         }
         self.disks.send_replace(Some(disks));
         Ok(())
@@ -305,55 +285,53 @@ impl Vm {
             false => Access::Through(self.gate.clone()),
             true => Access::ReadOnly,
         };
-        let present = bind_for_group(&self.host.run_dir.socket(&self.assignment))?;
-        let mut doors = vec![(present, access.clone(), Guard::Unneeded)];
-        if let [first, rest @ ..] = &self.host.run_dir.retired_sockets(&self.assignment)[..] {
-            let guard = Guard::Retired { served_since: self.dir.first_served()? };
-            doors.push((bind_for_group(first)?, access, guard));
-            for path in rest {
-                let _nothing_there = std::fs::remove_file(path);
-                std::fs::hard_link(first, path)?;
-            }
+        let listener = bind_for_group(&self.host.run_dir.socket(&self.assignment))?;
+        if let Some(saved) = self.host.saved_sockets.get() {
+            saved.retire(&self.host.run_dir, &self.assignment);
         }
-        for (listener, access, guard) in doors {
-            let door = Door {
-                vm: self.assignment.id(),
-                disks: self.exported.clone(),
-                flash: Arc::new(Flash::new(self.assignment.spec.firmware_vars.clone())),
-                access,
-                guard,
-                throttles: self.throttles.clone(),
-                ended: self.ended.clone(),
-                stop: self.host.stop.clone(),
-            };
-            tokio::spawn(door.serve(listener));
-        }
+        let door = Door {
+            disks: self.exported.clone(),
+            flash: Arc::new(Flash::new(self.assignment.spec.firmware_vars.clone())),
+            access,
+            throttles: self.throttles.clone(),
+            ended: self.ended.clone(),
+            stop: self.host.stop.clone(),
+        };
+        tokio::spawn(door.serve(listener));
         Ok(())
     }
 
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         self.take_over().await;
         self.inherit_lateness();
-        let (was_on, was_in_doubt) = (self.is_on(), self.is_foreign_in_doubt());
-        let had_left = self.gate.has_sign_of_guest();
-        if run && (!was_on || was_in_doubt && had_left) {
-            self.owe_boot_if_it_obeyed();
-        }
+        let seen = OptionFuture::from(run.then(|| self.observe())).await;
         let started = match self.is_steered {
             true => self.start_qemu(run).await,
-            false => self.start_foreign(run).await,
+            false => self.start_foreign(run, seen == Some(Seen::On)).await,
         };
         if run && !started.as_ref().is_err_and(HostError::is_transient) {
-            let has_booted = was_in_doubt && (had_left || !self.gate.is_vacant());
-            self.reprieve(was_on && !has_booted);
+            self.reprieve(seen != Some(Seen::Off));
         }
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
         *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
         started
     }
 
-    fn hook(&self, program: &Path) -> Hook {
-        Hook::for_launch(program, &self.revised(), &self.host.run_dir)
+    async fn start_foreign(&self, run: bool, is_on: bool) -> Result<(), HostError> {
+        self.attach().await?;
+        self.dir.set(Mark::Off, false);
+        self.gate.set_shut(false);
+        // A guest that is on before this launch has started one is for the start hook to judge.
+        if run && !(is_on && self.dir.has(Mark::Started)) {
+            self.dir.set(Mark::Started, false);
+            if self.gate.is_vacant() {
+                self.begin_boot();
+            }
+            let started = self.hypervisor.start(&self.revised()).await;
+            started.map_err(|error| self.did_not_start(error))?;
+            self.dir.set(Mark::Started, true);
+        }
+        Ok(())
     }
 
     fn begin_boot(&self) {
@@ -371,40 +349,6 @@ impl Vm {
             host: self.host.me.clone(),
             cause: cause.to_string(),
         }
-    }
-
-    /// A guest that has yet to answer a new agent cannot be asked anything, and a start that waits
-    /// for it holds the VM's turn. Returns what is left of `limit`.
-    async fn await_inherited(&self, limit: Duration) -> Result<Duration, HostError> {
-        let Some(guest) = self.guest().filter(|guest| guest.is_inherited) else { return Ok(limit) };
-        let (began, answer) = (Instant::now(), guest.reach(|phase| *phase != Phase::Loading));
-        match tokio::time::timeout(limit, self.ended.run_until_cancelled(answer)).await {
-            Ok(_) => Ok(limit.saturating_sub(began.elapsed())),
-            Err(_) => Err(HostError::StillRunning { vm: self.name(), timeout: limit }),
-        }
-    }
-
-    pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
-        let limit = self.await_inherited(limit).await?;
-        let shut_down = async {
-            let is_owed = self.late_for().is_some() || self.is_owed_boot();
-            // There is no folder yet if the host has just rebooted and is about to boot the guest.
-            let noted = paths::create_private(&self.dir.0).and_then(|()| self.note_asked());
-            noted.map_err(|error| HostError::Unavailable(error.to_string()))?;
-            let may_obey =
-                self.is_on() && (self.is_steered || self.host.config.stop_hook.is_some());
-            let gone = match self.is_steered {
-                true => self.shut_down_qemu(limit).await,
-                false => self.shut_down_foreign(limit).await,
-            };
-            gone.inspect_err(|_| self.reprieve(may_obey || is_owed))?;
-            if !self.is_steered {
-                self.vacate(false).await?;
-            }
-            self.dir.set(Mark::Off, true);
-            Ok(())
-        };
-        self.exclusively(shut_down).await
     }
 
     /// Returns when another writer or an operator has taken one of the disks.
@@ -426,36 +370,51 @@ impl Vm {
     pub async fn end(&self, is_fenced: bool) -> bool {
         self.ended.cancel();
         let _turn = self.busy.lock().await;
-        let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
+        self.hypervisor.stop_asking().await;
+        let doorway = self.doorway.lock().take();
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
         self.dir.set(Mark::Ran, false);
-        let mut is_gone = false;
-        match guest.filter(|_| !berths.is_empty()) {
-            Some(guest) => moving::park(guest, doorway, &berths).await,
-            None if berths.is_empty() => is_gone = qemu::kill(&self.dir).await,
-            None => {}
+        self.gate.set_shut(true);
+        if berths.is_empty() {
+            let is_gone = self.hypervisor.kill().await;
+            match is_fenced && !self.is_steered {
+                true => self.gate.tickets.cut_off(),
+                false => qemu::clear_away(&self.dir, is_gone || !self.is_steered, &self.host.stop),
+            }
+        } else {
+            let guest = self.guest.lock().take();
+            OptionFuture::from(guest.map(|it| moving::park(it, doorway, &berths))).await;
         }
-        if self.gate.shut_for_good() && self.occupancy.has_seen_every_writer() {
-            let _or_the_socket_is_retired = self.vacate(true).await;
-        }
-        if is_fenced && !self.is_steered {
-            self.gate.cut_off();
-        } else if berths.is_empty() {
-            qemu::clear_away(&self.dir, is_gone, &self.host.stop);
+        let socket = self.host.run_dir.socket(&self.assignment);
+        let _never_made = std::fs::remove_file(&socket);
+        if !is_fenced && berths.is_empty() {
+            ended::retire(&socket);
         }
         let Some(disks) = self.disks() else { return false };
-        let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
-        for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {
-            let _never_made = std::fs::remove_file(socket);
-        }
         let detaching: Vec<_> = disks.iter().map(|(_, disk)| disk.detach()).collect();
         join_all(detaching).await.iter().all(Result::is_ok)
     }
 
+    /// For a fenced launch that will not be served again.
+    pub fn forget_clients(&self) {
+        if !self.is_steered {
+            qemu::clear_away(&self.dir, true, &self.host.stop);
+            ended::retire(&self.host.run_dir.socket(&self.assignment));
+        }
+    }
+
+    /// What the operator should know of someone else's guest.
+    fn advice(&self) -> Option<String> {
+        if self.is_steered || self.dir.has(Mark::Off) {
+            return None;
+        }
+        let lack = self.host.config.lacks_status_hook().then(|| Doubt::NoStatusHook.to_string());
+        self.gate.tickets.has_cut_off().then(|| CUT_OFF.into()).or(lack)
+    }
+
     pub fn report(&self) -> Report {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        let advice = self.gate.advice().filter(|_| !self.dir.has(Mark::Off));
-        let mut error = self.error.lock().clone().or(advice.map(String::from));
+        let mut error = self.error.lock().clone().or_else(|| self.advice());
         let state = match phase {
             _ if self.is_put_off() => {
                 error = Some(self.why_put_off().into());

@@ -15,10 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::kill::has_no_monitor;
 use super::{Guest, Hardware};
 use crate::VmSpec;
-use crate::hook::{self, Hook};
+use crate::hook::{self, Hook, Kind};
 use crate::paths::{self, LaunchDir};
 
 const KILL_TIME_MAX: Duration = Duration::from_secs(30);
+/// How long a start waits for a guest of the same VM that is on its way out.
+const LEAVING_TIME_MAX: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Kept in the guest's folder, so that any later agent can end the guest.
 #[derive(Serialize, Deserialize)]
@@ -29,6 +32,20 @@ struct Origin {
 }
 
 impl Origin {
+    fn of(dir: &LaunchDir) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&std::fs::read(dir.hook_file())?)?)
+    }
+
+    /// Lets the VM's other guests be destroyed, such as one that has just moved away. The hook cannot
+    /// wait for that, since it would keep the turn from the run that destroys them.
+    async fn await_others(&self, dir: &LaunchDir) {
+        for other in dir.run_dir().launches().unwrap_or_default().iter().filter(|it| *it != dir) {
+            while Self::of(other).is_ok_and(|it| it.flock == self.flock && it.vm == self.vm) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        }
+    }
+
     fn hook(&self, action: &str, dir: &LaunchDir) -> Hook {
         Hook::new(&self.program, &self.flock, &self.vm)
             .with("FLOCKSHIFT_ACTION", action)
@@ -46,6 +63,8 @@ impl Guest {
         dir: &LaunchDir,
     ) -> io::Result<Self> {
         let origin = Origin { program: program.into(), flock: flock.into(), vm: spec.name.clone() };
+        let _or_the_hook_refuses =
+            tokio::time::timeout(LEAVING_TIME_MAX, origin.await_others(dir)).await;
         std::fs::write(dir.hook_file(), serde_json::to_vec(&origin)?)?;
         open_to_group(dir)?;
         let hook = match takes_over {
@@ -53,7 +72,7 @@ impl Guest {
             None => origin.hook("start", dir),
         };
         let hook = hook.with_disks(spec, |disk| paths::uri(dir.disk_socket(), disk));
-        hook.run_within(hook::START_TIME_MAX, dir).await.map_err(io::Error::other)?;
+        hook.run(Kind::Start, hook::START_TIME_MAX, dir).await.map_err(io::Error::other)?;
         Self::adopt(dir).await.ok_or_else(|| {
             io::Error::other(format!(
                 "{} left no QEMU whose monitor this user can open at {}",
@@ -78,8 +97,8 @@ pub async fn kill(dir: &LaunchDir) -> io::Result<()> {
     if has_no_monitor(dir).await.unwrap_or(false) {
         return Ok(());
     }
-    let origin: Origin = serde_json::from_slice(&std::fs::read(dir.hook_file())?)?;
-    origin.hook("kill", dir).run_within(KILL_TIME_MAX, dir).await.map_err(io::Error::other)?;
+    let origin = Origin::of(dir)?;
+    origin.hook("kill", dir).run(Kind::Stop, KILL_TIME_MAX, dir).await.map_err(io::Error::other)?;
     // A monitor that this user may not open leaves only the hook's word.
     match has_no_monitor(dir).await {
         Ok(false) => Err(io::Error::other("the QEMU hook has left it running")),

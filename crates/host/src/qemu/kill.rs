@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
@@ -11,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{hooked, is_nobody_there};
-use crate::hook::Trace;
+use crate::hook;
 use crate::paths::LaunchDir;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -20,6 +19,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Pulls the plug on the launch's QEMU, if there is one. Returns whether it is known to be gone.
 pub async fn kill(dir: &LaunchDir) -> bool {
+    hook::interrupt(dir);
     let killed = if dir.is_hooked() { hooked::kill(dir).await } else { kill_own(dir).await };
     let failed = |error: &_| tracing::error!(%error, dir = %dir.0.display(), "cannot kill a QEMU");
     killed.inspect_err(failed).is_ok()
@@ -28,7 +28,7 @@ pub async fn kill(dir: &LaunchDir) -> bool {
 /// Removes the folder. Unless its QEMU `is_gone`, that is first killed in the background, for as long
 /// as it takes.
 pub fn clear_away(dir: &LaunchDir, is_gone: bool, stop: &CancellationToken) {
-    Trace::end_both(dir);
+    hook::interrupt(dir);
     if is_gone && std::fs::remove_dir_all(&dir.0).is_ok() || !dir.0.exists() {
         return;
     }
@@ -59,14 +59,9 @@ async fn kill_own(dir: &LaunchDir) -> io::Result<()> {
     Err(io::Error::other("it will not die"))
 }
 
-/// Whether the launch has a QEMU of an agent's own, which was told of a file in `folder`.
-pub fn writes_in(dir: &LaunchDir, folder: &Path) -> bool {
-    let (Ok(Some(pid)), path) = (holder(dir), format!("path={}/", folder.display())) else {
-        return false;
-    };
-    let words =
-        procfs::process::Process::new(pid.as_raw_nonzero().get()).and_then(|it| it.cmdline());
-    words.is_ok_and(|words| words.iter().any(|word| word.contains(&path)))
+/// Whether the launch has no QEMU process.
+pub async fn has_ended(dir: &LaunchDir) -> io::Result<bool> {
+    Ok(holder(dir)?.is_none() && has_no_monitor(dir).await?)
 }
 
 fn holder(dir: &LaunchDir) -> io::Result<Option<Pid>> {

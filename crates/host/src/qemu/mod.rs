@@ -20,7 +20,7 @@ mod tests;
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
-pub use kill::{clear_away, kill, writes_in};
+pub use kill::{clear_away, has_ended, kill};
 pub use kvm::kvm_works;
 pub use migration::Hardware;
 pub use outflow::Outflow;

@@ -1,16 +1,15 @@
 //! What the agent remembers of a guest that hooks start and stop.
 
-use std::os::unix::fs::PermissionsExt;
-
-use host::{Config, HostError};
+use host::HostError;
 use link::Link;
 use nbd::Client;
 use tempfile::TempDir;
 
-use super::foreign::{SIZE, blank, connect};
+use super::foreign::connect;
+use super::hooks::hooked;
 use super::*;
 
-/// A launched VM whose hooks start and stop nothing.
+/// A launched VM whose guest is a file, and ignores the stop hook.
 struct Hooked {
     cluster: Cluster,
     vm: [Assignment; 1],
@@ -19,14 +18,8 @@ struct Hooked {
 
 impl Hooked {
     async fn launch() -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let hook = dir.path().join("start");
-        std::fs::write(&hook, "#!/bin/sh\necho >> \"$0.runs\"\n").unwrap();
-        std::fs::set_permissions(&hook, PermissionsExt::from_mode(0o700)).unwrap();
-        let config =
-            Config { start_hook: Some(hook), stop_hook: Some("true".into()), ..Config::default() };
-        let cluster = Cluster::start(4, config).await;
-        let vm = [blank(&cluster, 0, spec("vm", SIZE)).await];
+        let (start, status) = ("echo >> start.runs; touch on", "[ -e on ] && echo on || echo off");
+        let (cluster, vm, dir) = hooked(start, "true", status).await;
         cluster.hosts().start(&vm).await.unwrap();
         Self { cluster, vm, dir }
     }
@@ -37,6 +30,10 @@ impl Hooked {
 
     async fn started(&self, times: usize) {
         eventually("the start hook", async || (self.starts() >= times).then_some(())).await;
+    }
+
+    fn power_off(&self) {
+        std::fs::remove_file(self.dir.path().join("on")).unwrap();
     }
 
     async fn status(&self) -> VmStatus {
@@ -50,9 +47,11 @@ impl Hooked {
     }
 
     async fn fence(&self) {
-        let (site, starts) = (self.cluster.site(), self.starts());
+        let site = self.cluster.site();
         disk::fence(&site, &Link::connect(site.clone()), "vm", None).await.unwrap();
-        self.started(starts + 1).await;
+        let read = |tx: Txn| async move { disk::state(&tx, "vm").await };
+        let holder = async || site.catalog().transact(read).await.unwrap()?.holder;
+        eventually("the disk to be attached again", holder).await;
     }
 
     async fn restart(&mut self) {
@@ -78,14 +77,17 @@ async fn a_guest_that_has_yet_to_dial_is_still_awaited_after_a_fence() {
 }
 
 #[tokio::test]
-async fn a_cut_off_client_is_reported_across_a_restart_until_another_writes() {
+async fn a_cut_off_client_is_reported_across_a_restart_until_its_guest_is_launched_again() {
     let mut hooked = Hooked::launch().await;
     let _guest = hooked.writer().await;
     hooked.fence().await;
     hooked.restart().await;
-    connect(&hooked.status().await).await.read(0, 1).await.unwrap();
+    let mut onlooker = tokio::process::Command::new("qemu-io");
+    onlooker.args(["-f", "raw", "-c", "write 512 512", uri(&hooked.status().await)]);
+    assert!(onlooker.output().await.unwrap().status.success());
     assert!(hooked.status().await.error.is_some_and(|error| error.contains("destroy")));
-    let _successor = hooked.writer().await;
+    hooked.power_off();
+    hooked.cluster.hosts().start(&hooked.vm).await.unwrap();
     assert_eq!(hooked.status().await.error, None);
 }
 
@@ -103,12 +105,18 @@ async fn a_cut_off_client_that_leaves_says_nothing_of_its_successor() {
 }
 
 #[tokio::test]
-async fn the_start_hook_is_repeated_until_a_guest_that_obeyed_late_is_back() {
+async fn a_guest_that_obeyed_late_is_started_once_and_only_when_it_is_off() {
     let mut hooked = Hooked::launch().await;
     let guest = hooked.writer().await;
     hooked.fail_to_stop().await;
-    drop(guest);
-    hooked.started(2).await;
+    guest.disconnect().await;
     hooked.restart().await;
-    hooked.started(4).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(hooked.starts(), 1, "its hypervisor still lists it");
+    hooked.power_off();
+    hooked.started(2).await;
+    eventually("the guest", async || hooked.dir.path().join("on").exists().then_some(())).await;
+    hooked.power_off();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(hooked.starts(), 2);
 }

@@ -3,6 +3,7 @@
 mod foreign;
 mod guests;
 mod hooked;
+mod hooks;
 mod records;
 mod sockets;
 
@@ -15,6 +16,17 @@ use host::testing::Cluster;
 use host::{Assignment, DiskSpec, Mode, VmSpec, VmState, VmStatus};
 
 const DEADLINE: Duration = Duration::from_secs(120);
+
+/// Agents start their own program to keep a hook, and this one's `main` is the test harness's.
+#[used]
+#[allow(unsafe_code)]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn keep() {
+        host::keep_hook_if_asked();
+    }
+    keep
+};
 
 fn spec(name: &str, size: u64) -> VmSpec {
     VmSpec::new(name.parse().unwrap(), vec![DiskSpec { name: "root".parse().unwrap(), size }])

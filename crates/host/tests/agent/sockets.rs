@@ -1,14 +1,16 @@
-//! When a VM keeps its socket, and who gets in by one that is retired.
+//! Who gets in by the socket of a launch that has ended, and what its clients prove with no hook.
 
 use std::process::Stdio;
 
-use host::Config;
+use host::{Config, Doubt, HostError};
 use nbd::Client;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use super::foreign::{SIZE, blank, connect};
 use super::*;
+
+const OPEN_ROOT: &[u8] = b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04root";
 
 struct Launch {
     vm: [Assignment; 1],
@@ -64,7 +66,7 @@ async fn a_client_that_gave_up_on_a_frozen_agent_stays_out() {
     drop(forgotten);
     cluster.resume(0);
     let socket = std::path::Path::new(uri(&old.status).split_once("socket=").unwrap().1);
-    eventually("the launch's end", async || (!socket.exists()).then_some(())).await;
+    eventually("the launch's end", async || socket.is_symlink().then_some(())).await;
     next(&cluster).await;
     assert_retired(&old).await;
 }
@@ -84,28 +86,18 @@ async fn a_client_that_has_yet_to_return_to_a_new_agent_stays_out() {
 }
 
 #[tokio::test]
-async fn a_socket_stays_until_it_is_taken_from_under_a_client() {
+async fn no_launch_gets_an_earlier_ones_socket() {
     let cluster = Cluster::start(3, Config::default()).await;
     let mut launch = first(&cluster).await;
     let mut retired = Vec::new();
-    for _ in 0..3 {
-        let socket = uri(&launch.status).to_owned();
+    for (is_used, is_asked) in [(false, false), (false, true), (true, false), (true, true)] {
+        if is_used {
+            connect(&launch.status).await.disconnect().await;
+        }
+        if is_asked {
+            assert_eq!(doubt(&cluster, &launch).await, None);
+        }
         force(&cluster, &launch).await;
-        launch = next(&cluster).await;
-        assert_eq!(uri(&launch.status), socket);
-
-        drop(connect(&launch.status).await);
-        cluster.hosts().shut_down(&launch.vm, DEADLINE).await.unwrap();
-        force(&cluster, &launch).await;
-        launch = next(&cluster).await;
-        assert_eq!(uri(&launch.status), socket);
-
-        // As when a move fails after the shut-down.
-        cluster.hosts().shut_down(&launch.vm, DEADLINE).await.unwrap();
-        cluster.hosts().start(&launch.vm).await.unwrap();
-        let client = connect(&launch.status).await;
-        force(&cluster, &launch).await;
-        drop(client);
         retired.push(std::mem::replace(&mut launch, next(&cluster).await));
         for old in &retired {
             assert_retired(old).await;
@@ -128,6 +120,7 @@ async fn a_new_qemu_gets_in_by_no_retired_socket() {
         qemu.args(["-f", "raw", "-c", &format!("write -P {pattern} 0 512"), uri(&launch.status)]);
         let output = qemu.output().await.unwrap();
         assert_eq!(output.status.success(), pattern == 3, "{output:?}");
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("present URI"), pattern != 3);
         cluster.stop(0).await;
         cluster.restart(0).await;
         let read = connect(&launches[2].status).await.read(0, 1).await.unwrap()[0];
@@ -136,44 +129,38 @@ async fn a_new_qemu_gets_in_by_no_retired_socket() {
 }
 
 #[tokio::test]
-async fn a_restored_catalog_retires_every_socket_once() {
+async fn a_uri_that_an_earlier_release_kept_between_launches_says_where_to_look() {
     #[derive(serde::Serialize, serde::Deserialize)]
-    struct Restores(u64);
-    impl catalog::Record for Restores {
-        const TABLE: &str = "host_restores";
+    struct Salt(String);
+    impl catalog::Record for Salt {
+        const TABLE: &str = "host_salt";
     }
 
-    let cluster = Cluster::start(3, Config::default()).await;
-    let (site, old) = (cluster.site(), first(&cluster).await);
-    force(&cluster, &old).await;
-    let mut backup = site.catalog().backup().await.unwrap();
-    host::after_restore(&mut backup).unwrap();
-    for (key, restores) in backup.list::<Restores>().unwrap() {
-        site.catalog().put(&key, &restores).await.unwrap();
-    }
-    let new = next(&cluster).await;
-    assert_retired(&old).await;
-    force(&cluster, &new).await;
-    assert_eq!(uri(&next(&cluster).await.status), uri(&new.status));
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    cluster.site().catalog().put(&cluster.name(0), &Salt("salt".into())).await.unwrap();
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    let mut saved = first(&cluster).await;
+    let name = blake3::hash(format!("{}\nvm\nsalt", saved.vm[0].flock).as_bytes()).to_hex();
+    let folder = uri(&saved.status).rsplit_once('/').unwrap().0;
+    saved.status.disks[0].nbd_uri = Some(format!("{folder}/{}.sock", &name[..20]));
+    assert_retired(&saved).await;
 }
 
-/// Stops the launch without force, and says whether the next one has its socket.
-async fn stays(cluster: &Cluster, launch: &mut Launch) -> bool {
-    cluster.hosts().shut_down(&launch.vm, DEADLINE).await.unwrap();
-    force(cluster, launch).await;
-    let old = std::mem::replace(launch, next(cluster).await);
-    let stays = uri(&old.status) == uri(&launch.status);
-    if !stays {
-        assert_retired(&old).await;
-    }
-    stays
+/// Why the launch cannot be shut down, unless it can.
+async fn doubt(cluster: &Cluster, launch: &Launch) -> Option<Doubt> {
+    reach(cluster, &launch.vm[0], VmState::Serving).await;
+    cluster.hosts().shut_down(&launch.vm, DEADLINE).await.err().map(|error| match error {
+        HostError::InUse { doubt, .. } => doubt,
+        error => panic!("{error}"),
+    })
 }
 
 /// A connection on which nothing asks to disconnect.
 async fn dial(launch: &Launch) -> UnixStream {
     let socket = uri(&launch.status).split_once("socket=").unwrap().1;
     let mut stream = UnixStream::connect(socket).await.unwrap();
-    stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04root").await.unwrap();
+    stream.write_all(OPEN_ROOT).await.unwrap();
     stream.read_exact(&mut [0; 18 + 10]).await.unwrap();
     stream
 }
@@ -188,43 +175,51 @@ async fn idle_qemu(launch: &Launch) -> tokio::process::Child {
 }
 
 #[tokio::test]
-async fn force_retires_a_socket_whose_clients_have_all_gone() {
-    let cluster = Cluster::start(3, Config::default()).await;
-    let old = first(&cluster).await;
-    drop(connect(&old.status).await);
-    cluster.hosts().check_shut_down(&old.vm).await.unwrap();
-    tokio::time::sleep(Duration::from_millis(300)).await;
-    force(&cluster, &old).await;
-    next(&cluster).await;
-    assert_retired(&old).await;
-}
-
-#[tokio::test]
-async fn a_stop_retires_the_socket_of_a_client_that_may_only_have_lost_its_connection() {
-    let cluster = Cluster::start(3, Config::default()).await;
-    let launch = &mut first(&cluster).await;
-    idle_qemu(launch).await.kill().await.unwrap();
-    assert!(stays(&cluster, launch).await, "a QEMU that has ended cannot come back");
-    drop(dial(launch).await);
-    drop(connect(&launch.status).await);
-    assert!(!stays(&cluster, launch).await);
-    assert!(stays(&cluster, launch).await);
-}
-
-#[tokio::test]
-async fn only_the_client_that_an_agent_hung_up_on_counts_as_having_come_back() {
+async fn a_client_that_hangs_up_counts_until_it_leaves_cleanly_or_was_a_qemu_and_ends() {
     let mut cluster = Cluster::start(4, Config::default()).await;
-    let launch = &mut first(&cluster).await;
-    for is_absent in [false, true] {
-        let (_own, mut qemu) = (dial(launch).await, idle_qemu(launch).await);
-        cluster.stop(0).await;
-        cluster.restart(0).await;
-        if !is_absent {
-            qemu.kill().await.unwrap();
-        }
-        drop(connect(&launch.status).await);
-        assert_eq!(stays(&cluster, launch).await, !is_absent);
-    }
+    let launch = &first(&cluster).await;
+    drop(dial(launch).await);
+    let hung_up = Some(Doubt::HungUp(std::process::id().try_into().unwrap()));
+    assert_eq!(doubt(&cluster, launch).await, hung_up);
+    idle_qemu(launch).await.wait().await.unwrap();
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    assert_eq!(doubt(&cluster, launch).await, hung_up, "another client's leaving proves nothing");
+
+    connect(&launch.status).await.disconnect().await;
+    let mut qemu = idle_qemu(launch).await;
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Connected));
+    qemu.kill().await.unwrap();
+    assert_eq!(doubt(&cluster, launch).await, None);
+}
+
+#[tokio::test]
+async fn the_end_of_a_relay_proves_nothing() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let launch = &first(&cluster).await;
+    let socket = uri(&launch.status).split_once("socket=").unwrap().1;
+    let mut relay = tokio::process::Command::new("socat");
+    relay.args(["-", &format!("unix:{socket}")]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut relay = relay.spawn().unwrap();
+    relay.stdin.as_mut().unwrap().write_all(OPEN_ROOT).await.unwrap();
+    relay.stdout.as_mut().unwrap().read_exact(&mut [0; 18 + 10]).await.unwrap();
+    relay.kill().await.unwrap();
+    assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Untraceable));
+}
+
+#[tokio::test]
+async fn a_run_folder_that_was_emptied_proves_nothing() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let launch = &first(&cluster).await;
+    let _idle = idle_qemu(launch).await;
+    cluster.wipe(0).await;
+    std::fs::remove_dir_all(cluster.dir(0).with_extension("run")).unwrap();
+    cluster.restart(0).await;
+    assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Untraceable));
+    force(&cluster, launch).await;
+    assert_eq!(doubt(&cluster, &next(&cluster).await).await, None);
 }
 
 #[tokio::test]
@@ -240,15 +235,15 @@ async fn a_machine_that_joins_afresh_gives_a_vm_none_of_its_former_sockets() {
 }
 
 #[tokio::test]
-async fn a_client_that_cannot_be_recorded_is_served_and_its_socket_is_retired() {
-    let cluster = Cluster::start(3, Config::default()).await;
-    let launch = &mut first(&cluster).await;
+async fn a_client_that_cannot_be_recorded_is_served_and_the_next_agent_knows_of_it() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let launch = &first(&cluster).await;
     let inside = |dir: std::path::PathBuf| dir.read_dir().unwrap().map(|it| it.unwrap().path());
     let files = inside(cluster.dir(0).with_extension("run").join("launches")).flat_map(inside);
     files.filter(|path| path.is_dir()).for_each(|tickets| std::fs::remove_dir(tickets).unwrap());
     let client = Client::connect(uri(&launch.status)).await.unwrap();
     client.write(0, "served".into(), true).await.unwrap();
-    drop(client);
-    cluster.hosts().start(&launch.vm).await.unwrap();
-    assert!(!stays(&cluster, launch).await);
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Untraceable));
 }

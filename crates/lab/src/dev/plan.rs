@@ -132,6 +132,7 @@ impl Plan {
             run_dir: None,
             start_hook: None,
             stop_hook: None,
+            status_hook: None,
             qemu_hook: None,
             cache: Some(ByteSize(self.size.cache_bytes)),
         }

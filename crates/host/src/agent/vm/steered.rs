@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use format::Root;
 use futures::FutureExt;
@@ -14,6 +13,7 @@ use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::flash::Flash;
 use crate::agent::{ability, clock, console};
+use crate::hook::{Hook, Kind};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase, Wish};
 use crate::{Assignment, HostError, Mode, VmSpec, grant, hook};
@@ -129,10 +129,10 @@ impl Vm {
                 self.guest.lock().insert(guest).clone()
             }
         };
+        let earlier = run.then(|| *guest.wish.borrow());
         if run {
-            self.dir.set(Mark::Unbegun, false);
+            self.hypervisor.start(&revised).await.map_err(|error| self.did_not_start(error))?;
         }
-        let earlier = run.then(|| guest.wish.send_replace(Wish::Run));
         if matches!(earlier, Some(Wish::Pause | Wish::Wait)) && self.assignment.guest.is_some() {
             tokio::spawn(self.clone().welcome(guest.clone()));
         }
@@ -194,6 +194,16 @@ impl Vm {
         }
     }
 
+    /// Lets a guest go on that lies paused for this launch. One that has gone is not booted.
+    pub(super) async fn wake_paused(self: &Arc<Self>) -> Result<(), HostError> {
+        self.take_over().boxed().await;
+        let is_paused = self.guest().is_some_and(|guest| *guest.wish.borrow() != Wish::Run);
+        if self.assignment.guest.is_some() && is_paused && !self.dir.has(Mark::Off) {
+            self.start_now(true).boxed().await?;
+        }
+        Ok(())
+    }
+
     /// Mends the clock of a guest that was paused, once it runs, and draws its traffic here.
     async fn welcome(self: Arc<Self>, guest: Arc<Guest>) {
         if guest.reach(|phase| *phase == Phase::Running).await == Phase::Running {
@@ -210,9 +220,9 @@ impl Vm {
         }
         _ = guest.announce().await;
         if let Some(program) = &self.host.config.arrive_hook {
-            let hook = self.hook(program);
-            if let Err(cause) = hook.run_within(hook::START_TIME_MAX, &self.dir).await {
-                tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
+            let hook = Hook::for_launch(program, &self.revised(), &self.host.run_dir);
+            if let Err(cause) = hook.run(Kind::Start, hook::START_TIME_MAX, &self.dir).await {
+                tracing::warn!(vm = %self.name(), %cause, "the arrive hook failed");
                 *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
             }
         }
@@ -221,23 +231,5 @@ impl Vm {
 
     fn first_disk(&self) -> &str {
         self.assignment.disks.first().map_or("", String::as_str)
-    }
-
-    pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
-        let was_put_off = self.is_put_off();
-        self.mark_put_off(false);
-        let gone = self.power_off(limit).await;
-        self.set_put_off(was_put_off && gone.is_err() && self.dir.has(Mark::Unbegun));
-        gone
-    }
-
-    async fn power_off(&self, limit: Duration) -> Result<(), HostError> {
-        let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
-        let earlier = guest.wish.send_replace(Wish::PowerOff);
-        if timeout(limit, guest.reach(|_| false)).await.is_ok() {
-            return Ok(());
-        }
-        guest.wish.send_replace(if self.dir.has(Mark::Unbegun) { earlier } else { Wish::Run });
-        Err(HostError::StillRunning { vm: self.name(), timeout: limit })
     }
 }

@@ -1,0 +1,96 @@
+//! Whatever runs a launch's guest. A guest is off only if that says so, and it says so only on proof.
+//!
+//! Each call is one action with a time limit, or one observation. None retries, keeps a wish or
+//! decides what comes next. That is up to the caller, which makes one action at a time.
+
+#[cfg(feature = "testing")]
+mod fake;
+mod hooks;
+mod monitor;
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+
+#[cfg(feature = "testing")]
+pub use self::fake::FakeHypervisor;
+pub use self::hooks::Hooks;
+pub use self::monitor::Monitor;
+use crate::Assignment;
+use crate::hook::HookError;
+
+#[async_trait]
+pub trait Hypervisor: Send + Sync {
+    fn abilities(&self) -> Abilities {
+        Abilities { starts: true, stops: true }
+    }
+
+    /// Has the guest run, unless it does.
+    async fn start(&self, vm: &Assignment) -> Result<(), HookError>;
+
+    /// Asks the guest to shut down. The asking may go on after this returns or is dropped, so call
+    /// [`stop_asking`](Self::stop_asking) by the end of `limit`.
+    async fn ask_to_stop(&self, vm: &Assignment, limit: Duration) -> Result<(), HookError>;
+
+    /// Once this returns, nothing that was begun to ask acts any more. The guest may still obey.
+    async fn stop_asking(&self);
+
+    /// Pulls the plug if it can, and returns whether the guest is known to be gone.
+    async fn kill(&self) -> bool;
+
+    /// Safe to cancel, and to call beside an action.
+    async fn observe(&self, vm: &Assignment) -> Seen;
+}
+
+/// An action that it lacks does nothing, and is left to the operator.
+#[derive(Clone, Copy)]
+pub struct Abilities {
+    pub starts: bool,
+    pub stops: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Seen {
+    /// Also if it is paused, starting or shutting down.
+    On,
+    /// It stays so until it is started, and a start would take effect.
+    Off,
+    Unknown(Doubt),
+}
+
+/// Why a VM's disks may still be in use.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Doubt {
+    #[error("another hypervisor or NBD client is still connected; shut it down first")]
+    Connected,
+    #[error("its hypervisor says that it is on; shut it down first")]
+    On,
+    #[error(
+        "process {0} lost its connection without NBD_CMD_DISC, and may dial again; \
+         have it do so and disconnect, or give the host a `status_hook`"
+    )]
+    HungUp(i32),
+    #[error(
+        "a client left without NBD_CMD_DISC, or the record of the clients was lost, so a guest may \
+         still run; give the host a `status_hook`"
+    )]
+    Untraceable,
+    #[error(
+        "the host has a start hook, but no status hook to say when the guest is off; set \
+         `status_hook` under [host] in its node.toml to a program that prints `on` or `off`, and \
+         restart the node"
+    )]
+    NoStatusHook,
+    #[error("its status hook gave no answer ({0}); try again once it does")]
+    Status(HookError),
+    #[error("its QEMU's monitor cannot be opened ({0}); end that QEMU")]
+    Monitor(String),
+}
+
+impl Doubt {
+    /// Whether asking the guest to shut down, and waiting, may yet bring proof.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self, Self::On | Self::Connected | Self::HungUp(_) | Self::Status(HookError::Busy))
+    }
+}
