@@ -1,4 +1,3 @@
-# Expected to fail
 """A move that was cancelled before its offer crossed is not `done` at its destination, also if that was promoted meanwhile.
 
 News of the promotion must cross before the withdrawal, so many flocks try. In the control none is promoted."""
@@ -39,7 +38,7 @@ def check():
         c.dev("link", "heal")
         need(lambda: len(ends("east") + ends("west")) == 2 * len(FLOCKS), 30, "their ends")
         east, west = ends("east"), ends("west")
-        return "done" not in west, f"the moves are {east} at east and {west} at west"
+        return {*east, *west} == {"cancelled"}, f"the moves are {east} at east and {west} at west"
 
 
 conclude(check)

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A copy ends the same way at both sites, also if the link is cut just as all has arrived, and its destination is told to cancel it.
 
 One copy is cancelled at the source too. In the control the destination is not told."""

@@ -167,6 +167,13 @@ class Rules(unittest.TestCase):
         for purpose in ("revoked", "foreign backup", "mixed"):
             self.assertEqual(verdict(Call(0, 1, ["ls"], "", purpose, True, {})), {"restore"})
 
+    def test_a_job_has_one_outcome(self) -> None:
+        shown = Call(0, 1, ["job"], "", "job", True, {"job": "j", "state": "done"})
+        for state, expected in (("done", ""), ("unknown", ""), ("failed", "one outcome")):
+            listed = {"jobs": [{"job": "j", "state": state}, {"job": "k", "state": "cancelled"}]}
+            left = Call(2, 3, ["job"], "", "jobs left", True, listed)
+            self.assertEqual("".join(verdict(shown, left)), expected)
+
     def test_a_fenced_session_cannot_write(self) -> None:
         refused = (Fenced(EAST, 1), io("write", "a", 11, 2, ok=False))
         self.assertFalse(verdict(*refused))

@@ -121,13 +121,14 @@ class Client:
         return status
 
     async def open_jobs(self, site: str) -> list[Json]:
-        states = ("--state", "queued,running,stalled")
-        return list((await self.succeed("job", "ls", site, *states))["jobs"])
+        states = ("--state", "queued,running,stalled,unknown")
+        listed = (await self.succeed("job", "ls", site, *states))["jobs"]
+        return [job for job in listed if not job["ended"]]
 
     async def job(self, job: str, until_launched: bool = False) -> Json:
         while True:
             view = await self.succeed("job", "show", job, purpose="job")
-            if view["state"] in ("done", "failed", "cancelled"):
+            if view["ended"]:
                 self.world.transfers.discard(job)
                 return view
             self.world.transfers.add(job)

@@ -120,7 +120,9 @@ class Flock:
 
     async def arrive(self, job: str) -> Json:
         view = await self.client.job(job)
-        if view["state"] == "done":
+        # A restored source cannot say how a move ended, but its destination says what has arrived.
+        is_whole = view["state"] == "unknown" and view["launched"] and view["bytes_remaining"] == 0
+        if view["state"] == "done" or is_whole:
             self.note_saved(view["to"], view["snapshot"])
         return view
 

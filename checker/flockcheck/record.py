@@ -232,5 +232,5 @@ async def _free_space(client: Client, site: str) -> None:
         await client.succeed("gc", site, purpose="last gc")
     await client.healthy(site, purpose="emptied")
     await client.succeed("ls", site, purpose="flocks left")
-    # This says who else keeps any space that is left.
-    await client.open_jobs(site)
+    # This also says who else keeps any space that is left.
+    await client.succeed("job", "ls", site, purpose="jobs left")

@@ -65,7 +65,7 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    more = (_space, _deleted, _ordeals, _one_guest, _restores)
+    more = (_space, _deleted, _ordeals, _one_guest, _restores, _outcomes)
     return [violation for rule in (*rules, *more) for violation in rule(history)]
 
 
@@ -277,6 +277,18 @@ def _repeats(history: History) -> Found:
                 yield Violation("request ids", f"{call.args} gave {before}, then {call.reply}")
         elif call.reply.get("code") in ("conflict", "not_found"):
             yield Violation("request ids", f"{call.args} succeeded, then gave {call.reply}")
+
+
+def _outcomes(history: History) -> Found:
+    """Whichever site is asked, and whenever, a job has one outcome or none."""
+    views = [call.reply for call in history.calls("job") if call.ok]
+    views += [view for call in history.calls("jobs left") if call.ok for view in call.reply["jobs"]]
+    outcomes: dict[str, set[str]] = defaultdict(set)
+    for view in views:
+        outcomes[view["job"]] |= {view["state"]} & {"done", "failed", "cancelled"}
+    for job, seen in outcomes.items():
+        if len(seen) > 1:
+            yield Violation("one outcome", f"job {job} was {' and '.join(sorted(seen))}")
 
 
 def _ending(history: History) -> Found:

@@ -102,6 +102,15 @@ pub struct PairRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
+pub struct UnpairRequest {
+    /// The other site is gone for good, so it is not asked, and flocks that need it are stranded.
+    #[serde(default)]
+    pub force: bool,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct CapRequest {
     /// With none, the cap is lifted.
     pub bits_per_s: Option<u64>,

@@ -28,6 +28,9 @@ pub enum Error {
     /// It was tried and did not work.
     #[error("{0}")]
     Failed(String),
+    /// As `Unavailable`, because one site could not call another at all.
+    #[error("{0}")]
+    Unreachable(String),
 }
 
 impl Error {
@@ -37,7 +40,7 @@ impl Error {
             Self::NotFound(_) => 404,
             Self::Conflict(_) => 409,
             Self::Failed(_) => 422,
-            Self::Unavailable(_) => 503,
+            Self::Unavailable(_) | Self::Unreachable(_) => 503,
             Self::Full(_) => 507,
         }
     }
@@ -48,7 +51,7 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 impl Error {
     /// Whether the same step may well work later with nothing changed by the user.
     pub(crate) fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_))
+        matches!(self, Self::Unavailable(_) | Self::Unreachable(_))
     }
 
     /// The same error, with more said.
@@ -58,6 +61,7 @@ impl Error {
         | Self::Conflict(text)
         | Self::Full(text)
         | Self::Unavailable(text)
+        | Self::Unreachable(text)
         | Self::Failed(text)) = &mut self;
         *text = format!("{text} ({more})");
         self
@@ -65,7 +69,11 @@ impl Error {
 
     /// The same error, for a step that will not be tried again.
     pub(crate) fn given_up(self) -> Self {
-        if let Self::Unavailable(text) = self { Self::Failed(text) } else { self }
+        if let Self::Unavailable(text) | Self::Unreachable(text) = self {
+            Self::Failed(text)
+        } else {
+            self
+        }
     }
 }
 

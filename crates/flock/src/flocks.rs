@@ -57,7 +57,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
-    transfer::parting::serve(&flocks, wan);
+    crate::unpair::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
@@ -68,7 +68,6 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(transfer::parting::run(flocks.clone())));
     tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
     flocks
 }
@@ -263,7 +262,8 @@ impl Flocks {
         match &job.outcome {
             Some(Outcome::Failed(error)) => Err(error.clone()),
             Some(Outcome::Cancelled) => Err(Error::Conflict(format!("job {id} was cancelled"))),
-            _ => Ok(job),
+            Some(Outcome::Unknown(why)) => Err(Error::Conflict(why.to_string())),
+            Some(Outcome::Done) | None => Ok(job),
         }
     }
 

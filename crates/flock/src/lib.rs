@@ -31,6 +31,7 @@ mod sparing;
 mod tally;
 mod tidy;
 mod transfer;
+mod unpair;
 mod vms;
 mod withdrawal;
 
@@ -51,4 +52,5 @@ pub use request::*;
 pub use retention::Keep;
 pub use tally::{Stored, Tally};
 pub use transfer::map::JobMap;
+pub use unpair::{GoneSite, Stranded, Unpaired};
 pub use withdrawal::{Right, Withdrawal};

@@ -14,6 +14,8 @@ use format::Name;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
+use crate::records::Severed;
+use crate::transfer::sever;
 use crate::{Error, Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -86,6 +88,8 @@ async fn update(flocks: &Flocks, site: &Name, change: Option<(Epoch, Epoch)>) ->
         change.into_iter().for_each(|(before, epoch)| partner.succeed(before, epoch));
         if partner != known {
             tx.put(site, &partner);
+            let restored = if partner.epoch == known.epoch { &flocks.name } else { site };
+            sever::with_site(&tx, site, Severed::Restored(restored.clone())).await?;
         }
         Ok(partner)
     };

@@ -21,7 +21,7 @@ use crate::records::{
     Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id,
 };
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, sparing, vms};
+use crate::{Error, Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,35 +74,6 @@ struct Confirmed {
 
 impl Record for Confirmed {
     const TABLE: &str = "restore_confirmed";
-}
-
-/// Keyed by a move that can still make this site the home, as far as the backup knows.
-#[derive(Serialize, Deserialize)]
-struct RestoredMove {}
-
-impl Record for RestoredMove {
-    const TABLE: &str = "restore_move";
-}
-
-/// Whether this site may have had the flock from move `id` already, and have moved it on.
-pub async fn is_restored_move(tx: &Txn, id: &str) -> Result<bool> {
-    Ok(tx.get::<RestoredMove>(id).await?.is_some())
-}
-
-/// For a move whose source has said since the restore that it holds the flock, so it was never taken.
-pub async fn note_offer(tx: &Txn, id: &str) -> Result<()> {
-    if is_restored_move(tx, id).await? {
-        tx.delete::<RestoredMove>(id);
-    }
-    Ok(())
-}
-
-/// Keeps a flock that such a move has just brought here stopped until it is confirmed. The caller saves it.
-pub fn doubt_after_move(tx: &Txn, flock: &mut Flock) {
-    flock.set_mode(None);
-    let job = doubt(flock);
-    tx.put(&job.id, &job);
-    tx.put(&job.id, &unassigned());
 }
 
 /// Keyed by the path of a flock whose disks a restore left [mixed](crate::records::Disks::is_mixed),
@@ -265,14 +236,6 @@ async fn require_partners_known(
     Ok(())
 }
 
-/// What a [confirmation](confirm) needs besides the paired sites' word: no host of the lost catalog
-/// can write `flock`, and there is no other site to ask.
-pub async fn require_evidence(flocks: &Flocks, flock: &Key) -> Result<()> {
-    require_witnesses(flocks.catalog()).await?;
-    let witnesses = &flocks.catalog().list("").await?;
-    flocks.transact(|tx| async move { require_partners_known(&tx, witnesses, flock).await }).await
-}
-
 /// The silent nodes, if they are too many. A host from before the restore can go on writing to any
 /// two storage nodes, or to a site's only one.
 fn awaited<'a>(
@@ -301,6 +264,7 @@ pub fn after_restore(
     new_node: Option<&Name>,
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
+    crate::transfer::sever::in_backup(dump, me)?;
     Lease::end_all_in(dump)?;
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
@@ -338,10 +302,6 @@ pub fn after_restore(
             let job = doubt(&mut flock);
             dump.put(&job.id, &job);
             dump.put(&job.id, &unassigned());
-        }
-        // The other site may repeat a hand-over, or its refusal, that was acted on after the backup.
-        if let Some(id) = flock.moving.as_ref().filter(|_| !flock.standing.live) {
-            dump.put(id, &RestoredMove {});
         }
         // Those of a flock that was being fenced are about to be saved as a snapshot.
         if let Some(disks) = &mut flock.disks {

@@ -192,11 +192,14 @@ pub enum JobState {
     Done,
     Failed,
     Cancelled,
+    /// This site's part is over, and it has not heard the source's outcome. Once the job has `ended`,
+    /// it has stopped asking.
+    Unknown,
 }
 
-impl JobState {
-    pub fn has_ended(self) -> bool {
-        matches!(self, Self::Done | Self::Failed | Self::Cancelled)
+impl JobView {
+    pub fn has_ended(&self) -> bool {
+        self.ended.is_some()
     }
 }
 
@@ -221,7 +224,7 @@ pub struct JobView {
     pub step: String,
     /// The link node that runs it at this site, while it has work left here.
     pub runner: Option<String>,
-    /// Why it failed or is stalled.
+    /// Why it failed, is stalled or is unknown.
     pub error: Option<String>,
     /// Only for a job that failed: the `code` that a request would have failed with.
     #[serde(default, skip_serializing_if = "Option::is_none")]

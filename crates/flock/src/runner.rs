@@ -9,15 +9,15 @@ use std::time::{Duration, Instant};
 
 use catalog::{Mirror, Role, Txn};
 use format::Name;
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::commands::{evacuate, launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Reading, Run, Task};
-use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, Limits, Result, recover, relief, sparing, vms};
+use crate::transfer::{incoming, outgoing, sever};
+use crate::{Error, Flocks, Limits, Result, recover, relief, sparing};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -156,10 +156,8 @@ impl Runner {
             Task::Confirm => recover::confirm(self, &job).boxed(),
             Task::Spare => sparing::run(self, &job).boxed(),
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
-            Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
-            Task::Receive(task) => {
-                vms::reserve_hosts(self, task).and_then(|()| incoming::step(self, task)).boxed()
-            }
+            Task::Send(task) => outgoing::step(self, &job, task).boxed(),
+            Task::Receive(task) => incoming::step(self, task, job.severed.is_some()).boxed(),
         };
         step.await
     }
@@ -171,6 +169,7 @@ impl Runner {
         self.update(|tx, mut job: Job| async move {
             let outcome = Outcome::Failed(error.clone());
             let ended = match &job.task {
+                _ if sever::if_unpaired(&tx, &job).await? => true,
                 Task::Fence => promote::end_needless_fence(&tx, &mut job).await?,
                 Task::Announce(_) | Task::Confirm | Task::Spare => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,

@@ -13,7 +13,7 @@ use crate::commands::promote::PartnersTold;
 use crate::flocks::heir;
 use crate::protect::deletion::LastPlan;
 use crate::records::{
-    Horizon, Incoming, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
+    Horizon, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
 };
 use crate::{Flocks, Result};
 
@@ -69,18 +69,14 @@ impl Flocks {
             let is_routine = is_scheduled(id) && job.outcome == Some(Outcome::Done);
             let keep = if is_routine { KEEP_SCHEDULED } else { KEEP };
             let is_old = |time: Timestamp| now.duration_since(time) > keep;
-            // Until the source has parted, it may still need to hear who has the flock.
             // A time from a clock that was ahead would make the horizon refuse every new job.
-            let is_needed = |incoming: &Incoming| !incoming.parted || !is_old(job.created);
-            if job.ended.is_some_and(is_old)
-                && !matches!(&job.task, Task::Receive(incoming) if is_needed(incoming))
-            {
+            let is_misdated = matches!(job.task, Task::Receive(_)) && !is_old(job.created);
+            if job.ended.is_some_and(is_old) && !is_misdated {
                 self.link.forget(id).await;
                 self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
             }
         }
-        self.prune_twins(now).await?;
-        crate::transfer::parting::ask(self).await.map(drop)
+        self.prune_twins(now).await
     }
 
     fn sight(&self, leases: &[(String, Lease)], now: Instant) -> Sightings {

@@ -28,7 +28,7 @@ pub enum Command {
     },
     /// Describe a job
     Show { id: Name },
-    /// Wait until a job's snapshot is committed at its destination. Fails if the job does
+    /// Wait until a job's snapshot is committed at its destination. Fails unless the job ends as done
     Wait {
         id: Name,
         /// Give up after this long. The job goes on
@@ -67,7 +67,7 @@ impl Command {
             }
             Self::Wait { id, timeout } => {
                 let job = Sites::all(session)?.follow(&id, Until::Ended, timeout).await?;
-                if job.state.has_ended() {
+                if job.has_ended() {
                     return report(session, &job);
                 }
                 let why: String = job.error.iter().map(|error| format!(" ({error})")).collect();
@@ -105,6 +105,9 @@ pub fn report(session: &Session, job: &JobView) -> anyhow::Result<()> {
     let error = match job.state {
         JobState::Failed => format!("job {} failed: {}", job.job, or_dash(job.error.as_ref())),
         JobState::Cancelled => format!("job {} was cancelled", job.job),
+        JobState::Unknown if job.has_ended() => {
+            format!("the outcome of job {} is unknown: {}", job.job, or_dash(job.error.as_ref()))
+        }
         _ => return session.print(job, describe(job)),
     };
     session.print_failure(job, describe(job), error)
@@ -126,7 +129,7 @@ fn describe(job: &JobView) -> String {
     let to: String = job.to.iter().map(|site| format!(" to {site}")).collect();
     let mut lines =
         vec![format!("Job {id}, {kind} {from}:{flock}{snapshot}{to}: {}", word(job.state))];
-    lines.extend((!job.state.has_ended()).then(|| format!("Step: {}", job.step)));
+    lines.extend((!job.has_ended()).then(|| format!("Step: {}", job.step)));
     lines.extend(job.error.iter().map(|error| format!("Error: {error}")));
     if let (Some(_), Some(sent), Some(left)) = (&job.to, job.link_bytes, job.bytes_remaining) {
         let [all, sent, left] = [job.logical_bytes, sent, left].map(bytes);

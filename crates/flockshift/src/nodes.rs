@@ -123,7 +123,7 @@ impl OneNode {
             // Release 0.6.0 does not name the host.
             let is_here = |host: &String| host == self.node.as_str();
             drains.retain(|job| job.kind == "drain" && job.host.as_ref().is_none_or(is_here));
-            let ended = drains.iter().filter(|job| job.state.has_ended());
+            let ended = drains.iter().filter(|job| job.has_ended());
             let earlier =
                 earlier.get_or_insert_with(|| Vec::from_iter(ended.map(|job| job.job.clone())));
             let health = status(client).await?.health;
@@ -135,7 +135,7 @@ impl OneNode {
                 "the drain of {} was called off",
                 self.node
             );
-            let is_moving = drains.iter().any(|job| !job.state.has_ended());
+            let is_moving = drains.iter().any(|job| !job.has_ended());
             if node.partitions == 0 && !health.rebalancing && !is_moving {
                 let failure = drains.last().and_then(|job| job.error.as_ref());
                 let why = failure.map(|error| format!(" ({error})")).unwrap_or_default();

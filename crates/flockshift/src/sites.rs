@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use api::{CapRequest, Empty};
+use api::{CapRequest, Empty, UnpairRequest};
+use flock::Unpaired;
 use format::Name;
 use serde_json::json;
 
@@ -22,6 +23,16 @@ pub enum SiteCommand {
         /// Accept a site that was founded anew under a name that is paired already
         #[arg(long)]
         replace: bool,
+    },
+    /// End a pairing at both sites, with its jobs and schedules. Every flock and snapshot stays
+    Unpair {
+        #[arg(value_parser = args::site)]
+        site: Name,
+        #[arg(value_parser = args::site)]
+        other: Name,
+        /// OTHER is gone for good: do not ask it, and strand any flock that still needs it
+        #[arg(long)]
+        force: bool,
     },
     /// Save the site's catalog to a file, which holds its secrets too
     Backup {
@@ -73,6 +84,12 @@ impl SiteCommand {
                     format!("Paired {site} and {site2}."),
                 )
             }
+            Self::Unpair { site, other, force } => {
+                let request = UnpairRequest { force, request_id: None };
+                let route = format!("/v1/pairs/{other}/unpair");
+                let unpaired = session.client(&site)?.change(&route, &request).await?;
+                session.print(&unpaired, describe_unpaired(&site, &unpaired))
+            }
             Self::Backup { site, file } => {
                 let saved = save_backup(&session.client(&site)?, &file).await;
                 let bytes =
@@ -84,6 +101,24 @@ impl SiteCommand {
             }
         }
     }
+}
+
+fn describe_unpaired(site: &Name, unpaired: &Unpaired) -> String {
+    let other = &unpaired.site;
+    let mut lines = vec![match unpaired.was_paired {
+        true => format!("Unpaired {site} and {other}."),
+        false => format!(
+            "{site} was not paired with {other}, and no longer waits for a site of that name."
+        ),
+    }];
+    for (what, names) in [("Ended", &unpaired.jobs), ("No longer protected", &unpaired.unprotected)]
+    {
+        lines.extend((!names.is_empty()).then(|| format!("{what}: {}.", names.join(", "))));
+    }
+    lines.extend(
+        unpaired.stranded.iter().map(|it| format!("Stranded: {}; {}.", it.cause, it.advice)),
+    );
+    lines.join("\n")
 }
 
 impl LinkCommand {

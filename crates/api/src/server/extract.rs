@@ -117,7 +117,7 @@ impl From<flock::Error> for Problem {
             flock::Error::NotFound(_) => Code::NotFound,
             flock::Error::Conflict(_) => Code::Conflict,
             flock::Error::Full(_) => Code::Full,
-            flock::Error::Unavailable(_) => Code::Unavailable,
+            flock::Error::Unavailable(_) | flock::Error::Unreachable(_) => Code::Unavailable,
             flock::Error::Failed(_) => Code::Failed,
         }
         .because(error)

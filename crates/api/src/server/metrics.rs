@@ -111,13 +111,10 @@ impl Gauges {
 
     fn jobs(&mut self, jobs: &[JobView]) {
         let open = |value: fn(&JobView) -> u64| {
-            jobs.iter().filter(|job| !job.state.has_ended() || job.depends_on_source).map(
-                move |job| {
-                    let labels =
-                        [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
-                    (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
-                },
-            )
+            jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source).map(move |job| {
+                let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
+                (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
+            })
         };
         self.each(
             "job_queued",

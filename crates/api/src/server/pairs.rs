@@ -3,6 +3,7 @@
 use axum::Extension;
 use axum::extract::State;
 use catalog::Node;
+use flock::Unpaired;
 use format::Name;
 use link::PairedSite;
 use rpc::Peer;
@@ -15,10 +16,14 @@ use super::Api;
 use super::auth::Caller;
 use super::extract::{Json, Path, Reply};
 use super::once::once;
-use crate::{CapRequest, Code, Empty, PairRequest, Role, SiteInfo};
+use crate::{CapRequest, Code, Empty, PairRequest, Role, SiteInfo, UnpairRequest};
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(site_info)).routes(routes!(pair)).routes(routes!(cap))
+    OpenApiRouter::new()
+        .routes(routes!(site_info))
+        .routes(routes!(pair))
+        .routes(routes!(unpair))
+        .routes(routes!(cap))
 }
 
 /// Gives what another site needs in order to pair with this one.
@@ -54,25 +59,30 @@ async fn pair(
     {
         return Err(Code::Invalid.because(format!("site {name} needs a valid CA and a link node")));
     }
-    let record = api.site.catalog().transact(|tx| async move {
-        let old = tx.get::<PairedSite>(name).await?;
-        if let Some(old) = old.as_ref().filter(|old| old.ca_pem != *ca_pem) {
-            if !replace {
-                return Err(Code::Conflict.because(format!(
-                    "a different site named {name} is paired already; add --replace if it was rebuilt"
-                )));
-            }
-            let (site, ca_pem) = (name.clone(), old.ca_pem.clone());
-            flock::Right::Pairing { site, ca_pem }.record_withdrawal(&tx).await?;
-        }
-        let trust = flock::Right::Pairing { site: name.clone(), ca_pem: ca_pem.clone() };
-        trust.record_giving(&tx).await?;
-        let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);
-        let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
-        tx.put(name, &PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s });
-        Ok(())
-    });
+    let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
+    let site = PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s: None };
+    let record = async { Ok(api.flocks.pair(&site, replace).await?) };
     once(&api, request.request_id.as_deref(), ("pair", name), record).await
+}
+
+/// Ends a pairing at both sites, with its jobs, holds and schedules. With `force`, only at this one.
+#[utoipa::path(post, path = "/v1/pairs/{site}/unpair", tag = "site", params(("site" = String, Path)),
+    request_body = UnpairRequest, responses((status = OK, body = Unpaired)))]
+async fn unpair(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(site): Path<Name>,
+    Json(UnpairRequest { force, request_id }): Json<UnpairRequest>,
+) -> Reply<Unpaired> {
+    caller.whole_site(Role::Admin)?;
+    // A repeat ends nothing, and says so.
+    let mut unpaired = Unpaired { site: site.to_string(), ..Unpaired::default() };
+    let end = async {
+        unpaired = Box::pin(api.flocks.unpair(&site, force)).await?;
+        Ok(())
+    };
+    once(&api, request_id.as_deref(), ("unpair", &site, force), end).await.map(drop)?;
+    Ok(unpaired.into())
 }
 
 /// Caps the traffic from a paired site that no guest is waiting for: boot sets and bulk.

@@ -14,11 +14,15 @@ use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
     Task, is_scheduled, no_such_job,
 };
-use crate::transfer::{self, given_up, incoming};
+use crate::transfer::{self, incoming};
 use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
 
 /// How long `job cancel` waits for guests that it has to start again.
 const CANCEL_WAIT: Duration = Duration::from_secs(180);
+/// How long it waits at a destination for the source's word.
+const WORD_WAIT: Duration = Duration::from_secs(5);
+const ARRIVED: &str = "it has all arrived, and only its source can say how it ends; if that site is gone \
+    for good, `site unpair --force` ends the job";
 /// For a promotion's job, `cancelled` would say that the promotion was taken back.
 const GIVEN_UP: &str = "the job was given up before every site had been told, but the promotion \
     stands: the flock's earlier home is still fenced when it next copies or moves the flock here";
@@ -80,7 +84,7 @@ impl Flocks {
         };
         let is_over = |job: Option<&Job>| {
             job.is_none_or(|job| {
-                !belongs(job, project) || shown_outcome(job).is_some() || has_reached(job)
+                !belongs(job, project) || job.outcome.is_some() || has_reached(job)
             })
         };
         if let Ok(waited) =
@@ -100,15 +104,15 @@ impl Flocks {
                     return Ok(None);
                 }
                 (Some(_), _) => "it has already ended",
-                (None, Task::Send(_) | Task::Receive(Incoming { transfer: None, .. })) => {
-                    return Ok(Some(job));
-                }
-                (None, Task::Receive(_))
-                    if incoming::abandon(&tx, id, Outcome::Cancelled).await? =>
+                (None, Task::Send(_)) => return Ok(Some(job)),
+                (None, Task::Receive(_)) => match job.narrow::<Incoming>().and_then(|it| it.part())
                 {
-                    return Ok(None);
-                }
-                (None, Task::Receive(_)) => incoming::IN_USE,
+                    Some(Outcome::Done) => ARRIVED,
+                    None if !incoming::abandon(&tx, id, Outcome::Cancelled).await? => {
+                        incoming::IN_USE
+                    }
+                    _ => return Ok(Some(job)),
+                },
                 (None, Task::Announce(_)) if has_ended_here(&tx, &job, &self.name).await? => {
                     job.finish(&tx, None, Outcome::Failed(Error::Conflict(GIVEN_UP.into())));
                     return Ok(None);
@@ -132,13 +136,11 @@ impl Flocks {
             };
             Err(cannot_cancel(id, refusal))
         };
-        if let Some(job) = self.transact(cancel).await? {
-            match job.narrow() {
-                Some(job) => transfer::cancel(self, &job).await?,
-                None => Box::pin(given_up::stop_waiting(self, id)).await?,
-            }
-        }
-        let view = self.job_wait(project, id, Until::Ended, CANCEL_WAIT).await?;
+        let patience = match self.transact(cancel).await?.map(|job| job.narrow()) {
+            Some(Some(sent)) => transfer::cancel(self, &sent).await.map(|()| CANCEL_WAIT)?,
+            _ => WORD_WAIT,
+        };
+        let view = self.job_wait(project, id, Until::Ended, patience).await?;
         match view.state {
             JobState::Done => Err(cannot_cancel(id, "it has already ended")),
             _ => Ok(view),
@@ -190,11 +192,19 @@ impl Flocks {
         };
         let is_depended_on = is_crossing && progress.is_depended_on;
         let stalled = progress.stalled.is_some() && (job.outcome.is_none() || is_depended_on);
-        let (state, step, error) = match (shown_outcome(job), progress.stalled, progress.waiting) {
+        let part = job.narrow::<Incoming>().and_then(|job| Some((job.part()?, job.task.from)));
+        let (state, step, error) = match (&job.outcome, progress.stalled, progress.waiting) {
             (Some(Outcome::Done), ..) => (JobState::Done, "done".into(), None),
             (Some(Outcome::Cancelled), ..) => (JobState::Cancelled, "cancelled".into(), None),
             (Some(Outcome::Failed(error)), ..) => {
                 (JobState::Failed, "failed".into(), Some(error.to_string()))
+            }
+            (Some(Outcome::Unknown(why)), ..) => {
+                (JobState::Unknown, "ended".into(), Some(why.to_string()))
+            }
+            (None, stall, _) if let Some((part, source)) = &part => {
+                let step = "asking the source how the job ends".into();
+                (JobState::Unknown, step, Some(describe_part(part, source, stall)))
             }
             (None, Some(cause), _) => (JobState::Stalled, step.into(), Some(cause)),
             (None, None, Some(obstacle)) => {
@@ -204,7 +214,7 @@ impl Flocks {
                 (if has_begun { JobState::Running } else { JobState::Queued }, step.into(), None)
             }
         };
-        let code = match shown_outcome(job) {
+        let code = match &job.outcome {
             Some(Outcome::Failed(error)) => Some(match error {
                 Error::Invalid(_) => "invalid",
                 Error::NotFound(_) => "not_found",
@@ -248,8 +258,7 @@ impl Flocks {
             offered,
             launched,
             vms: Vec::new(),
-            depends_on_source: !whole
-                && (is_depended_on || (launched && state != JobState::Cancelled)),
+            depends_on_source: !whole && (is_depended_on || (launched && is_crossing)),
             stalled,
             logical_bytes: job.logical_bytes,
             link_bytes: Some(progress.stats.link_bytes),
@@ -277,10 +286,17 @@ async fn has_ended_here(tx: &Txn, job: &Job, me: &Name) -> Result<bool> {
     Ok(flock?.is_none() && last?.is_some_and(|Remnant(term)| term.home == *me))
 }
 
-fn shown_outcome(job: &Job) -> Option<&Outcome> {
-    let is_returning =
-        matches!(&job.task, Task::Receive(task) if transfer::parting::is_awaited(task));
-    job.outcome.as_ref().filter(|_| !is_returning)
+/// What a destination knows of a job whose source has yet to speak.
+fn describe_part(part: &Outcome, source: &Name, stall: Option<String>) -> String {
+    let here = match part {
+        Outcome::Done => "all has arrived".into(),
+        Outcome::Cancelled | Outcome::Unknown(_) => "the destination has given the job up".into(),
+        Outcome::Failed(error) => format!("the destination has given the job up ({error})"),
+    };
+    let stall = stall.map_or(String::new(), |cause| {
+        format!(": {cause}. If it is gone for good, `site unpair --force` ends the job")
+    });
+    format!("{here}, and site {source} has yet to say how it ends{stall}")
 }
 
 struct Summary {
@@ -339,11 +355,7 @@ fn summarise(task: &Task) -> Summary {
             let taken = incoming.arrival == Some(Arrival::Taken);
             let step = match (taken, &incoming.target) {
                 _ if launched => "running here while the rest streams in",
-                _ if incoming.arrival == Some(Arrival::Refused) => {
-                    "giving the flock back to its source"
-                }
                 (true, _) => "starting the VMs",
-                _ if incoming.transfer.is_none() => "telling the source that all has arrived",
                 (false, None) if incoming.memory_bytes.is_some() => "receiving the guests' memory",
                 (false, None) => "receiving the boot set",
                 (false, Some(_)) => "copying",

@@ -410,7 +410,7 @@ mod tests {
     async fn a_restored_flock_is_fenced_by_an_answer_and_not_by_a_repeated_letter() {
         let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
         let away = Term { promotions: 0, moves: 1, home: name("east") };
-        for body in [Body::Part { id: "the move back".into(), outcome: None }, Body::Notice] {
+        for body in [Body::Recheck { id: "the move back".into() }, Body::Notice] {
             let letter = Letter::new(&west.flocks, &key, &lineage, &away, body);
             assert!(west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
         }

@@ -35,7 +35,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 fn is_unoffered(job: &JobView) -> bool {
-    !job.offered && !job.state.has_ended()
+    !job.offered && !job.has_ended()
 }
 
 impl Flocks {

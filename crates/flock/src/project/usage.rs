@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Description;
-use crate::records::{Cargo, Entry, Flock, Job, Task};
+use crate::records::{Cargo, Entry, Flock, Incoming, Job, Task};
 
 /// What a project has at one site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -97,7 +97,7 @@ impl Flock {
 impl Job {
     pub fn usage(&self) -> Usage {
         match (&self.task, &self.outcome) {
-            (Task::Send(_) | Task::Receive(_), None) => Usage::JOB,
+            (Task::Send(_) | Task::Receive(Incoming { part: None, .. }), None) => Usage::JOB,
             _ => Usage::NONE,
         }
     }

@@ -177,7 +177,7 @@ async fn a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one() 
     let take_turn = west.protect_hourly().await;
     let being_copied = async || {
         let jobs = west.flocks.jobs(None).await.unwrap().jobs.into_iter();
-        Vec::from_iter(jobs.filter(|job| !job.state.has_ended()).filter_map(|job| job.snapshot))
+        Vec::from_iter(jobs.filter(|job| !job.has_ended()).filter_map(|job| job.snapshot))
     };
     take_turn(0).await;
     let snapshots = Vec::from_iter(being_copied().await.iter().map(|it| name(it)));

@@ -4,6 +4,7 @@
 //! still owes the other site a message.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::time::Duration;
 
 use catalog::{Record, Txn};
@@ -25,7 +26,10 @@ pub struct Job<T = Task> {
     /// By the clock of the site where the job began.
     pub created: Timestamp,
     pub ended: Option<Timestamp>,
+    /// At a transfer's destination, the source's word.
     pub outcome: Option<Outcome>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub severed: Option<Severed>,
     /// The job has taken [`Flock::busy`]. If the flock says otherwise, it was overridden.
     pub locked: bool,
     pub snapshot: Option<Name>,
@@ -44,6 +48,31 @@ pub enum Outcome {
     Done,
     Cancelled,
     Failed(Error),
+    Unknown(Severed),
+}
+
+/// Why the two sites of a transfer can no longer settle it between them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severed {
+    /// This one of them has gone back to a backup.
+    Restored(Name),
+    /// One of them has lost its record of the job.
+    Forgotten,
+    Unpaired,
+}
+
+impl fmt::Display for Severed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Restored(site) => {
+                write!(f, "site {site} was restored to a time before the job's end")
+            }
+            Self::Forgotten => write!(f, "one of the two sites has lost its record of the job"),
+            Self::Unpaired => write!(f, "the two sites were unpaired before the job's end"),
+        }?;
+        write!(f, "; `show` says what each site has, and where the flock lives")
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +105,17 @@ pub enum Task {
     Evacuate(Evacuation),
     Send(Outgoing),
     Receive(Incoming),
+}
+
+impl Task {
+    /// The other site of a transfer.
+    pub fn partner(&self) -> Option<&Name> {
+        match self {
+            Self::Send(task) => Some(&task.to),
+            Self::Receive(task) => Some(&task.from),
+            _ => None,
+        }
+    }
 }
 
 /// Takes a flock's guests off a host that is being drained.
@@ -118,6 +158,28 @@ pub struct Outgoing {
     pub is_unoffered: bool,
     /// How the job will end once the flock is running here again.
     pub ending: Option<Outcome>,
+}
+
+impl Outgoing {
+    pub fn new(flock: &Flock, to: &Name, detached: bool, moving: Option<Move>) -> Self {
+        Self {
+            to: to.clone(),
+            term: flock.standing.term.clone(),
+            detached,
+            moving,
+            step: Step::Begin,
+            round: 0,
+            round_heard: 0,
+            is_unoffered: false,
+            ending: None,
+        }
+    }
+
+    /// Whether the destination has said that it has recorded the job.
+    pub fn was_heard(&self) -> bool {
+        let departure = self.moving.as_ref().map(|moving| &moving.departure);
+        self.round_heard > 0 || matches!(departure, Some(Departure::Given(_) | Departure::Taken))
+    }
 }
 
 /// A time, and the link node whose clock it is by.
@@ -199,7 +261,7 @@ pub enum Step {
     Restarting,
     /// Nothing is left to do here but keep the data until the destination is through.
     Following,
-    /// Telling the destination that its record will not be asked for again.
+    /// Telling the destination the outcome.
     Parting,
 }
 
@@ -217,8 +279,7 @@ pub struct Incoming {
     /// The id of the snapshot that this round brings, unless someone has deleted it meanwhile.
     pub target: Option<String>,
     /// Flocks that have made disks from this round's data before it was whole, if an earlier release
-    /// opened the job. `None` while each has a record of its own instead. A node of such a release
-    /// would miss those, and this keeps it from reading the job at all.
+    /// opened the job. `None` while each has a record of its own instead.
     pub dependents: Option<BTreeSet<Name>>,
     /// When the source began to stop the guests, by this site's clock.
     pub stopped: Option<Timestamp>,
@@ -226,11 +287,9 @@ pub struct Incoming {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timed_by: Option<Name>,
     pub launched: Option<Result<()>>,
-    /// The source has ended its side, so this record may be pruned.
-    pub parted: bool,
-    /// How the source has ended a copy that goes on here only for its clones. It ends the same way.
+    /// How this site's part ended. It is reported to the source, and never shown as the outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ending: Option<Outcome>,
+    pub part: Option<Outcome>,
     /// Present for a live move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,
@@ -414,10 +473,29 @@ impl Job {
     }
 }
 
-impl Job<Incoming> {
-    /// Whether this is a copy that has been committed, and whose source has yet to say how it ends.
-    pub fn awaits_word(&self) -> bool {
-        self.task.transfer.is_none() && self.outcome.is_none()
+/// A [`Kind`] whose outcome is this site's to decide. [`Incoming`] is not.
+pub trait Decided: Kind {}
+
+impl Decided for Task {}
+impl Decided for Outgoing {}
+impl Decided for Evacuation {}
+
+impl<T: Decided> Job<T> {
+    /// Says how the job ended, unless that has been said.
+    pub fn conclude(&mut self, outcome: Outcome) {
+        self.outcome.get_or_insert(outcome);
+        self.ended.get_or_insert_with(Timestamp::now);
+    }
+
+    /// Concludes a job that has no work left, and saves it and its flock.
+    pub fn finish(&mut self, tx: &Txn, mut flock: Option<Flock>, outcome: Outcome) {
+        self.unlock(tx, flock.as_mut());
+        self.conclude(outcome);
+        self.save(tx);
+        tx.delete::<Run>(&self.id);
+        if let Some(flock) = flock {
+            flock.save(tx);
+        }
     }
 }
 
@@ -431,6 +509,7 @@ impl<T: Kind> Job<T> {
             created: Timestamp::now(),
             ended: None,
             outcome: None,
+            severed: None,
             locked: false,
             snapshot: None,
             logical_bytes: 0,
@@ -507,23 +586,6 @@ impl<T: Kind> Job<T> {
         self.locked = false;
     }
 
-    /// Says how the job ended, unless that has been said.
-    pub fn conclude(&mut self, outcome: Outcome) {
-        self.outcome.get_or_insert(outcome);
-        self.ended.get_or_insert_with(Timestamp::now);
-    }
-
-    /// Concludes a job that has no work left, and saves it and its flock.
-    pub fn finish(&mut self, tx: &Txn, mut flock: Option<Flock>, outcome: Outcome) {
-        self.unlock(tx, flock.as_mut());
-        self.conclude(outcome);
-        self.save(tx);
-        tx.delete::<Run>(&self.id);
-        if let Some(flock) = flock {
-            flock.save(tx);
-        }
-    }
-
     /// Joins a queue at its end, or leaves the one that the job is in.
     pub async fn set_lane(&self, tx: &Txn, lane: Option<Lane>) -> Result<()> {
         let run = tx.get::<Run>(&self.id).await?;
@@ -550,6 +612,7 @@ impl<T: Kind> Job<T> {
             created: self.created,
             ended: self.ended,
             outcome: self.outcome.clone(),
+            severed: self.severed.clone(),
             locked: self.locked,
             snapshot: self.snapshot.clone(),
             logical_bytes: self.logical_bytes,

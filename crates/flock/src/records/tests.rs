@@ -1,4 +1,4 @@
-//! Records and letters as the first release wrote them. Later releases must still read these.
+//! Records as the first release wrote them. Later releases must still read these.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -13,9 +13,8 @@ use site::Hold;
 use super::*;
 use crate::commands::lease::{Lease, Purpose};
 use crate::description::idle_view;
-use crate::handover::{Arrival, Ask, Departure};
+use crate::handover::{Arrival, Departure};
 use crate::samples::*;
-use crate::transfer::wire::{Answer, Body, JobLetter, Letter, Report, Want};
 use crate::{Committed, Error, Limits, When};
 
 struct Golden(BTreeMap<String, Value>);
@@ -27,7 +26,7 @@ impl Golden {
 }
 
 #[test]
-fn the_first_releases_records_and_letters_open() {
+fn the_first_releases_records_open() {
     let mut golden =
         Golden(serde_json::from_str(include_str!("../../tests/records-v1.json")).unwrap());
     let hold = Hold { id: "east-1".into(), floor: 3 };
@@ -103,8 +102,7 @@ fn the_first_releases_records_and_letters_open() {
         stopped: Some(time()),
         timed_by: None,
         launched: Some(Ok(())),
-        parted: false,
-        ending: None,
+        part: None,
     };
     let tasks = [
         Task::Snapshot { name: Some(name("s2")), rescue: None },
@@ -147,48 +145,5 @@ fn the_first_releases_records_and_letters_open() {
         tallies: vec![],
     };
     golden.holds("leases", purposes.map(lease));
-
-    let asked = JobLetter {
-        memory_bytes: None,
-        ending: None,
-        id: "east-1".into(),
-        created: time(),
-        is_move: true,
-        disks_only: false,
-        ask: Ask::Take(term.clone()),
-        round: 2,
-        cargo: Some(cargo),
-        down_for: Some(jiff::SignedDuration::from_millis(1500)),
-        stopped: None,
-        until: Want::Launched,
-    };
-    let (flock, lineage, body) = (shop.key, shop.lineage, Body::Job(Box::new(asked)));
-    golden.holds(
-        "letter",
-        Letter {
-            trial: None,
-            plan: None,
-            holds: None,
-            route: None,
-            from: name("east"),
-            flock,
-            lineage,
-            term: term.clone(),
-            body,
-        },
-    );
-    let report = Report {
-        arrival: Some(Arrival::Refused),
-        round: 2,
-        reached: Reached::Checked,
-        launched: None,
-        downtime_s: None,
-        outcome: Some(failure),
-        closed: true,
-        deleted: false,
-        received: None,
-        progress: Progress { bytes_remaining: Some(9), ..Default::default() },
-    };
-    golden.holds("answer", Answer { term: Some(term), report: Some(report), ..Default::default() });
     assert!(golden.0.is_empty());
 }

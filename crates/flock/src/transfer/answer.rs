@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use catalog::{NodeState, Restored, Role, Txn};
+use catalog::{NodeState, Role, Txn};
 use jiff::Timestamp;
 use link::Transfer;
 use site::{Hold, Pin};
 
 use super::incoming::abandon;
 use super::wire::{JobLetter, Letter, Report, Want};
-use super::{given_up, live, recheck};
+use super::{live, recheck, word};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::notice::relay;
@@ -20,7 +20,7 @@ use crate::records::{
 };
 use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
-use crate::{Error, Flocks, Result, Usage, network, recover};
+use crate::{Error, Flocks, Result, Usage, network, partner};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
@@ -34,9 +34,6 @@ enum Applied {
     /// The source must first say that it still offers the job. If that is behind this horizon, its word
     /// shows that the job is not among those pruned so far.
     InDoubt(Option<Horizon>),
-    /// The offer of a move may be older than this restore, and the lost catalog may have taken the
-    /// flock. The source must first say that it still holds it.
-    MayPredate(u64),
 }
 
 /// An offer may have been held up while its job was cancelled and the flock or the snapshot deleted
@@ -55,21 +52,15 @@ pub(super) async fn answer(
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
-    let (mut horizon, mut restore) = (None, 0);
+    let mut horizon = None;
     let job = loop {
         let cleared = horizon.as_ref();
-        let apply = |tx| async move {
-            apply(flocks, &tx, letter, asked, may_found, cleared, restore).await
-        };
+        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found, cleared).await };
         match flocks.transact(apply).await? {
             Applied::Recorded(job) => break job,
             Applied::InDoubt(behind) => {
                 Box::pin(recheck::ask(flocks, letter, id)).await?;
                 (horizon, may_found) = (behind, true);
-            }
-            Applied::MayPredate(last) => {
-                Box::pin(recheck::require_held(flocks, letter, id)).await?;
-                restore = last;
             }
         }
     };
@@ -83,16 +74,14 @@ pub(super) async fn answer(
     let (key, lineage) = (&letter.flock, &letter.lineage);
     let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
     let report = flocks.transact(read).await?;
-    if report.arrival == Some(Arrival::Refused) && matches!(asked.ask, Ask::Take(_)) {
-        Box::pin(recheck::trace_refused(flocks, letter, id, report.round)).await?;
-    }
     Ok(Report { received: Some((received, flocks.me.clone())), ..report })
 }
 
 pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -> Result<Report> {
     let flock = Flock::find_of(tx, key, lineage);
     let (job, progress, flock) = tokio::join!(Received::load(tx, id), tx.get(id), flock);
-    let Job { task, outcome, downtime_s, .. } = job?;
+    let job = job?;
+    let (part, Job { task, downtime_s, .. }) = (job.reported_part(), job);
     let listed = flock?.zip(task.target.as_ref());
     let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
     let launched = match (until, task.launched) {
@@ -107,7 +96,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
         reached,
         launched,
         downtime_s,
-        outcome,
+        part,
         closed,
         deleted,
         progress,
@@ -118,41 +107,19 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
 fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
     let task = &job.task;
     task.transfer.is_none()
+        || (job.severed.is_some() && asked.outcome.is_none())
         || match asked.until {
             Want::Nothing => true,
             Want::Reached(reached) => {
-                job.outcome.is_some() || (task.round, task.reached) >= (asked.round, reached)
+                job.part().is_some() || (task.round, task.reached) >= (asked.round, reached)
             }
             Want::Launched => task.launched.is_some(),
             Want::Closed => false,
         }
 }
 
-pub async fn part(
-    flocks: &Flocks,
-    letter: &Letter,
-    id: &str,
-    outcome: &Option<Outcome>,
-) -> Result<()> {
-    flocks
-        .transact(|tx| async move {
-            if let Some(mut job) =
-                Received::find(&tx, id).await?.filter(|job| job.task.from == letter.from)
-            {
-                job.task.parted = true;
-                job.save(&tx);
-                if job.awaits_word() {
-                    job.finish(&tx, None, outcome.clone().unwrap_or(Outcome::Done));
-                }
-            }
-            Ok(())
-        })
-        .await
-}
-
 /// A job that is new to this site is in doubt if it may bring back what was deleted here, unless
-/// `may_found`, or if it is wrongly behind a horizon other than `cleared`. The source is known to
-/// have held the flock after `restore`.
+/// `may_found`, or if it is wrongly behind a horizon other than `cleared`.
 async fn apply(
     flocks: &Flocks,
     tx: &Txn,
@@ -160,19 +127,15 @@ async fn apply(
     asked: &JobLetter,
     may_found: bool,
     cleared: Option<&Horizon>,
-    restore: u64,
 ) -> Result<Applied> {
     let (id, recorded) = (&asked.id, |job| Applied::Recorded(Box::new(job)));
-    let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
-    let (job, existing) = (job?, existing?);
-    let offers_move = asked.is_move && asked.ask == Ask::Offer;
-    if offers_move
-        && job.is_none()
-        && asked.cargo.is_some()
-        && let Some(last) = restore_other_than(tx, restore).await?
-    {
-        return Ok(Applied::MayPredate(last));
+    let admits = partner::admits(tx, &letter.from, letter.epochs.unwrap_or_default());
+    let (job, existing, is_admitted) =
+        tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock), admits);
+    if !is_admitted? {
+        return Err(partner::other_epoch(&letter.from));
     }
+    let (job, existing) = (job?, existing?);
     let may_revive = |flock: &Flock| {
         let mut offered = asked.cargo.iter().flat_map(|cargo| &cargo.snapshot);
         offered.any(|label| {
@@ -214,31 +177,26 @@ async fn apply(
     };
     let mut job =
         job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
-    if let (Some(outcome), Some(Arrival::Expected)) = (&job.outcome, job.task.arrival) {
-        // Release 0.6.0 could fail a move without refusing it, which left its source with no answer.
-        abandon(tx, id, outcome.clone()).await?;
+    if let Some(word) = &asked.outcome {
+        word::follow(tx, &job, word).await?;
         return Received::load(tx, id).await.map(recorded);
     }
-    if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
+    if let (Some(part), Some(Arrival::Expected)) = (job.reported_part(), job.task.arrival) {
+        // The job has been severed, and its runner has yet to wind it up.
+        abandon(tx, id, part).await?;
+        return Received::load(tx, id).await.map(recorded);
+    }
+    if job.reported_part().is_some() || job.task.arrival == Some(Arrival::Taken) {
         if job.task.timed_by.as_ref().is_none_or(|node| *node == flocks.me) {
             correct_downtime(tx, &mut job, asked);
         }
         return Ok(recorded(job));
     }
-    if offers_move && recover::is_restored_move(tx, id).await? {
-        if let Some(last) = restore_other_than(tx, restore).await? {
-            return Ok(Applied::MayPredate(last));
-        }
-        recover::note_offer(tx, id).await?;
-    }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
     let next = asked.cargo.as_ref().filter(|cargo| cargo.round > job.task.round && is_free);
     match (&asked.ask, next) {
-        (Ask::Withdraw, _) if let (false, Some(ending)) = (asked.is_move, &asked.ending) => {
-            given_up::follow(tx, job, ending).await?
-        }
-        (Ask::Withdraw, _) => drop(abandon(tx, id, withdrawn(asked)).await?),
+        (Ask::Withdraw, _) => drop(abandon(tx, id, Outcome::Cancelled).await?),
         (Ask::Offer, Some(cargo)) => {
             let lane = unload(tx, &mut job, &mut flock, cargo).await?;
             resume(tx, &job, &flock, lane).await?;
@@ -278,11 +236,6 @@ async fn apply(
     Received::load(tx, id).await.map(recorded)
 }
 
-async fn restore_other_than(tx: &Txn, known: u64) -> Result<Option<u64>> {
-    let last = tx.get::<Restored>(Restored::KEY).await?;
-    Ok(last.map(|last| last.number_floor).filter(|last| *last != known))
-}
-
 /// A hand-over that was held up on its way made the guests' stop seem later than it was. Its repeat
 /// shows by how much.
 fn correct_downtime(tx: &Txn, job: &mut Received, asked: &JobLetter) {
@@ -304,10 +257,6 @@ fn stopped_at(asked: &JobLetter) -> Option<Timestamp> {
     Timestamp::now().checked_sub(asked.down_for?).ok()
 }
 
-fn withdrawn(asked: &JobLetter) -> Outcome {
-    asked.ending.clone().unwrap_or(Outcome::Cancelled)
-}
-
 /// Saves a job whose work has changed, and has its runner start over.
 async fn resume(tx: &Txn, job: &Received, flock: &Flock, lane: Option<Lane>) -> Result<()> {
     job.save(tx);
@@ -327,14 +276,9 @@ async fn open(
     is_foreign: bool,
     is_pruned: bool,
 ) -> Result<Received> {
-    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer);
-    let was_taken = asked.is_move && cargo.is_none() && {
-        let (term, me) = (&letter.term, &flocks.name);
-        Arrival::may_have_been_taken(&asked.ask, term, &flock.standing, me, is_pruned)
-    };
+    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer && !asked.was_heard);
     let refusal = match cargo {
-        None if was_taken => Some(Outcome::Done),
-        None => Some(withdrawn(asked)),
+        None => Some(Received::unrecorded_part(asked.was_heard)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
         Some(_) if is_pruned => Some(Outcome::Failed(Error::Conflict(format!(
             "site {} has pruned later jobs than this one; check the clocks, and start it again",
@@ -344,10 +288,9 @@ async fn open(
             obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?.map(Outcome::Failed)
         }
     };
-    let arrival = asked.is_move.then(|| match was_taken {
-        true => Arrival::Taken,
-        false => Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()),
-    });
+    let arrival = asked
+        .is_move
+        .then(|| Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()));
     let task = Incoming {
         from: letter.from.clone(),
         arrival,
@@ -360,8 +303,7 @@ async fn open(
         stopped: None,
         timed_by: None,
         launched: None,
-        parted: false,
-        ending: None,
+        part: refusal,
         memory_bytes: asked.memory_bytes,
     };
     let mut job = Job {
@@ -369,9 +311,11 @@ async fn open(
         created: asked.created,
         ..Job::new(&flocks.name, &flock, task)
     };
-    let (Some(cargo), None) = (cargo, &refusal) else {
-        job.conclude(refusal.unwrap_or(Outcome::Cancelled));
-        job.save(tx);
+    let (Some(cargo), None) = (cargo, &job.task.part) else {
+        flocks.enqueue(tx, &job, None);
+        if let Some(word) = &asked.outcome {
+            word::follow(tx, &job, word).await?;
+        }
         return Ok(job);
     };
     let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
@@ -487,6 +431,7 @@ async fn unload(
     task.target = cargo.snapshot.as_ref().map(|label| label.id.clone());
     if !flock.standing.live {
         (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
+        flock.was_disks_only = cargo.disks_only;
     }
     let Some(label) = &cargo.snapshot else { return Ok(None) };
     // One that is listed already is walked all the same. Only its seals say that it is still whole.
@@ -524,8 +469,5 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
     (flock.moving, flock.awaited) = (None, None);
     job.seize(flock);
     choose_mode(flock, job.task.disks_only, false)?;
-    if recover::is_restored_move(tx, &job.id).await? {
-        recover::doubt_after_move(tx, flock);
-    }
     Ok(())
 }

@@ -4,17 +4,18 @@ use jiff::{SignedDuration, Timestamp};
 use site::{HoldRecord, Pin};
 
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use super::{answer, incoming};
+use super::{answer, incoming, sever};
 use crate::handover::{Arrival, Ask, Standing, Term};
-use crate::records::{Cargo, Flock, Incoming, Job, Outcome, Receipt};
+use crate::records::{Cargo, Flock, Incoming, Job, Outcome, Receipt, Run, Severed};
 use crate::samples::{West, cargo, flock, label, name, time};
-use crate::{Begun, Error, ImportRequest, RemoveRequest, Result};
+use crate::{Begun, Error, ImportRequest, JobState, JobView, RemoveRequest, Result};
 
 impl West {
     fn letter(&self, term: Term) -> Letter {
         let shop = flock("shop");
         Letter {
             trial: None,
+            epochs: None,
             plan: None,
             holds: None,
             route: None,
@@ -90,7 +91,8 @@ impl West {
             cargo: Some(cargo),
             down_for: None,
             stopped: None,
-            ending: None,
+            was_heard: false,
+            outcome: None,
             until: Want::Nothing,
         };
         // East never answers, so most tests take it that it has said that the job is still offered.
@@ -98,6 +100,28 @@ impl West {
             true => answer::job(&self.flocks, &self.letter(term), &asked).await,
             false => answer::answer(&self.flocks, &self.letter(term), &asked, true).await,
         }
+    }
+
+    /// A later letter from a source that has heard of the job before. Returns what `job show` then says.
+    async fn tell_again(&self, id: &str, ask: Ask, outcome: Option<Outcome>) -> (Report, JobView) {
+        let asked = JobLetter {
+            memory_bytes: None,
+            id: id.into(),
+            created: time(),
+            is_move: matches!(ask, Ask::Take(_)),
+            disks_only: true,
+            ask,
+            round: 2,
+            cargo: Some(cargo(2, Some(label("last")))),
+            down_for: None,
+            stopped: None,
+            was_heard: true,
+            outcome,
+            until: Want::Nothing,
+        };
+        let letter = self.letter(flock("shop").standing.term);
+        let report = answer::job(&self.flocks, &letter, &asked).await.unwrap();
+        (report, self.flocks.job(None, id).await.unwrap())
     }
 
     async fn count<R: catalog::Record>(&self) -> usize {
@@ -154,7 +178,8 @@ async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
             cargo: None,
             down_for: Some(down_for),
             stopped: None,
-            ending: None,
+            was_heard: false,
+            outcome: None,
             until,
         };
         let letter = west.letter(flock("shop").standing.term);
@@ -174,10 +199,8 @@ async fn a_refusal_leaves_nothing_behind_and_outlives_its_record() {
     );
 
     west.tidy_after(1000).await;
-    assert_eq!(west.count::<Job>().await, 1, "the source has not parted");
-    answer::part(&west.flocks, &west.letter(flock("shop").standing.term), "east-1", &None)
-        .await
-        .unwrap();
+    assert_eq!(west.count::<Job>().await, 1, "the source has not decided");
+    west.tell_again("east-1", Ask::Watch, Some(Outcome::Cancelled)).await;
     west.tidy_after(100).await;
     assert_eq!(west.count::<Job>().await, 1, "it is not a week old");
     west.tidy_after(200).await;
@@ -202,7 +225,7 @@ async fn an_offer_alone_brings_no_flock_to_a_site_that_has_none() {
 
     west.tell_of("east-2", false, Ask::Offer).await.unwrap();
     let report = west.tell_of("unchecked-1", false, Ask::Offer).await.unwrap();
-    assert_eq!((report.round, report.outcome), (1, None), "with the flock here, nobody is asked");
+    assert_eq!((report.round, report.part), (1, None), "with the flock here, nobody is asked");
 }
 
 #[tokio::test]
@@ -232,11 +255,12 @@ async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hol
 
         west.commit("east-2").await;
         let report = west.offer("east-2", is_move).await;
-        assert_eq!((report.outcome, report.closed), (None, !is_move));
-        let letter = west.letter(flock("shop").standing.term);
-        answer::part(&west.flocks, &letter, "east-2", &Some(Outcome::Done)).await.unwrap();
-        let report = west.offer("east-2", is_move).await;
-        assert_eq!((report.outcome, report.deleted), ((!is_move).then_some(Outcome::Done), false));
+        let part = (!is_move).then_some(Outcome::Done);
+        assert_eq!((&report.part, report.closed, report.deleted), (&part, !is_move, false));
+        let (_, shown) = west.tell_again("east-2", Ask::Watch, None).await;
+        assert!(!shown.has_ended());
+        let (_, shown) = west.tell_again("east-2", Ask::Watch, part).await;
+        assert_eq!(shown.state == JobState::Done, !is_move);
         assert_eq!(west.shop().await.whole(None).unwrap().label.id, "s1");
     }
 }
@@ -303,7 +327,7 @@ async fn a_promotion_ends_the_move_and_the_fence_whose_disks_it_sets_aside() {
         }
         let patience = std::time::Duration::from_secs(60);
         let job = flocks.job_wait(None, &id, crate::Until::Ended, patience).await.unwrap();
-        assert!(job.state.has_ended(), "{job:?}");
+        assert!(job.has_ended(), "{job:?}");
     }
 }
 
@@ -364,5 +388,58 @@ async fn a_move_that_was_taken_is_not_refused_once_its_record_is_pruned() {
     west.tell(Ask::Offer).await;
     assert_eq!(west.tell(take()).await, Arrival::Taken);
     west.flocks.catalog().delete::<Job>("east-1").await.unwrap();
-    assert_eq!(west.tell(take()).await, Arrival::Taken);
+    let (report, shown) = west.tell_again("east-1", take(), None).await;
+    assert_eq!(report.part, Some(Outcome::Unknown(Severed::Forgotten)));
+    assert_eq!(shown.state, JobState::Unknown);
+}
+
+#[tokio::test]
+async fn a_cancel_here_frees_everything_and_leaves_the_outcome_to_the_source() {
+    let west = West::start().await;
+    west.offer("east-1", false).await;
+    let shown = west.flocks.job_cancel(None, "east-1").await.unwrap();
+    assert_eq!((shown.state, shown.ended), (JobState::Unknown, None));
+    assert_eq!([west.count::<HoldRecord>().await, west.count::<Pin>().await], [0; 2]);
+    let catalog = west.flocks.catalog();
+    assert_eq!(catalog.get::<Run>("east-1").await.unwrap().unwrap().queue, None);
+    assert_eq!(catalog.get::<Job>("east-1").await.unwrap().unwrap().usage(), crate::Usage::NONE);
+
+    let word = Outcome::Failed(Error::Failed("why".into()));
+    let (_, shown) = west.tell_again("east-1", Ask::Watch, Some(word)).await;
+    assert_eq!((shown.state, shown.error.as_deref()), (JobState::Failed, Some("why")));
+    assert_eq!(west.count::<Run>().await, 0);
+}
+
+#[tokio::test]
+async fn a_severed_move_is_not_taken_even_before_its_runner_has_wound_it_up() {
+    let west = West::start().await;
+    west.tell(Ask::Offer).await;
+    let east = &name("east");
+    let sever =
+        |tx| async move { sever::with_site(&tx, east, Severed::Restored(east.clone())).await };
+    west.flocks.transact(sever).await.unwrap();
+    let (report, _) = west.tell_again("east-1", take(), None).await;
+    assert_eq!(report.part, Some(Outcome::Unknown(Severed::Restored(east.clone()))));
+    assert_eq!([west.count::<Flock>().await, west.count::<HoldRecord>().await], [0; 2]);
+}
+
+#[tokio::test]
+async fn what_an_earlier_release_stored_as_an_outcome_is_reported_and_gives_way_to_the_word() {
+    let failed = Outcome::Failed(Error::Failed("why".into()));
+    for (stored, reported) in [(None, Outcome::Done), (Some(failed.clone()), failed)] {
+        let west = West::start().await;
+        west.offer("east-1", false).await;
+        west.commit("east-1").await;
+        let stored = &stored;
+        let age = |tx| async move {
+            let mut job = Job::<Incoming>::load(&tx, "east-1").await?;
+            (job.task.part, job.outcome) = (None, stored.clone());
+            job.save(&tx);
+            Ok(())
+        };
+        west.flocks.transact(age).await.unwrap();
+        assert_eq!(west.tell_again("east-1", Ask::Watch, None).await.0.part, Some(reported));
+        let (_, shown) = west.tell_again("east-1", Ask::Watch, Some(Outcome::Cancelled)).await;
+        assert_eq!(shown.state, JobState::Cancelled);
+    }
 }

@@ -101,14 +101,22 @@ pub async fn have_disks(tx: &Txn, job: &Received) -> Result<bool> {
     any(tx, job, |flock| has_disks_of(flock, job)).await
 }
 
-/// Whether any disk, or any snapshot but the one that it brings, needs the rest of the job's data.
+/// Whether a disk, or any snapshot but the one that it brings, needs the rest of the job's data.
+fn depends(flock: &Flock, job: &Received) -> bool {
+    let mut waiting = flock.snapshots.iter().filter(|entry| entry.waits_for(&job.id));
+    has_disks_of(flock, job)
+        || waiting.any(|entry| job.task.target.as_ref() != Some(&entry.label.id))
+}
+
+/// Whether any flock [`depends`] on the job.
 pub async fn exist(tx: &Txn, job: &Received) -> Result<bool> {
-    let depends = |flock: &Flock| {
-        let mut waiting = flock.snapshots.iter().filter(|entry| entry.waits_for(&job.id));
-        has_disks_of(flock, job)
-            || waiting.any(|entry| job.task.target.as_ref() != Some(&entry.label.id))
-    };
-    any(tx, job, depends).await
+    any(tx, job, |flock| depends(flock, job)).await
+}
+
+/// Each flock that [`depends`] on the job.
+pub async fn flocks(tx: &Txn, job: &Received) -> Result<Vec<Key>> {
+    let flocks = read(tx, job, &all(tx, job).await?).await?.into_iter().flatten();
+    Ok(flocks.filter(|flock| depends(flock, job)).map(|flock| flock.key).collect())
 }
 
 /// Records for a few of them that all of the job's data is here. Returns true once none is left. The

@@ -9,15 +9,15 @@ use site::Pin;
 
 use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
-use super::wire::{self, Body, JobLetter, Letter, Report, Want};
+use super::wire::{Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
 use crate::protect::deletion::LastPlan;
 use crate::records::{
     Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Reading, Run, Schedule,
     Slowed, Step,
 };
-use crate::runner::Runner;
-use crate::{Error, Flocks, Result, When, recover};
+use crate::runner::{Runner, interrupt};
+use crate::{Error, Flocks, Result, When, partner};
 
 /// More than an answer takes to come back.
 const UNEXPLAINED_S: f64 = 1.0;
@@ -35,18 +35,15 @@ pub async fn letter(
     until: Want,
 ) -> Result<Letter> {
     let (path, task) = (job.flock.path(), &job.task);
-    let (flock, schedule) = tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path));
+    let (flock, schedule, epochs) =
+        tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path), partner::address(tx, &task.to));
     let flock = flock?;
     let plan = match flock {
         Some(_) => schedule?.map(|schedule| schedule.plan),
         None => tx.get(&job.id).await?.map(|LastPlan(plan)| plan),
     };
     let standing = flock.as_ref().map(|flock| &flock.standing);
-    let ask = ask.unwrap_or_else(|| match (&task.moving, &task.ending) {
-        (Some(moving), _) => moving.departure.ask(standing),
-        (None, Some(_)) => Ask::Withdraw,
-        (None, None) => Ask::Offer,
-    });
+    let ask = ask.filter(|_| job.severed.is_none()).unwrap_or_else(|| job.ask(standing));
     let may_be_news = match ask {
         Ask::Offer => task.round_heard < task.round,
         // A restored destination that lacks the round could not even report that.
@@ -66,11 +63,17 @@ pub async fn letter(
         stopped: task.moving.as_ref().and_then(|moving| moving.stopped_there.clone()),
         memory_bytes: live.map(|live| live.memory_bytes),
         until,
-        ending: task.ending.clone(),
+        was_heard: task.was_heard(),
+        outcome: job.outcome.clone(),
     };
+    let body = Body::Job(Box::new(body));
+    let (key, lineage, epochs) = (&job.flock, &job.lineage, epochs?);
+    // What such a job knows of the flock may be out of date.
+    if job.severed.is_some() || task.step == Step::Parting {
+        return Ok(Letter { epochs, ..Letter::with_no_term(flocks, key, lineage, body) });
+    }
     let term = standing.map_or(&task.term, |standing| &standing.term);
-    let letter = Letter::new(flocks, &job.flock, &job.lineage, term, Body::Job(Box::new(body)));
-    Ok(Letter { plan, ..letter })
+    Ok(Letter { plan, epochs, ..Letter::new(flocks, key, lineage, term, body) })
 }
 
 fn down_for(moving: &Move) -> Option<SignedDuration> {
@@ -121,27 +124,12 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     let (letter, Outgoing { to, is_unoffered, ending, moving, .. }) = runner.update(write).await?;
     if is_unoffered && ending.is_none() {
         // An offer that gets no answer may still have arrived, and would pin its data until that site returns.
-        return match knock(runner, |job| job.is_unoffered = false).await {
-            Err(error) if error == wire::not_paired(&to) => unpaired(runner, error).await,
-            knocked => knocked,
-        };
+        return knock(runner, |job| job.is_unoffered = false).await;
     }
-    let report = &match send_for(runner, &letter, &to).await {
-        Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
-        sent => check_downtime(runner, moving.as_ref(), sent?).await,
-    };
-    let record = |tx: Txn, before: Sent| async move {
-        let flock_before = before.find_flock(&tx).await?;
-        let (mut job, mut flock) = (before.clone(), flock_before.clone());
-        hear(&tx, &flocks.name, &mut job, &mut flock, report).await?;
-        if job != before {
-            job.save(&tx);
-            // So that whoever sees the job's new state sees the figures that go with it.
-            tx.put(&job.id, &report.progress);
-        }
-        flock.iter().filter(|_| flock != flock_before).for_each(|flock| flock.save(&tx));
-        Ok(job != before)
-    };
+    let report = send_for(runner, &letter, &to).await?;
+    let report = &check_downtime(runner, moving.as_ref(), report).await;
+    let record =
+        |tx: Txn, mut job: Sent| async move { record(&tx, &flocks.name, &mut job, report).await };
     match runner.update(record).await? {
         true => runner.noted(report.progress.clone()).await,
         false => runner.note(|progress| *progress = report.progress.clone()).await,
@@ -179,18 +167,44 @@ pub async fn knock(runner: &Runner, change: fn(&mut Outgoing)) -> Result<()> {
     runner.update(allow).await
 }
 
-pub async fn hear(
+/// Records a report that has come some other way than to the job's runner, if it ends a copy. A move's
+/// report says who has the flock, and so counts only beside the destination's term.
+pub async fn end_copy(tx: &Txn, me: &Name, job: &mut Sent, report: &Report) -> Result<()> {
+    if report.closed && job.task.moving.is_none() && job.task.step == Step::Following {
+        record(tx, me, job, report).await?;
+        interrupt(tx, &job.id).await?;
+    }
+    Ok(())
+}
+
+/// Saves whatever follows from a report. Returns whether the job has changed.
+async fn record(tx: &Txn, me: &Name, job: &mut Sent, report: &Report) -> Result<bool> {
+    let (before, flock_before) = (job.clone(), job.find_flock(tx).await?);
+    let mut flock = flock_before.clone();
+    hear(tx, me, job, &mut flock, report).await?;
+    if *job != before {
+        job.save(tx);
+        // So that whoever sees the job's new state sees the figures that go with it.
+        tx.put(&job.id, &report.progress);
+    }
+    flock.iter().filter(|_| flock != flock_before).for_each(|flock| flock.save(tx));
+    Ok(*job != before)
+}
+
+async fn hear(
     tx: &Txn,
     me: &Name,
     job: &mut Sent,
     flock: &mut Option<Flock>,
     report: &Report,
 ) -> Result<()> {
-    job.task.round_heard = match report.arrival {
-        // It goes back if the destination is restored from a backup.
-        Some(Arrival::Expected) => report.round,
-        _ => job.task.round_heard.max(report.round),
-    };
+    job.task.round_heard = job.task.round_heard.max(report.round);
+    let standing = flock.as_mut().map(|flock| &mut flock.standing);
+    let is_back = job.hear(report.arrival, report.part.as_ref(), standing, me);
+    if job.severed.is_some() && job.outcome.is_none() {
+        // Its next step winds it up.
+        return Ok(());
+    }
     let reached = Some(report.reached).filter(|_| report.round == job.task.round);
     if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
         let sent = job.cargo(tx).await?.snapshot;
@@ -201,32 +215,18 @@ pub async fn hear(
             };
         }
     }
-    if let Some(arrival) = report.arrival {
-        hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
+    if job.severed.is_none() {
+        hear_arrival(tx, job, flock.as_mut(), is_back, report).await?;
     }
     let is_late = is_hand_over_due(job);
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
-        // The flock has come back since, or this site would have been fenced.
-        (Step::Sending | Step::Finishing, Some(_)) if report.arrival == Some(Arrival::Taken) => {
-            return Err(Error::Conflict(format!(
-                "this move was handed over after the backup that site {me} was restored from; \
-                 `show` says where {} is now",
-                job.flock
-            )));
-        }
-        (Step::Sending | Step::Finishing, Some(_)) if report.round > job.task.round => {
-            return Err(Error::Conflict(format!(
-                "this move went on after the backup that site {me} was restored from; move {} again",
-                job.flock
-            )));
-        }
         (Step::Sending, Some(flock)) => advance(tx, job, flock, reached).await?,
         (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) || is_late => {
             give(tx, job, flock).await?
         }
         (Step::Following, flock) if report.closed => {
-            job.conclude(report.outcome.clone().unwrap_or(Outcome::Done));
+            job.decide();
             if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
                 flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));
             }
@@ -240,15 +240,12 @@ pub async fn hear(
 /// Acts on who has the flock.
 async fn hear_arrival(
     tx: &Txn,
-    me: &Name,
     job: &mut Sent,
     mut flock: Option<&mut Flock>,
-    arrival: Arrival,
+    is_back: bool,
     report: &Report,
 ) -> Result<()> {
     let Some(moving) = &mut job.task.moving else { return Ok(()) };
-    let is_back =
-        moving.departure.hear(arrival, flock.as_deref_mut().map(|flock| &mut flock.standing), me);
     let was = moving.was;
     if moving.departure == Departure::Taken {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
@@ -259,26 +256,22 @@ async fn hear_arrival(
             job.set_lane(tx, None).await?;
         }
         // The VMs did not start there. The data still has to cross.
-        if let (Some(failure @ Outcome::Failed(_)), None) = (&report.outcome, &job.outcome) {
-            job.task.ending = Some(failure.clone());
-            job.conclude(failure.clone());
+        if let (Some(Outcome::Failed(_)), None) = (&job.task.ending, &job.outcome) {
+            job.decide();
             job.set_lane(tx, None).await?;
         }
         flock.map(|flock| flock.moving.take_if(|mover| *mover == job.id));
-    } else if arrival == Arrival::Refused && job.outcome.is_none() {
-        let is_doubtful = is_back && recover::is_restored_move(tx, &job.id).await?;
+    } else if let (Some(Arrival::Refused), Some(part), None) =
+        (report.arrival, &report.part, &job.outcome)
+    {
         if let (true, Some(flock)) = (is_back, flock.as_deref_mut()) {
             let cargo = job.cargo(tx).await?;
             flock.set_disks(tx, &cargo.description, None).await?;
             flock.set_off(cargo.off);
             flock.set_mode(was);
-            if is_doubtful {
-                recover::doubt_after_move(tx, flock);
-            } else {
-                job.seize(flock);
-            }
+            job.seize(flock);
         }
-        wind_up(tx, job, flock, report.outcome.clone().unwrap_or(Outcome::Cancelled)).await?;
+        wind_up(tx, job, flock, part.clone()).await?;
     }
     Ok(())
 }
@@ -370,39 +363,29 @@ async fn release(tx: &Txn, job: &mut Sent) -> Result<()> {
     job.set_lane(tx, None).await
 }
 
-/// Ends a job whose destination has been unpaired, unless that site may have been given the flock.
-async fn unpaired(runner: &Runner, error: Error) -> Result<()> {
-    let error = &error;
-    let end = |tx: Txn, mut job: Sent| async move {
-        let flock = job.find_flock(&tx).await?;
-        if flock.is_some_and(|flock| flock.moving.as_ref() == Some(&job.id)) {
-            return Err(error.clone());
-        }
-        job.conclude(Outcome::Failed(error.clone()));
+/// Ends the run of a job that has its outcome, and nobody to keep data for.
+pub async fn leave(tx: Txn, mut job: Sent) -> Result<()> {
+    if job.task.step != Step::Parting {
         release(&tx, &mut job).await?;
         job.save(&tx);
-        Ok(())
-    };
-    runner.update(end).await
+    }
+    tx.delete::<Run>(&job.id);
+    Ok(())
 }
 
-/// Tells the destination that it may prune its record, and ends the job's run.
+/// Tells the destination the outcome, and ends the job's run.
 pub async fn part(runner: &Runner) -> Result<()> {
-    let flocks = &runner.flocks;
-    let job: Sent = runner.update(|_, job| async { Ok(job) }).await?;
-    if job.task.round > 0 {
-        let body = Body::Part { id: job.id.clone(), outcome: job.outcome.clone() };
-        let letter = Letter::new(flocks, &job.flock, &job.lineage, &job.task.term, body);
-        match letter.send(flocks, &job.task.to).await {
+    let write = |tx: Txn, job: Sent| async move {
+        Ok((letter(&runner.flocks, &tx, &job, Some(Ask::Watch), Want::Nothing).await?, job.task))
+    };
+    let (letter, task) = runner.update(write).await?;
+    if task.round > 0 {
+        match letter.send(&runner.flocks, &task.to).await {
             Err(error) if error.is_transient() => return Err(error),
             _ => {}
         }
     }
-    let end = |tx: Txn, job: Sent| async move {
-        tx.delete::<Run>(&job.id);
-        Ok(())
-    };
-    runner.update(end).await
+    runner.update(leave).await
 }
 
 #[cfg(test)]
@@ -419,7 +402,7 @@ mod tests {
             reached: Reached::Committed,
             launched: None,
             downtime_s: None,
-            outcome: Some(Outcome::Done),
+            part: Some(Outcome::Done),
             closed: true,
             deleted: false,
             progress: Default::default(),

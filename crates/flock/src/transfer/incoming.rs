@@ -16,10 +16,10 @@ use tokio_util::sync::CancellationToken;
 pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
 use super::shortage::{self, Shortage};
-use super::{blur, dependents, given_up, hold, room};
-use crate::handover::{Arrival, Ask};
+use super::{blur, dependents, hold, room, sever, word};
+use crate::handover::Arrival;
 use crate::records::{
-    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached, Schedule,
+    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached, Run, Schedule,
 };
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Result, mend, vms};
@@ -36,9 +36,14 @@ const WALK_LEAD: Duration = Duration::from_millis(300);
 
 type Received = Job<Incoming>;
 
-pub async fn step(runner: &Runner, task: &Incoming) -> Result<()> {
+pub async fn step(runner: &Runner, task: &Incoming, is_severed: bool) -> Result<()> {
+    if is_severed {
+        runner.update(sever::wind_up).await?;
+    } else {
+        vms::reserve_hosts(runner, task).await?;
+    }
     if task.transfer.is_none() {
-        return Box::pin(given_up::agree(&runner.flocks, &runner.id)).await;
+        return Box::pin(word::wait(runner)).await;
     }
     tokio::select! {
         biased;
@@ -101,13 +106,8 @@ async fn launch(runner: &Runner, task: &Incoming) -> Result<()> {
     let lead = async { runner.flocks.clock_lead(task.timed_by.as_ref()?).await };
     let launching = async { (vms::launch(runner, &[]).await, Timestamp::now()) };
     let ((launched, began), lead) = tokio::join!(Box::pin(launching), Box::pin(lead));
-    let is_restored = |tx| async move { crate::recover::is_restored_move(&tx, &runner.id).await };
     let launched = &match launched {
         Err(error) if error.is_transient() => return Err(error),
-        Err(_) if runner.flocks.transact(is_restored).await? => Err(Error::Conflict(
-            "that site's catalog was restored from a backup, so it must first ask its paired sites"
-                .into(),
-        )),
         launched => launched.and_then(|started| started),
     };
     tracing::debug!(job = runner.id, "launched");
@@ -133,7 +133,7 @@ async fn launch(runner: &Runner, task: &Incoming) -> Result<()> {
             let text = format!(
                 "{key} now lives at site {site} but did not start there; `launch` it again: {error}"
             );
-            job.conclude(Outcome::Failed(Error::Failed(text)));
+            job.end_part(Outcome::Failed(Error::Failed(text)));
         }
         save_or_close(&tx, &mut job).await
     };
@@ -242,7 +242,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     }
     blur::wait(job, cargo, began).await;
     if job.task.arrival.is_none() {
-        Box::pin(given_up::ask(runner)).await?;
+        // Once a link heals, the last data can outrun the news that the copy was cancelled.
+        _ = Box::pin(word::ask(runner)).await;
     }
     report(runner, job, |progress| {
         (progress.stalled, progress.bytes_remaining) = (None, Some(0));
@@ -344,8 +345,7 @@ pub(super) async fn commit(
 
 async fn save_or_close(tx: &Txn, job: &mut Received) -> Result<()> {
     job.save(tx);
-    let outcome = job.task.ending.clone().or(job.task.arrival.map(|_| Outcome::Done));
-    if is_settled(&job.task) { close(tx, job, outcome).await } else { Ok(()) }
+    if is_settled(&job.task) { close(tx, job, Outcome::Done).await } else { Ok(()) }
 }
 
 /// Leaves the job's snapshot, if it is still arriving, to another job that brings it. Its pin moves
@@ -370,15 +370,15 @@ async fn pass_on(tx: &Txn, job: &Received, flock: &mut Flock) -> Result<()> {
     Ok(())
 }
 
-/// Closes the hold, drops an unfinished snapshot that no other job brings, and saves the job as ended.
-/// With no `outcome`, it [awaits its source's word](given_up) instead.
-async fn close(tx: &Txn, job: &mut Received, outcome: Option<Outcome>) -> Result<()> {
-    outcome.iter().for_each(|outcome| job.conclude(outcome.clone()));
+/// Ends this site's part, closes the hold and drops an unfinished snapshot that no other job brings.
+/// The job is saved, and has nothing left to do but hear its source's [`word`].
+async fn close(tx: &Txn, job: &mut Received, part: Outcome) -> Result<()> {
+    job.end_part(part);
     let mut flock = job.find_flock(tx).await?;
     if let Some(flock) = &mut flock {
         pass_on(tx, job, flock).await?;
         let is_spent = |entry: &Entry| {
-            job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
+            job.part() == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
         };
         flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id) || is_spent(entry));
     }
@@ -389,37 +389,39 @@ async fn close(tx: &Txn, job: &mut Received, outcome: Option<Outcome>) -> Result
     host::give_up_berths(tx, &job.id).await?;
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);
-    let Some(outcome) = outcome else {
-        job.save(tx);
-        flock.iter().for_each(|flock| flock.save(tx));
-        return interrupt(tx, &job.id).await;
-    };
-    job.finish(tx, flock, outcome);
-    Ok(())
+    job.unlock(tx, flock.as_mut());
+    job.save(tx);
+    flock.iter().for_each(|flock| flock.save(tx));
+    if job.outcome.is_some() {
+        tx.delete::<Run>(&job.id);
+    }
+    job.set_lane(tx, None).await?;
+    interrupt(tx, &job.id).await
 }
 
 /// Refuses a move that has not been taken, and closes the transfer unless something depends on it.
-/// Returns whether the job now has an outcome of this call's making.
-pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
+/// Returns whether it has done either, which ends this site's `part` if nothing had before.
+pub async fn abandon(tx: &Txn, id: &str, part: Outcome) -> Result<bool> {
     let Some(mut job) = Received::find(tx, id).await?.filter(|job| job.task.transfer.is_some())
     else {
         return Ok(false);
     };
     let is_expected = job.task.arrival == Some(Arrival::Expected);
     if is_expected {
-        let mut flock = job.load_flock(tx).await?;
-        job.task.arrival =
-            Some(Arrival::answer(job.task.arrival, &Ask::Withdraw, &mut flock.standing, false));
-        flock.moving.take_if(|mover| mover == id);
+        job.end_part(part.clone());
+        job.save(tx);
+    }
+    if job.task.arrival == Some(Arrival::Refused)
+        && let Some(mut flock) = job.find_flock(tx).await?
+        && flock.moving.take_if(|mover| mover == id).is_some()
+    {
         host::give_up_berths(tx, id).await?;
         flock.save(tx);
-        job.conclude(outcome.clone());
-        job.save(tx);
     }
     if is_launching(&job.task) || dependents::exist(tx, &job).await? {
         return Ok(is_expected);
     }
-    close(tx, &mut job, Some(outcome)).await?;
+    close(tx, &mut job, part).await?;
     Ok(true)
 }
 

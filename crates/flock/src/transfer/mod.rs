@@ -5,7 +5,7 @@
 //! own fetch the data and launch the VMs ([`incoming`]).
 //!
 //! The source pins what it sends until the destination reports the job closed, and the destination
-//! has a hold open until then.
+//! has a hold open until then. Only the source decides the job's [`outcome`].
 
 mod answer;
 #[cfg(test)]
@@ -16,22 +16,25 @@ mod cells;
 pub mod dependents;
 mod estimate;
 mod exchange;
-pub mod given_up;
 mod hold;
 pub mod incoming;
 mod live;
 pub mod map;
+mod outcome;
+#[cfg(test)]
+mod outcome_model;
 pub mod outgoing;
-pub mod parting;
 mod prepare;
 mod recheck;
 pub mod room;
 pub mod rounds;
+pub mod sever;
 mod shortage;
 mod size;
 #[cfg(test)]
 mod size_tests;
 pub mod wire;
+mod word;
 
 use std::time::Duration;
 
@@ -40,7 +43,7 @@ use format::Name;
 use jiff::Timestamp;
 use link::PairedSite;
 
-use self::wire::{Report, Want};
+use self::wire::Want;
 use crate::commands::jobs::cannot_cancel;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
@@ -137,19 +140,7 @@ impl Flocks {
         detached: bool,
         moving: Option<Move>,
     ) -> Job<Outgoing> {
-        let (to, term) = (to.clone(), flock.standing.term.clone());
-        let task = Outgoing {
-            to,
-            term,
-            detached,
-            moving,
-            step: Step::Begin,
-            round: 0,
-            round_heard: 0,
-            is_unoffered: false,
-            ending: None,
-        };
-        Job::new(&self.name, flock, task)
+        Job::new(&self.name, flock, Outgoing::new(flock, to, detached, moving))
     }
 
     async fn require_movable(&self, tx: &Txn, flock: &Flock) -> Result<()> {
@@ -244,7 +235,8 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
         }
         Ok(abandoned)
     };
-    if (job.task.moving.is_some() || job.task.round == 0) && flocks.transact(give_up).await? {
+    let needs_no_leave = job.task.moving.is_some() || job.task.round == 0 || job.severed.is_some();
+    if needs_no_leave && flocks.transact(give_up).await? {
         return Ok(());
     }
     let letter = flocks.transact(|tx| async move {
@@ -258,9 +250,13 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
         .await
     });
     match exchange::send(flocks, &letter.await?, to).await {
-        // The job's runner hears the same report next, and acts on it.
-        Ok(Report { outcome: Some(outcome), .. }) => stop_offering(flocks, id, &outcome).await,
-        Ok(Report { closed: true, .. }) => Ok(()),
+        // A move's runner hears the same report next, and acts on it.
+        Ok(ref report) if report.part.is_some() => {
+            let record = |tx: Txn| async move {
+                exchange::end_copy(&tx, &flocks.name, &mut Job::load(&tx, id).await?, report).await
+            };
+            flocks.transact(record).await
+        }
         Ok(_) => Err(cannot_cancel(id, incoming::IN_USE)),
         // The data stays pinned until the destination is reached and says that it needs no more.
         Err(_) if flocks.transact(give_up).await? => Ok(()),
@@ -268,17 +264,4 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
             "job {id} has handed the flock over, and only site {to} knows whether it has taken it: {error}"
         ))),
     }
-}
-
-/// For a copy that its destination has ended. Between releases, an offer would never be answered.
-async fn stop_offering(flocks: &Flocks, id: &str, outcome: &Outcome) -> Result<()> {
-    let record = |tx: Txn| async move {
-        let mut job = Job::<Outgoing>::load(&tx, id).await?;
-        if job.task.moving.is_none() && job.outcome.is_none() {
-            job.task.ending.get_or_insert(outcome.clone());
-            job.save(&tx);
-        }
-        Ok(())
-    };
-    flocks.transact(record).await
 }

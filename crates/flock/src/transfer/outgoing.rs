@@ -17,12 +17,13 @@ use site::Pin;
 use tokio::time::timeout;
 
 use super::rounds::{self, Deadlines, SLOWED_TIME_MAX};
-use super::wire::{self, Report, Want};
+use super::wire::{Report, Want};
 use super::{exchange, live};
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
 use crate::records::{
-    Cargo, Flock, Halt, Job, Key, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Step,
+    Cargo, Flock, Halt, Job, Key, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Severed,
+    Step,
 };
 use crate::runner::Runner;
 use crate::{Description, Error, Result, When, memory, relief, vms};
@@ -43,7 +44,19 @@ const HEARD_AGE_MAX: Duration = Duration::from_secs(1);
 
 type Sent = Job<Outgoing>;
 
-pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
+pub async fn step(runner: &Runner, whole: &Job, job: &Outgoing) -> Result<()> {
+    let is_winding_up =
+        job.ending.is_some() && matches!(job.step, Step::Stopping | Step::Restarting);
+    if let Some(why) = whole.severed.as_ref().filter(|_| !is_winding_up) {
+        if whole.outcome.is_none() {
+            let end = |tx: Txn, job: Sent| async move {
+                abandon(&tx, &job.id, Outcome::Unknown(why.clone())).await.map(drop)
+            };
+            return runner.update(end).await;
+        } else if *why == Severed::Unpaired {
+            return runner.update(exchange::leave).await;
+        }
+    }
     let slowed = job.moving.as_ref().and_then(|moving| moving.slowed);
     let is_running = matches!(job.step, Step::Begin | Step::Sending | Step::Copying);
     let Some(slowed) = slowed.filter(|_| is_running && job.ending.is_none()) else {
@@ -91,11 +104,10 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
 }
 
 /// The first offer of a job that someone is waiting for. A destination may be there and yet put it
-/// off, as during an upgrade, so a letter that offers nothing then finds out.
+/// off, as while it has no host, so a letter that offers nothing then finds out.
 async fn offer(runner: &Runner) -> Result<()> {
     let Err(error) = Box::pin(exchange::talk(runner)).await else { return Ok(()) };
-    let is_put_off = error.is_transient()
-        && !wire::is_unanswered(&error)
+    let is_put_off = matches!(error, Error::Unavailable(_))
         && Box::pin(exchange::knock(runner, |job| job.detached = true)).await.is_ok();
     Err(if is_put_off || runner.stalled_for() <= OFFER_PATIENCE { error } else { error.given_up() })
 }
@@ -505,7 +517,8 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
     let mut job = Sent::load(tx, id).await?;
     let mut flock = job.find_flock(tx).await?;
     // A cancel waits for a halt that is under way. A failure has come out of one.
-    let is_halting = outcome == Outcome::Cancelled && job.locked && job.task.step == Step::Stopping;
+    let is_halting =
+        !matches!(outcome, Outcome::Failed(_)) && job.locked && job.task.step == Step::Stopping;
     if job.outcome.is_some() || !wind_up(tx, &mut job, flock.as_mut(), outcome).await? {
         return Ok(false);
     }
@@ -525,10 +538,9 @@ pub async fn wind_up(
     mut flock: Option<&mut Flock>,
     outcome: Outcome,
 ) -> Result<bool> {
-    if job.task.moving.as_mut().is_some_and(|moving| !moving.departure.keep()) {
+    if !job.give_up(outcome) {
         return Ok(false);
     }
-    let outcome = job.task.ending.get_or_insert(outcome).clone();
     let has_lock = flock.as_ref().is_some_and(|flock| flock.busy.as_ref() == Some(&job.id));
     if has_lock && job.task.step != Step::Begin {
         job.task.step = Step::Restarting;
@@ -542,7 +554,7 @@ pub async fn wind_up(
     if job.task.is_unoffered {
         tx.delete::<Pin>(&job.pin_key());
     }
-    job.conclude(outcome);
+    job.decide();
     job.set_lane(tx, None).await?;
     job.task.step = if job.task.round == 0 { Step::Parting } else { Step::Following };
     Ok(true)

@@ -17,7 +17,7 @@ use rpc::{Call, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, given_up, live, recheck, room};
+use super::{answer, estimate, live, recheck, room, word};
 use crate::canvass::Testimony;
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
@@ -26,7 +26,6 @@ use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
-const UNREACHABLE: &str = "is unreachable";
 
 /// For the trip there and back and the destination's transaction, on top of any waiting asked for.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,6 +50,9 @@ pub struct Letter {
     pub lineage: String,
     pub term: Term,
     pub body: Body,
+    /// For a [`Body::Job`], as of the transaction that wrote it. They travel beside the letter.
+    #[serde(skip)]
+    pub epochs: Option<Epochs>,
     /// For [`Body::Estimate`] of a move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<TrialMove>,
@@ -76,23 +78,13 @@ pub enum Body {
     /// Nothing but what any letter carries.
     Notice,
     Job(Box<JobLetter>),
-    /// The source has ended this job and will not ask about it again.
-    Part {
-        id: String,
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        outcome: Option<Outcome>,
-    },
     /// From the destination: is this job, whose offer may be old, still offered? `NotFound` says
     /// that the source will never speak of it again.
     Recheck {
         id: String,
     },
-    /// From the destination, which is about to commit this copy: has it been given up?
-    Ending {
-        id: String,
-    },
-    /// From the destination, which has committed this copy: how does it end?
-    Committed {
+    /// From the destination, with its report: how has this job ended, if it has?
+    Outcome {
         id: String,
         report: Box<Report>,
     },
@@ -130,9 +122,12 @@ pub struct JobLetter {
     /// Present for a live move: what its memory has cost so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,
-    /// Why the source withdraws. With none, the job was cancelled.
+    /// The destination has answered for this job before.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_heard: bool,
+    /// The source's word, once it has decided.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ending: Option<Outcome>,
+    pub outcome: Option<Outcome>,
 }
 
 /// What the destination waits for, briefly, before it answers. That saves a second round trip.
@@ -174,9 +169,9 @@ pub struct Answer {
     /// For [`Body::Berths`], by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, Name>,
-    /// For [`Body::Ending`] and [`Body::Committed`].
+    /// For [`Body::Outcome`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub ending: Option<Outcome>,
+    pub outcome: Option<Outcome>,
     /// For [`Body::Measure`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_bytes: Option<u64>,
@@ -203,7 +198,8 @@ pub struct Report {
     /// Only in answer to [`Want::Launched`].
     pub launched: Option<Vec<VmView>>,
     pub downtime_s: Option<f64>,
-    pub outcome: Option<Outcome>,
+    /// How the destination's part ended, once it has.
+    pub part: Option<Outcome>,
     /// The destination will ask for no more of the job's data.
     pub closed: bool,
     /// The round's snapshot is not listed there, though its data may all have arrived.
@@ -223,11 +219,19 @@ impl Letter {
             lineage: lineage.into(),
             term: term.clone(),
             body,
+            epochs: None,
             trial: None,
             plan: None,
             holds: None,
             route: None,
         }
+    }
+
+    /// A letter that has no say in where the flock lives.
+    pub fn with_no_term(flocks: &Flocks, flock: &Key, lineage: &str, body: Body) -> Self {
+        // No name sorts earlier, so this is news to no site.
+        let home = Name::new("0").expect("a valid name");
+        Self::new(flocks, flock, lineage, &Term { promotions: 0, moves: 0, home }, body)
     }
 
     /// Sends the letter once, and takes in the term that its answer carries.
@@ -250,19 +254,17 @@ impl Letter {
             Body::Admit(_) => ADMIT_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
             Body::Notice => CALL_TIMEOUT * self.route.iter().flatten().count() as u32,
-            Body::Part { .. }
-            | Body::Recheck { .. }
-            | Body::Ending { .. }
-            | Body::Committed { .. }
-            | Body::Measure(_) => Duration::ZERO,
+            Body::Recheck { .. } | Body::Outcome { .. } | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
         let deliver = async |epochs| flocks.ask(to, &Post(epochs, bytes.clone()), timeout).await;
         let mut reply = None;
-        if let Some(epochs) =
-            flocks.transact(|tx| async move { partner::address(&tx, to).await }).await?
-        {
+        let epochs = match self.body {
+            Body::Job(_) => self.epochs,
+            _ => flocks.transact(|tx| async move { partner::address(&tx, to).await }).await?,
+        };
+        if let Some(epochs) = epochs {
             reply = deliver(epochs).await?;
         }
         if reply.is_none() {
@@ -292,16 +294,11 @@ impl Letter {
 pub async fn unanswered(flocks: &Flocks, to: &Name, error: RpcError) -> Error {
     match flocks.catalog().get::<PairedSite>(to).await {
         Ok(None) => not_paired(to),
-        Ok(Some(_)) => Error::Unavailable(format!(
-            "site {to} {UNREACHABLE} ({error}); check the link and that site's link nodes"
+        Ok(Some(_)) => Error::Unreachable(format!(
+            "site {to} is unreachable ({error}); check the link and that site's link nodes"
         )),
         Err(error) => error.into(),
     }
-}
-
-/// Whether it is [`unanswered`], at this site or at one that had to call back.
-pub fn is_unanswered(error: &Error) -> bool {
-    error.to_string().contains(UNREACHABLE)
 }
 
 pub fn not_paired(site: &Name) -> Error {
@@ -314,7 +311,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 async fn open(flocks: Flocks, call: Call, Post(epochs, bytes): Post) -> Result<Option<Bytes>> {
-    let letter: Letter = decode(&bytes)?;
+    let letter = Letter { epochs: Some(epochs), ..decode(&bytes)? };
     require_sender(&flocks, &call, &letter.from).await?;
     let from = &letter.from;
     if !flocks.transact(|tx| async move { partner::admits(&tx, from, epochs).await }).await? {
@@ -349,13 +346,10 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
                 .await
                 .map(|hosts| answer.hosts = hosts)
         }
-        Body::Part { id, outcome } => answer::part(flocks, letter, id, outcome).await,
-        Body::Committed { id, report } => Box::pin(given_up::decide(flocks, letter, id, report))
-            .await
-            .map(|it| answer.ending = it),
         Body::Recheck { id } => recheck::answer(flocks, id).await,
-        Body::Ending { id } => {
-            given_up::answer(flocks, letter, id).await.map(|ending| answer.ending = ending)
+        Body::Outcome { id, report } => {
+            let outcome = Box::pin(word::answer(flocks, letter, id, report)).await?;
+            return Ok(Answer { outcome, ..answer });
         }
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await

@@ -27,11 +27,13 @@ pub struct Sites(pub Vec<Client>);
 fn freshness(job: &JobView, site: &str) -> impl Ord + use<> {
     let at_destination = job.to.as_deref() == Some(site);
     // Only the source knows how long the guests were down, and it has the last word on the rest.
-    (job.state.has_ended(), job.launched, at_destination != job.state.has_ended())
+    let (is_known, has_ended) = (job.state != JobState::Unknown, job.has_ended());
+    let is_decided = is_known && has_ended;
+    (is_decided, job.launched, is_known, has_ended, at_destination != is_decided)
 }
 
 fn has_reached(job: &JobView, until: Until) -> bool {
-    job.state.has_ended()
+    job.has_ended()
         || match until {
             Until::Offered => job.offered,
             Until::Launched => job.launched,
@@ -100,7 +102,7 @@ impl Sites {
             let query = format!("?until={}&wait_ms={}", word(until), wait.as_millis());
             // The next command may go to either site, so both should know that the job has ended.
             let grace = |job: &JobView| match () {
-                () if job.state.has_ended() => 2 * POLL,
+                () if job.has_ended() => 2 * POLL,
                 () if has_reached(job, until) => Duration::ZERO,
                 () => POLL / 20,
             };

@@ -1,0 +1,64 @@
+//! Ending the transfers with a site that was restored or unpaired.
+//!
+//! The transaction that learns of it only marks the jobs, which is enough for the [rules](super::outcome)
+//! to hold. Each job's runner then winds it up.
+
+use catalog::{CatalogError, Dump, Txn};
+use format::Name;
+use link::PairedSite;
+
+use super::word;
+use crate::Result;
+use crate::records::{Incoming, Job, Run, Severed, Task};
+use crate::runner::interrupt;
+
+/// The jobs that have work left, of every kind.
+pub async fn running(tx: &Txn) -> Result<Vec<Job>> {
+    let ids = Vec::from_iter(tx.list::<Run>("").await?.into_iter().map(|(id, _)| id));
+    Ok(tx.get_many::<Job>(&ids).await?.into_iter().flatten().collect())
+}
+
+/// Severs the transfers to and from `site`. One that a restored site has never answered has lost
+/// nothing, and goes on.
+pub async fn with_site(tx: &Txn, site: &Name, why: Severed) -> Result<()> {
+    for job in running(tx).await?.into_iter().filter(|job| job.task.partner() == Some(site)) {
+        let is_unheard = matches!(&job.task, Task::Send(task) if !task.was_heard());
+        if why == Severed::Unpaired || (job.severed.is_none() && !is_unheard) {
+            mark(tx, job, why.clone()).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Severs every transfer in a backup that is about to become the catalog of site `me`.
+pub fn in_backup(dump: &mut Dump, me: &Name) -> Result<(), CatalogError> {
+    for (id, _) in dump.list::<Run>()? {
+        if let Some(mut job) = dump.get::<Job>(&id)?.filter(|job| job.task.partner().is_some()) {
+            job.severed.get_or_insert(Severed::Restored(me.clone()));
+            dump.put(&id, &job);
+        }
+    }
+    Ok(())
+}
+
+/// For a backup's job whose pairing had been ended since. Returns whether it has severed the job.
+pub async fn if_unpaired(tx: &Txn, job: &Job) -> Result<bool> {
+    let partner = job.task.partner().filter(|_| job.severed != Some(Severed::Unpaired));
+    match partner {
+        Some(site) if tx.get::<PairedSite>(site).await?.is_none() => {
+            mark(tx, job.clone(), Severed::Unpaired).await.map(|()| true)
+        }
+        _ => Ok(false),
+    }
+}
+
+async fn mark(tx: &Txn, mut job: Job, why: Severed) -> Result<()> {
+    job.severed = Some(why);
+    job.save(tx);
+    interrupt(tx, &job.id).await
+}
+
+/// The destination's first step in a severed job.
+pub async fn wind_up(tx: Txn, job: Job<Incoming>) -> Result<()> {
+    word::record(&tx, &job, Job::wind_up).await
+}
