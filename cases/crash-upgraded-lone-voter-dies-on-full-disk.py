@@ -31,14 +31,14 @@ def unpack_onto(s, root):
     shutil.copy(stored / "config.toml", s.config)
     authority = shutil.copy(stored / "east-ca.pem", s.home)
 
-    # The stored certificate may have run out. OpenSSL certifies only a self-signed one.
+    # The stored certificate may have run out.
     key, certificate = stored / "key.pem", root / "node/cert.pem"
     key.write_text(
         json.loads((stored / "east.json").read_text())["tables"]["authority"]["site"]["key_pem"]
     )
-    sign = "openssl", "x509", "-in", certificate, "-out", certificate
-    shell(*sign, "-key", root / "node/key.pem")
-    shell(*sign, "-CA", authority, "-CAkey", key)
+    sign = "openssl", "x509", "-in", certificate, "-out", certificate, "-copy_extensions", "copy"
+    shell(*sign, "-x509toreq", "-key", root / "node/key.pem")
+    shell(*sign, "-req", "-CA", authority, "-CAkey", key)
 
 
 def trial(s, control):
