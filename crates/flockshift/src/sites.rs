@@ -15,6 +15,7 @@ use crate::status::describe_cap;
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
     Init(Box<node::cli::SiteInit>),
+    Recover(node::cli::Recover),
     Restore(node::cli::Restore),
     /// Make two sites trust each other. It needs an admin credential for both
     Pair {
@@ -75,6 +76,7 @@ impl SiteCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Init(command) => command.run(session.json()).await,
+            Self::Recover(command) => command.run(session.json()).await,
             Self::Restore(command) => command.run(session.json()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);
