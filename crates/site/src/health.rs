@@ -326,6 +326,12 @@ fn assess(
         problems.push(format!("some chunks may have fewer than {copies} copies; repair {repair}"));
     }
     let healthy = problems.is_empty();
+    problems.extend(reports.iter().filter(|(_, report)| report.has_gaps).map(|(name, _)| {
+        format!(
+            "{name}: a part of its log gives read errors, and may hold the only copy of a chunk; \
+             mend its disk, or have three runs of `gc` or a `node remove` find every chunk elsewhere"
+        )
+    }));
     let full = names(&described, |node| node.full);
     problems.extend(full.map(|names| tree::WriteError::Full(names).to_string()));
 

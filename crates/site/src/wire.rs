@@ -222,6 +222,8 @@ pub(crate) struct Report {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub full: bool,
+    /// A stretch of its log cannot be read.
+    pub has_gaps: bool,
     pub last_error: Option<String>,
 }
 

@@ -29,6 +29,8 @@ impl Limits {
 
         let tallies = state.writers.iter().filter(|_| !self.breaks(Break::SkipTallies));
         let transfers = state.writers.iter().filter(|writer| writer.kind == Kind::Transfer);
+        let are_held = transfers.clone().all(|it| it.is_held && it.floor == it.first_floor)
+            || self.breaks(Break::PassOverPagesOfAnOvertakenTransfer);
         let pins = tallies.filter_map(|writer| Some((writer.tally?, false)));
         let (mut whole, mut arriving) = (0, 0);
         for (top, is_arriving) in pins.chain(transfers.map(|_| (ROOT, true))).chain(state.pin) {
@@ -43,6 +45,8 @@ impl Limits {
                     state.cycle = None;
                     return Some(());
                 }
+                // The page is in an unread stretch, and the walk goes on without proof.
+                true if top == ROOT && self.hides && are_held => arriving |= 1 << top,
                 true => arriving |= marks,
                 _ if self.breaks(Break::MarkOnlyBelowSeals) && !state.sealed(top, 1) => {
                     whole |= 1 << top

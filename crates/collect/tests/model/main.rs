@@ -9,7 +9,8 @@
 //! is not sealed. Pins are deleted, holds are closed or overtaken under their owners, writes miss a
 //! node, cycles die or miss a node, sweeps run arbitrarily late, a disk is wiped or rolled back, and
 //! every copy of a chunk is lost. A node that catches up may be full for any length of time, and then
-//! copies stamps but only some chunks. A fold's page may be wrongly called absent.
+//! copies stamps but only some chunks. A fold's or a transfer's page may be out of reach,
+//! as on a node that is down or in an unread stretch.
 //! The catalog may be restored from a backup of the first state. The bounds and the choice of marks
 //! come from `collect::rules`.
 
@@ -46,6 +47,7 @@ enum Break {
     CommitDespiteALoss,
     LetKnownDamageExplainALoss,
     TakeAFoldForUnsent,
+    PassOverPagesOfAnOvertakenTransfer,
     KeepTheBackupsGeneration,
     RepairByMarksFromBeforeARestore,
 }
@@ -433,6 +435,7 @@ fn each_guard_is_needed() {
         (Break::CommitDespiteALoss, LOSING),
         (Break::LetKnownDamageExplainALoss, LOSING_TWICE),
         (Break::TakeAFoldForUnsent, HIDING),
+        (Break::PassOverPagesOfAnOvertakenTransfer, HIDING),
         (Break::KeepTheBackupsGeneration, Limits { writers: 2, ..RESTORING }),
         (Break::RepairByMarksFromBeforeARestore, RESTORING),
     ] {

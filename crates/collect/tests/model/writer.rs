@@ -31,7 +31,7 @@ enum Stage {
 pub struct Writer {
     pub kind: Kind,
     stage: Stage,
-    first_floor: u8,
+    pub first_floor: u8,
     pub floor: u8,
     /// Its hold has been neither closed nor overtaken.
     pub is_held: bool,

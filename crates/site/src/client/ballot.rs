@@ -260,9 +260,9 @@ impl Ballot {
 
     pub fn step(&self, goal: Goal) -> Step {
         use Goal::{Confirm, Count, Glance, Look, Probe, Read, Seal, Store};
-        use Vote::{Avoided, Down, Full, Late, No, Silent, Unasked, Unsure, Waiting, Yes};
+        use Vote::{Avoided, Down, Full, Late, Silent, Unasked, Waiting, Yes};
         let any = |vote| self.voters(vote).next().is_some();
-        let missed = any(No) || any(Unsure);
+        let missed = self.votes().any(|(_, vote)| vote.is_denial());
         // One copy is enough for a read, until a miss suggests that there may be none.
         let ask = |vote| {
             if goal.wants_bytes() && !missed { Step::AskOne(vote) } else { Step::AskAll(vote) }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use tree::Why;
 
 /// How often every node is asked. A copy can move to a node that has answered from one that has
-/// not, but only once while the layout stays the same.
-pub(crate) const ROUNDS: usize = 2;
+/// not. Under one layout it does so twice at most: to mend a stand-in's, and when that is handed over.
+pub(crate) const ROUNDS: usize = 3;
 
 /// What a node says of a chunk. Of its answers in several rounds, the greatest counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ enum Break {
     SettleDespiteAGap,
     SettleAmongOwners,
     AskOnlyWhomReadsAsk,
-    AskOnce,
+    AskOneRoundTooFew,
     PresumeUnsettled,
     TakeAnySettlementForTheSame,
     TakeTheWordOfTheFull,
@@ -105,7 +105,7 @@ impl Site {
 
     fn end(&self, state: &State) -> Option<Finding> {
         let Asking { began_with, words, answers, .. } = state.asking.as_ref()?;
-        let rounds = if self.keeps(Break::AskOnce) { ROUNDS } else { 1 };
+        let rounds = if self.keeps(Break::AskOneRoundTooFew) { ROUNDS } else { ROUNDS - 1 };
         let is_same = began_with.0 == state.settlement
             && (began_with.1 == state.starts || !self.keeps(Break::TakeAnySettlementForTheSame));
         (is_same && *answers == [rounds; NODES]).then_some(())?;
@@ -259,7 +259,7 @@ fn each_guard_is_needed() {
         SettleDespiteAGap,
         SettleAmongOwners,
         AskOnlyWhomReadsAsk,
-        AskOnce,
+        AskOneRoundTooFew,
         PresumeUnsettled,
         TakeAnySettlementForTheSame,
         TakeTheWordOfTheFull,

@@ -9,7 +9,6 @@ use store::Entry;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Service;
-use super::hand_over::UNREAD;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
@@ -382,10 +381,8 @@ impl Service {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.free_bytes,
             full: usage.full,
-            last_error: match self.store.has_gaps() {
-                true => Some(UNREAD.into()),
-                false => self.last_error.lock().clone(),
-            },
+            has_gaps: self.store.has_gaps(),
+            last_error: self.last_error.lock().clone(),
         }
     }
 }

@@ -20,9 +20,6 @@ use crate::wire::{List, Offer, OfferStamps};
 /// Partitions whose entries share offers.
 const PARTITIONS_AT_ONCE: usize = 128;
 
-pub(super) const UNREAD: &str = "a part of its log gives read errors, and may hold the only copy of a chunk; \
-    mend its disk, or have `gc` or `node remove` find every chunk elsewhere";
-
 /// For each stray partition that cannot be deleted yet, what was last offered and to whom.
 pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
 
@@ -51,8 +48,7 @@ impl Service {
         // An unread stretch may have a chunk of any partition. So a node that has left the layout is
         // done with none until it has recorded that it is empty.
         let is_out = layout.position(&self.me).is_none();
-        let may_hide_some = is_out && self.store.has_gaps();
-        let is_drained = is_out && !may_hide_some && self.store.usage().chunks == 0;
+        let is_drained = is_out && !self.store.has_gaps() && self.store.usage().chunks == 0;
         if is_drained {
             let note =
                 |tx| async move { leaving::note_drained(&tx, &self.me, layout.version).await };
@@ -115,7 +111,7 @@ impl Service {
             }
         }
         *self.offered.lock() = offers;
-        if may_hide_some { outcome.and(Err(UNREAD.into())) } else { outcome }
+        outcome
     }
 
     /// Returns once each holder that `is_up` has all that is here of these partitions.

@@ -1,0 +1,44 @@
+//! Removing storage nodes.
+
+use tree::ChunkSource;
+
+use super::*;
+use crate::testing::Options;
+use crate::{AdminError, Settings};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_given_up_is_removed_only_once_every_pinned_chunk_is_found_elsewhere() {
+    let mut cluster = impatient_cluster(4).await;
+    let (site, name, memory) = (cluster.site(), cluster.name(3), tree::Memory::default());
+    let data = chunks(1, 1).remove(0);
+    let root = tree::write_blob(&memory, data.bytes().clone()).await.unwrap();
+    let page = memory.get(&[root.top.unwrap().page]).await.unwrap();
+    let below = memory.get(&format::Page::decode(&page[0]).unwrap().children()).await.unwrap();
+    site.put(page, 1).await.unwrap();
+    // No other node knows of these, so none reports a loss.
+    let packed = Vec::from_iter(below.iter().map(|chunk| (chunk.id(), chunk.pack())));
+    cluster.node(3).storage.store().put(&packed, 1).unwrap();
+    site.catalog().put("kept", &crate::Pin { roots: vec![root], covered_by: None }).await.unwrap();
+    cluster.stop(3).await;
+    let is_replaced = |layout: &crate::Layout| !layout.is_moving() && layout.members.len() == 3;
+    eventually("it is replaced", async || is_replaced(&site.layout().await.unwrap())).await;
+
+    let removed = site.remove(&name, false, &[]).await;
+    assert!(matches!(removed, Err(AdminError::Refused(_))), "{removed:?}");
+    site.put(below, 1).await.unwrap();
+    site.remove(&name, false, &[]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_node_that_is_switched_off_holds_up_no_proof_and_no_other_drain() {
+    let mut cluster = Cluster::start(4).await;
+    let (site, absent) = (cluster.site(), ids(&chunks(2, 1)));
+    site.put(chunks(1, 50), 1).await.unwrap();
+    site.drain(&cluster.name(3)).await.unwrap();
+    cluster.settled().await;
+    cluster.stop(3).await;
+    seen_down(&cluster, &[3]).await;
+    assert!(!site.health().await.unwrap().rebalancing);
+    assert!(site.look_up(&absent).await.unwrap()[0].proof().is_some());
+    site.remove(&cluster.name(3), false, &[]).await.unwrap();
+}
