@@ -57,7 +57,8 @@ impl Record for Unsettled {
     const TABLE: &str = "unsettled";
 }
 
-/// Takes in that a member of the layout has started, or that the layout has changed.
+/// Takes in that a member of the layout has started, that the layout has changed, or that one rack has
+/// confirmed a page for a transfer.
 pub(crate) fn note(tx: &Txn) {
     tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false, full: Vec::new() });
 }

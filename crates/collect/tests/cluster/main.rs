@@ -1,6 +1,7 @@
 //! Collection on a whole site in this process.
 
 mod faults;
+mod gaps;
 mod load;
 mod promises;
 

@@ -29,8 +29,7 @@ impl Limits {
 
         let tallies = state.writers.iter().filter(|_| !self.breaks(Break::SkipTallies));
         let transfers = state.writers.iter().filter(|writer| writer.kind == Kind::Transfer);
-        let are_held = transfers.clone().all(|it| it.is_held && it.floor == it.first_floor)
-            || self.breaks(Break::PassOverPagesOfAnOvertakenTransfer);
+        let are_held = transfers.clone().all(|it| it.is_held && it.floor == it.first_floor);
         let pins = tallies.filter_map(|writer| Some((writer.tally?, false)));
         let (mut whole, mut arriving) = (0, 0);
         for (top, is_arriving) in pins.chain(transfers.map(|_| (ROOT, true))).chain(state.pin) {

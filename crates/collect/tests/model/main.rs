@@ -47,7 +47,6 @@ enum Break {
     CommitDespiteALoss,
     LetKnownDamageExplainALoss,
     TakeAFoldForUnsent,
-    PassOverPagesOfAnOvertakenTransfer,
     KeepTheBackupsGeneration,
     RepairByMarksFromBeforeARestore,
 }
@@ -435,7 +434,6 @@ fn each_guard_is_needed() {
         (Break::CommitDespiteALoss, LOSING),
         (Break::LetKnownDamageExplainALoss, LOSING_TWICE),
         (Break::TakeAFoldForUnsent, HIDING),
-        (Break::PassOverPagesOfAnOvertakenTransfer, HIDING),
         (Break::KeepTheBackupsGeneration, Limits { writers: 2, ..RESTORING }),
         (Break::RepairByMarksFromBeforeARestore, RESTORING),
     ] {

@@ -20,8 +20,13 @@ impl Cargo {
         to: &Name,
         round: u32,
         snapshot: Option<Label>,
-        description: Description,
+        mut description: Description,
     ) -> Result<(Self, Vec<Root>)> {
+        // A boot profile that is out of reach stays here, and the flock goes without it.
+        let damage = tx.get::<site::Damage>(&flock.key.path()).await?.unwrap_or_default();
+        for image in description.vms.iter_mut().flat_map(|vm| &mut vm.disks) {
+            image.profile.take_if(|profile| damage.roots.contains(profile));
+        }
         let origin = match &flock.origin {
             Some(origin) => Flock::find(tx, &flock.key.sibling(&origin.flock)).await?,
             None => None,

@@ -116,7 +116,8 @@ pub(super) struct Ballot {
     rack_mates: [Option<u16>; COPIES],
 }
 
-/// Whether these members alone could have told a transfer that the page is stored.
+/// Whether these members alone could have told a transfer that the page is stored, and have
+/// left the site settled.
 pub(crate) fn could_confirm_sent_page(
     layout: &Layout,
     page: Fingerprint,
@@ -208,6 +209,16 @@ impl Ballot {
                 *mate = stand_ins.iter().find(|&it| share_a_rack(owner, it)).map(|it| it as u16);
             }
         }
+    }
+
+    /// Whether it has a quorum but for [`Ballot::span_racks`], and no node in another rack can help.
+    pub fn is_confined_to_a_rack(&self) -> bool {
+        self.rack_mates != [None; COPIES]
+            && self
+                .votes()
+                .all(|(_, vote)| matches!(vote, Vote::Yes | Vote::Full) || vote.is_gone())
+            && !self.quorum(|vote| vote == Vote::Yes)
+            && Self { rack_mates: [None; COPIES], ..self.clone() }.quorum(|vote| vote == Vote::Yes)
     }
 
     /// Forgets the holders' denials, so that they are asked again.

@@ -183,3 +183,14 @@ fn a_quorum_that_spans_racks_is_left_with_any_rack_and_one_more_node_down() {
         assert_eq!(ballot.step(Goal::Store), Step::Done(Verdict::Yes));
     }
 }
+
+#[test]
+fn one_rack_of_a_small_site_confirms_a_page_only_when_no_other_can_help() {
+    let is_confined = |other_stand_in| {
+        let mut ballot = with_stand_ins(&[Yes, Failed, Failed], &[Yes, other_stand_in]);
+        ballot.span_racks(|a, b| a == b || [a.min(b), a.max(b)] == [0, 3]);
+        assert_eq!(ballot.step(Goal::Store) == Step::Done(Verdict::Yes), other_stand_in == Yes);
+        ballot.is_confined_to_a_rack()
+    };
+    assert_eq!([Yes, Late, Silent, Full].map(is_confined), [false, false, true, true]);
+}

@@ -279,8 +279,8 @@ impl Site {
 }
 
 pub(super) fn item(id: Fingerprint, question: Question) -> Item {
-    let unheard = Vec::new();
-    Item { id, question, verdict: None, verifies: true, packed: None, chunk: None, unheard }
+    let (verdict, packed, chunk, unheard, is_in_one_rack) = Default::default();
+    Item { id, question, verdict, verifies: true, packed, chunk, unheard, is_in_one_rack }
 }
 
 fn unavailable(error: WriteError) -> ReadError {

@@ -32,6 +32,8 @@ pub(super) struct Item {
     pub chunk: Option<Chunk>,
     /// The nodes that a read passed over when it presumed the chunk absent.
     pub unheard: Vec<(Name, Vote, Why)>,
+    /// Its quorum should have spanned racks, and could not.
+    pub is_in_one_rack: bool,
 }
 
 /// Settles every item, or fails once nothing has been settled for the site's patience.
@@ -52,7 +54,10 @@ pub(super) async fn settle(site: &Site, goal: Goal, items: &mut [Item]) -> Resul
         if Round::new(site, &view, version, goal, traffic, items, &mut deadline).run().await?
             == End::Settled
         {
-            return Ok(());
+            return match items.iter().any(|item| item.is_in_one_rack) {
+                true => Box::pin(unsettle(site)).await,
+                false => Ok(()),
+            };
         }
         if Instant::now() > deadline {
             return Err(WriteError::Unavailable(
@@ -62,6 +67,15 @@ pub(super) async fn settle(site: &Site, goal: Goal, items: &mut [Item]) -> Resul
         METRICS.rounds_repeated.inc();
         least_layout = site.version().layout;
     }
+}
+
+/// Keeps look-ups from passing over that rack, until its nodes have passed their copies on.
+async fn unsettle(site: &Site) -> Result<(), WriteError> {
+    let note = |tx| async move {
+        crate::unsettled::note(&tx);
+        Ok::<_, catalog::CatalogError>(())
+    };
+    site.catalog().transact(note).await.map_err(|error| WriteError::Unavailable(error.to_string()))
 }
 
 #[derive(PartialEq)]
@@ -203,6 +217,11 @@ impl<'a> Round<'a> {
             };
             let is_denied = self.goal.wants_bytes() && before.voters(Vote::No).next().is_some();
             match before.step(self.goal) {
+                _ if self.traffic.kind != Kind::Read && before.is_confined_to_a_rack() => {
+                    self.items[item].is_in_one_rack = true;
+                    self.items[item].verdict = Some(Verdict::Yes);
+                    self.open -= 1;
+                }
                 Step::AskAll(_) | Step::CallStandIns if self.site.hasty && is_denied => {
                     self.items[item].verdict = Some(Verdict::No);
                     self.open -= 1;

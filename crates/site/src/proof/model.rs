@@ -108,17 +108,16 @@ impl Site {
         let rounds = if self.keeps(Break::AskOneRoundTooFew) { ROUNDS } else { ROUNDS - 1 };
         let is_same = began_with.0 == state.settlement
             && (began_with.1 == state.starts || !self.keeps(Break::TakeAnySettlementForTheSame));
-        (is_same && *answers == [rounds; NODES]).then_some(())?;
+        (is_same && answers.iter().all(|&given| given >= rounds)).then_some(())?;
         let full = state.settlement.filter(|_| self.keeps(Break::TakeTheWordOfTheFull));
         let part = |node| match node {
             STAND_IN => Part::StandIn,
             FORMER => Part::Member,
             owner => Part::Owner { was_full: Some(owner) < full },
         };
-        let asked = if self.keeps(Break::AskOnlyWhomReadsAsk) { NODES } else { FORMER };
         let silent = words[..FORMER].iter().filter(|&&word| word == Word::Silent);
         let hearing = Hearing {
-            nodes: (0..asked).map(|node| (part(node), words[node])).collect(),
+            nodes: (0..NODES).map(|node| (part(node), words[node])).collect(),
             is_settled: state.settlement.is_some() || !self.keeps(Break::PresumeUnsettled),
             are_silent_too_few: silent.count() < crate::layout::QUORUM,
         };
@@ -130,10 +129,15 @@ impl Asking {
     fn hear(&mut self, node: usize, word: Word) -> Option<()> {
         let round = self.answers[node];
         (round < ROUNDS && self.answers.iter().all(|&other| other >= round)).then_some(())?;
-        (self.words[node], self.answers[node]) = (word.max(self.words[node]), round + 1);
-        // Once a node has shown its copy, nothing can be called absent.
-        let silent = self.words.iter().filter(|&&word| word == Word::Silent);
-        (silent.count() <= 2 && word != Word::Has).then_some(())
+        // Silence in a later round comes to the same as silence throughout.
+        self.answers[node] = match word {
+            Word::Silent => (round == 0).then_some(ROUNDS)?,
+            _ => round + 1,
+        };
+        self.words[node] = word.max(self.words[node]);
+        let unheard = self.words.iter().filter(|&&word| word >= Word::Silent);
+        // No later answer takes a greater word back.
+        (unheard.count() <= 2 && word <= Word::Silent).then_some(())
     }
 }
 
@@ -147,7 +151,10 @@ impl Model for Site {
             (state.nodes[a].copy, state.nodes[b].copy) = (Copy::Good, Copy::Good);
             state
         };
-        OWNERS.flat_map(|a| (a + 1..NODES).map(move |b| (a, b))).map(confirmed).collect()
+        // Owners differ only in that the first are the ones that may be full.
+        [(0, 1), (1, 2), (0, STAND_IN), (2, STAND_IN), (0, FORMER), (2, FORMER)]
+            .map(confirmed)
+            .into()
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -188,6 +195,9 @@ impl Model for Site {
                     answers: [0; NODES],
                     has_met_loss: false,
                 });
+            }
+            Action::Answer(FORMER) if !self.keeps(Break::AskOnlyWhomReadsAsk) => {
+                state.asking.as_mut()?.hear(FORMER, Word::NeverHad)?;
             }
             Action::Answer(at) => state.asking.as_mut()?.hear(at, self.word(last.nodes[at]))?,
             Action::StaySilent(at) => state.asking.as_mut()?.hear(at, Word::Silent)?,
@@ -248,6 +258,19 @@ fn no_chunk_that_a_disk_has_is_proven_absent() {
     let checker = Site(None).checker().threads(2).spawn_dfs().join();
     checker.assert_properties();
     println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn one_node_that_has_a_chunk_or_cannot_read_outweighs_all_denials() {
+    let owner = Part::Owner { was_full: false };
+    for part in [owner, Part::StandIn, Part::Member, Part::GivenUp, Part::Outsider] {
+        let finding = |word| {
+            let nodes = vec![(part, word), (owner, Word::NeverHad), (owner, Word::NeverHad)];
+            Hearing { nodes, is_settled: true, are_silent_too_few: true }.finding()
+        };
+        assert_eq!(finding(Word::Has), Finding::Present);
+        assert_eq!(finding(Word::CannotRead), Finding::Unknown(vec![(0, tree::Why::ReadErrors)]));
+    }
 }
 
 #[test]

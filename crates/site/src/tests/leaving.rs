@@ -8,7 +8,9 @@ use crate::{AdminError, Settings};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_was_given_up_is_removed_only_once_every_pinned_chunk_is_found_elsewhere() {
-    let mut cluster = impatient_cluster(4).await;
+    let settings =
+        Settings { replace_after: Duration::from_secs(1), ..Options::default().settings };
+    let mut cluster = Cluster::with_options(4, Options { settings, ..Options::default() }).await;
     let (site, name, memory) = (cluster.site(), cluster.name(3), tree::Memory::default());
     let data = chunks(1, 1).remove(0);
     let root = tree::write_blob(&memory, data.bytes().clone()).await.unwrap();
@@ -37,7 +39,7 @@ async fn a_drained_node_that_is_switched_off_holds_up_no_proof_and_no_other_drai
     site.drain(&cluster.name(3)).await.unwrap();
     cluster.settled().await;
     cluster.stop(3).await;
-    seen_down(&cluster, &[3]).await;
+    eventually("it counts as down", async || !site.members().is_up(&cluster.name(3))).await;
     assert!(!site.health().await.unwrap().rebalancing);
     assert!(site.look_up(&absent).await.unwrap()[0].proof().is_some());
     site.remove(&cluster.name(3), false, &[]).await.unwrap();

@@ -4,6 +4,7 @@ mod claims;
 mod data_path;
 mod faults;
 mod formats;
+mod leaving;
 mod load;
 mod membership;
 mod stand_ins;
