@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With one rack down, collection goes on beside a stalled copy also if the other racks have only one node each.
 
 With --two-racks there is one other rack, of two nodes."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 # Takes 3 minutes
 """With one node down, collection works beside a stalled copy, also if two others have been full since a restart. Needs root.
 

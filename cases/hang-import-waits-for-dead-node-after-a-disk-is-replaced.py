@@ -1,4 +1,3 @@
-# Expected to fail
 """In a site of three storage nodes with one dead, imports and arriving copies go on after another gets a new disk and is refilled."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 # Takes 2 minutes
 """A flock whose guest wrote part of a lost block can be stopped and restored, also while a node that never had the chunk is down.
 

@@ -1,4 +1,3 @@
-# Expected to fail
 """`drain --wait` goes on waiting for an unread stretch with a snapshot's only copy, also if that node restarts meanwhile.
 
 In the control it does not restart."""

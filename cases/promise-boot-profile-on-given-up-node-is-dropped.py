@@ -1,4 +1,3 @@
-# Expected to fail
 """A snapshot has its boot profile again once a given-up node returns with the only good copy.
 
 Needs cc. In the control the node is down only for a moment."""

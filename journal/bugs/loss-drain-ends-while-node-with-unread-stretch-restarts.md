@@ -1,9 +1,7 @@
-# A drain ends if its node restarts with a stretch of its log unread
+# A drain ended while its node restarted
 
-**Open.** Found by a tester, a model. It is what [a fix](loss-drain-leaves-unreplayed-stretch-behind.md) leaves. A plain `node remove` then loses a chunk of which that stretch had the only copy.
+**Cause.** A drain ended when no node reported work, which a silent node never does. `remove` then took an empty index for an empty disk.
 
-**Cause.** `drain --wait` goes by the nodes that answer, and `node remove` does not check for such a stretch.
+**Fix.** A drain ends on the node's own record, which it writes only with no chunk and no unread stretch. Without it, `remove` must find every pinned chunk elsewhere. [Proof of absence](../proof-of-absence.md) has the design.
 
-**No further fix was tried.** `remove` could refuse while the node reports partitions to hand over.
-
-**Test.** The case of this name.
+**Test.** `cases/loss-drain-ends-while-node-with-unread-stretch-restarts.py`.
