@@ -21,6 +21,7 @@ def describe(status):
 
 def trial(sites, control):
     sites.found("east", "e1", "catalog,link")
+    sites.seat_catalog_apart("east")
     for number in range(1, 6):
         sites.join("east", f"s{number}", "storage", more=["--capacity", "96MiB"])
     sites.settle("east")

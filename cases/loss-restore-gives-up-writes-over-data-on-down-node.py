@@ -20,6 +20,7 @@ def trial(s, control):
         return Disk(*uris(s.run("launch", "east:f", "--disks-only")).values(), timeout=40)
 
     s.site("east", {"e": "catalog,link,host", "s1": "storage", "s2": "storage", "s3": "storage"})
+    s.seat_catalog_apart("east")
     s.load("east", "f", {"vm": os.urandom(2 << 20)}, "old")
     s.settle("east")
     s.stop("s3")

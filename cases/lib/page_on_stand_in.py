@@ -25,6 +25,7 @@ def begin_copy(s, late, late_options=(), command=COPY):
     pair = ["a1", "a2"]
     s.site("east", {"e": "catalog,link,storage"})
     s.found("west", "w", "catalog,link,host" if "move" in command else "catalog,link")
+    s.seat_catalog_apart("west")
     for name in pair + late:
         s.join(
             "west",

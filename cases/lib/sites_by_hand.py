@@ -19,6 +19,7 @@ from verdict import (
     Refused,
     SetUpFailed,
     conclude,
+    need,
     until,
 )
 
@@ -96,14 +97,29 @@ class Sites:
     def token(self, site: str) -> str:
         return self.run("node", "token", site)["token"]
 
-    def site(self, site: str, nodes: dict[str, str]) -> None:
+    def site(self, site: str, nodes: dict[str, str], apart: bool = False) -> None:
         """Founds the site on the first node, joins the rest, lists every link node, and waits."""
         (first, roles), *rest = nodes.items()
         self.found(site, first, roles)
         for name, roles in rest:
             self.join(site, name, roles)
+        if apart:
+            self.seat_catalog_apart(site)
         self.list_urls(site)
         self.settle(site)
+
+    def seat_catalog_apart(self, site: str) -> None:
+        """Fills all five seats with catalog nodes, so that any storage nodes can be stopped."""
+
+        def seated():
+            own = {name: it for name, it in self.nodes.items() if it["site"] == site}
+            return sorted(name for name, it in own.items() if "catalog" in it["roles"])
+
+        first = seated()[0]
+        for number in range(len(seated()), 5):
+            name = f"{site}-voter{number}"
+            self.join(site, name, "catalog", more=["--rack", name])
+        need(lambda: self.voters(first) == seated(), 60, "the catalog nodes to be seated")
 
     def found_pair(self) -> None:
         """Founds east on e1 and west on w1, each with every role, and pairs them."""

@@ -149,9 +149,10 @@ async def two_down(client: Client, cluster: Processes, site: str) -> None:
     guest.start(0.01)
     pairs = itertools.permutations(cluster.nodes(site, "storage"), 2)
     # Most voters must stay up.
-    spare = 2 if len(cluster.nodes(site, "catalog")) >= 5 else 1
+    status = await client.succeed("status", site)
+    voters = {node["name"] for node in status["nodes"] if node["votes"]}
     two = client.random.choice(
-        [list(p) for p in pairs if sum("catalog" in n.roles for n in p) <= spare]
+        [list(p) for p in pairs if 2 * sum(n.name in voters for n in p) < len(voters)]
     )
     rest = [node for node in cluster.nodes(site, "storage") if node not in two]
     await client.succeed("node", "maintenance", site, two[0].name, "on")

@@ -63,7 +63,7 @@ impl Trouble {
     async fn victim(self, lab: &Lab, site: Side) -> anyhow::Result<String> {
         match (self, site) {
             (Self::KillLeader, _) => {
-                gauges::highest(lab, site, Role::Catalog, "catalog_leading").await
+                gauges::highest(lab, site, Role::Storage, "catalog_leading").await
             }
             (Self::KillLink, Side::East) => {
                 gauges::highest(lab, site, Role::Link, "link_sent_bytes").await
