@@ -1,4 +1,3 @@
-# Expected to fail
 """A site that is rebuilt with a right clock serves, or the rebuild is refused, though its last restore had a clock an hour ahead.
 
 In the control that clock was right too."""

@@ -1,4 +1,4 @@
-//! Times five voters under a crowd of nodes, all in this process: `load [NODES]`.
+//! Times five voters under a crowd of nodes, all in this process: `load [NODES [STORAGE NODES]]`.
 
 use std::time::{Duration, Instant};
 
@@ -49,7 +49,9 @@ fn cpu() -> Duration {
 
 #[tokio::main]
 async fn main() {
-    let nodes: usize = std::env::args().nth(1).map_or(500, |nodes| nodes.parse().unwrap());
+    let count =
+        |at, usual| std::env::args().nth(at).map_or(usual, |it| it.parse::<usize>().unwrap());
+    let (nodes, stores, home) = (count(1, 500), count(2, 300), tempfile::tempdir().unwrap());
     let log = tracing_subscriber::EnvFilter::from_default_env();
     tracing_subscriber::fmt().with_env_filter(log).init();
     let mut cluster = Cluster::start(5).await;
@@ -58,9 +60,12 @@ async fn main() {
 
     let started = Instant::now();
     let join = async |host: usize| {
-        let (endpoint, _, peer) = cluster.listen(&format!("host{host}")).await;
+        let (endpoint, router, peer) = cluster.listen(&format!("host{host}")).await;
         let catalog = Catalog::connect(endpoint, cluster.seeds());
-        catalog.put(&peer.name, &Node::new(peer.clone(), [Role::Host])).await.unwrap();
+        let roles = [Role::Host].into_iter().chain((host < stores).then_some(Role::Storage));
+        catalog.put(&peer.name, &Node::new(peer.clone(), roles)).await.unwrap();
+        let dir = tempfile::tempdir_in(&home).unwrap().keep();
+        catalog.witness(&dir, peer.clone(), &router, CancellationToken::new()).unwrap();
         catalog.heartbeat(peer.name, CancellationToken::new());
         catalog.mirror::<Vm>(&format!("host{host}/")).await
     };

@@ -20,13 +20,13 @@ use crate::{CatalogError, Record};
 pub struct Dump {
     format: Format,
     revision: u64,
-    /// When it was taken, by [`clock_us`]. Earlier releases do not say.
+    /// When it was taken, for the operator to read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) taken_us: Option<u64>,
+    taken_us: Option<u64>,
     tables: BTreeMap<String, BTreeMap<String, Value>>,
 }
 
-pub(crate) fn clock_us() -> u64 {
+fn clock_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 

@@ -5,6 +5,7 @@
 
 mod client;
 mod dump;
+mod epoch;
 mod node;
 mod protocol;
 pub mod reach;
@@ -15,6 +16,9 @@ pub mod testing;
 
 pub use client::{Catalog, Changed, Mirror, Txn, provided};
 pub use dump::Dump;
+pub use epoch::{
+    EpochError, Taken, Takeover, can_serve_without, finish_restore, forget_epochs, take_epoch,
+};
 pub use node::{Members, Node, NodeState, Role};
 pub use protocol::CHANGE_BYTES_MAX;
 pub use record::{CatalogError, Epoch, Record, Restored};

@@ -15,7 +15,7 @@ pub enum CatalogError {
     /// Nothing was changed, so trying again is safe.
     #[error(
         "the catalog did not answer; \
-         check that most catalog nodes are running and reachable, then try again"
+         check that most catalog nodes and most storage nodes are running and reachable, then try again"
     )]
     Unavailable,
     /// The transaction may have been applied, or may still be, but at most once.

@@ -29,7 +29,6 @@ const SPARES: &str = "catalog-spares.json";
 const MARK: &str = "catalog-mark";
 const TOKENS: &str = "revoked-credentials.json";
 const WITHDRAWALS: &str = "withdrawals.json";
-const RESTORED: &str = "restored.json";
 const PLACE: &str = "place.json";
 
 #[derive(Debug, Clone)]
@@ -38,6 +37,10 @@ pub struct Folder(PathBuf);
 impl Folder {
     pub fn new(path: impl Into<PathBuf>) -> Self {
         Self(path.into())
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.0
     }
 
     /// `None` until `site init` or `node join` has finished here.
@@ -117,15 +120,6 @@ impl Folder {
         self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
     }
 
-    /// The first term of the latest restored catalog that this node has heard of, or 0.
-    pub(crate) fn restored(&self) -> anyhow::Result<u64> {
-        self.json_or_default(RESTORED)
-    }
-
-    pub(crate) fn save_restored(&self, term: u64) -> anyhow::Result<()> {
-        self.update(RESTORED, |known| *known = term)
-    }
-
     /// The keys of every credential that this node has seen revoked.
     pub(crate) fn revoked_credentials(&self) -> anyhow::Result<BTreeSet<String>> {
         self.json_or_default(TOKENS)
@@ -185,7 +179,7 @@ impl Folder {
         if self.read(AUTHORITY)?.is_some_and(|earlier| earlier != ca_pem) {
             // What the node remembers is of another site.
             write(&self.catalog_mark(), "")?;
-            self.save_restored(0)?;
+            catalog::forget_epochs(&self.0)?;
             self.save_json(PAIRED, &BTreeSet::<Name>::new())?;
             self.save_json(WITHDRAWALS, &BTreeMap::<String, Withdrawal>::new())?;
         }

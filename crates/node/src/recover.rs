@@ -46,8 +46,11 @@ pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<R
     );
     let logs = Logs::new(folder, &settings, &endpoint, &Dump::new(), stopped.is_some())?;
     let survey = logs.survey(lost).await?;
-    let plan = survey.plan(lost, true)?;
+    let mut plan = survey.plan(lost, true)?;
     let records = survey.records().await?;
+    if !catalog::can_serve_without(&records, lost)? {
+        plan = survey.plan(lost, false)?;
+    }
     let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
     let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
     if let Some(name) = lost.iter().find(|name| !is_known(name)) {
@@ -59,7 +62,9 @@ pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<R
     let (survey, token) = match plan {
         Plan::Elect if stopped.is_some() => survey.give_up(lost).await.map(|()| (survey, None))?,
         Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| (survey, None))?,
-        Plan::NewEpoch => begin_epoch(folder, &settings, &logs, (survey, records), lost).await?,
+        Plan::NewEpoch => {
+            begin_epoch(folder, &settings, &endpoint, &logs, (survey, records), lost).await?
+        }
     };
     let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
     if has_new_roles {
@@ -101,6 +106,7 @@ async fn elect(
 async fn begin_epoch(
     folder: &Folder,
     settings: &Settings,
+    endpoint: &Endpoint,
     logs: &Logs,
     (before, mut records): (Survey, Dump),
     lost: &BTreeSet<Name>,
@@ -111,6 +117,8 @@ async fn begin_epoch(
         "this node cannot vote in the catalog that is left; run `site recover` on {}",
         listed(before.best().map(|(name, _)| name))
     );
+    let taken =
+        restore::take_epoch(folder, settings, endpoint, (&before, &records), lost, false).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(lost).await?;
     survey.plan(lost, false)?;
@@ -119,7 +127,7 @@ async fn begin_epoch(
     }
     let (key, entry) = audit_entry("site recover", lost, false);
     records.put(&key, &entry);
-    let done = restore::rebuild(folder, settings, logs, records, Listing::CatalogNode)?;
+    let done = restore::rebuild(folder, settings, logs, records, Listing::CatalogNode, taken)?;
     folder.save_seeds(&[settings.peer()])?;
     Ok((survey, done.token))
 }

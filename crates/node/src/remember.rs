@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use api::Credential;
 use catalog::{Catalog, CatalogError, Node, Restored, Txn};
-use disk::journal::Journals;
 use format::Name;
 use rpc::Peer;
 
@@ -15,7 +14,6 @@ use crate::revoke::Refused;
 
 pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_restores(folder.clone(), catalog.clone()));
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
     tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
     tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
@@ -35,25 +33,6 @@ async fn remember_voters(folder: Folder, catalog: Catalog) {
             return;
         }
     }
-}
-
-/// Or else the node would follow the voters of before, if they came up first after a restart.
-async fn remember_restores(folder: Folder, catalog: Catalog) {
-    let mut latest = catalog.latest_restore();
-    loop {
-        if !save_restore(&folder, &catalog) {
-            tokio::time::sleep(Duration::from_secs(5)).await;
-        } else if latest.changed().await.is_err() {
-            return;
-        }
-    }
-}
-
-/// Returns whether it worked. A node whose disk is full must go on, since making room takes the catalog.
-fn save_restore(folder: &Folder, catalog: &Catalog) -> bool {
-    let latest = *catalog.latest_restore().borrow();
-    let saved = folder.save_restored(latest);
-    saved.inspect_err(|error| tracing::warn!("cannot record the last restore: {error:#}")).is_ok()
 }
 
 /// A backup from before a pairing cannot say where its flocks may have gone, so each node keeps
@@ -120,15 +99,11 @@ async fn remember_withdrawals(folder: Folder, catalog: Catalog) {
 }
 
 /// Tells each restored catalog what this node has kept, whether or not the backup lists the node.
-pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals: Option<Journals>) {
+pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name) {
     let mut restores = catalog.mirror::<Restored>("").await;
     let recall = async || {
         if flock::ForgottenSite::has_heard(&catalog, &me).await? {
             return anyhow::Ok(());
-        }
-        // The backup cannot fence a host that writes to a segment which it does not list.
-        if let Some(journals) = journals.clone() {
-            rpc::spawn_blocking(move || journals.close_all()).await?;
         }
         let (refused, credentials) = (folder.refused()?, folder.revoked_credentials()?);
         let own = Enrolment { public_pem: folder.key()?.public_pem };
@@ -146,9 +121,10 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
     };
     loop {
         let last = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
+        // This closes the journals of before. It comes first, since the report lets flocks be written again.
         catalog.note_restore(last.unwrap_or(0));
-        // Before the report, which lets flocks be written again.
-        save_restore(&folder, &catalog);
+        // A node whose disk is full must go on, since making room takes the catalog.
+        catalog.store_latest_restore().await;
         if last.is_some()
             && let Err(error) = recall().await
         {

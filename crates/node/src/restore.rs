@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
-use catalog::{Dump, Node, Role};
+use catalog::{Dump, Node, Role, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
 use jiff::Timestamp;
@@ -41,6 +41,8 @@ pub struct Restoration {
     pub dropped: Option<Dropped>,
     /// The voters whose logs could not be read. What only they hold is dropped too.
     pub unread: Vec<Name>,
+    /// The restore takes effect only once enough of these storage nodes run.
+    pub awaited: Vec<Name>,
     /// Those that work again, as `NAME` or `PROJECT/NAME`.
     pub credentials: Vec<String>,
     /// The networks that projects may use again, as `NETWORK/PROJECT`.
@@ -104,12 +106,15 @@ pub(crate) async fn pass_over_logs(
     if !losses.force {
         Dropped::require_none(&backup, &survey).await?;
     }
+    // A new folder could not tell a later restore from the site's earlier ones.
+    let may_wait = folder.settings()?.is_some();
+    let taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, may_wait).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
     let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
-    Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing)? })
+    Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing, taken)? })
 }
 
 /// What a backup says of the node that restores it.
@@ -168,6 +173,24 @@ pub(crate) fn enrol(folder: &Folder, dump: &mut Dump, mut node: Node) -> anyhow:
     Ok(())
 }
 
+/// Fences every catalog that the site has had.
+pub(crate) async fn take_epoch(
+    folder: &Folder,
+    settings: &Settings,
+    endpoint: &Endpoint,
+    (survey, records): (&Survey, &Dump),
+    lost: &BTreeSet<Name>,
+    may_wait: bool,
+) -> anyhow::Result<Taken> {
+    // Stamps start from an epoch too, and outlast every other record of it.
+    let stores = data::store_dirs(settings);
+    let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
+    let used = stamps.chain(survey.best().map(|(_, revision)| revision));
+    let above = used.fold(collect::stamp_ahead_of(records)?, u64::max);
+    let takeover = Takeover { lost: lost.clone(), above, may_wait };
+    Ok(catalog::take_epoch(endpoint, folder.path(), records, takeover).await?)
+}
+
 /// Creates the catalog in the node's data folder.
 pub(crate) fn rebuild(
     folder: &Folder,
@@ -175,6 +198,7 @@ pub(crate) fn rebuild(
     logs: &Logs,
     mut dump: Dump,
     listing: Listing,
+    Taken { epoch, awaited }: Taken,
 ) -> anyhow::Result<Restoration> {
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
@@ -182,19 +206,22 @@ pub(crate) fn rebuild(
     let (credentials, token) = revoke_again(folder, &mut dump, listing != Listing::CatalogNode)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
-    // Stamps start from a restore's number too, and outlast every other record of it.
-    let stores = data::store_dirs(settings);
-    let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
-    let last_restore =
-        stamps.fold(folder.restored()?.max(collect::stamp_ahead_of(&dump)?), u64::max);
     let adjust = |dump: &mut Dump, floor| {
         site::after_restore(dump, floor)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
     };
-    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, last_restore, adjust))?;
-    Ok(Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() })
+    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, epoch, adjust))?;
+    Ok(Restoration {
+        records,
+        awaited,
+        credentials,
+        grants,
+        paired_sites,
+        token,
+        ..Restoration::default()
+    })
 }
 
 fn paired_sites(dump: &Dump) -> anyhow::Result<Vec<Name>> {

@@ -80,13 +80,13 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let (identity, seeds, refused) = (endpoint.identity(), folder.seeds()?, folder.refused()?);
     let router = Router::new();
     endpoint.set_revoked(refused.here);
+    catalog::finish_restore(&endpoint, folder.path()).await?;
     let stop = CancellationToken::new();
     // The host agent must not take the connections that an exit drops for clients that have left.
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
-    catalog.note_restore(folder.restored()?);
-    catalog.tell_who_leads(&router);
+    catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
     // The voters may all have moved since the catalog last met, this node among them.
     let known = seeds.iter().cloned().chain(folder.spares()?);
@@ -104,10 +104,9 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let mut node = Node { settings, site, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
-    let storage = node.settings.has(Role::Storage).then(|| node.start_storage());
-    let (disks, journals) = storage.transpose()?.unzip();
+    let disks = node.settings.has(Role::Storage).then(|| node.start_storage()).transpose()?;
     let me = node.settings.name.clone();
-    tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, journals));
+    tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me));
     // Only for tests: see `Tuning::TIGHT`.
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
     let link =
@@ -218,7 +217,7 @@ impl Node {
         tasks
     }
 
-    fn start_storage(&self) -> anyhow::Result<(fitness::Disks, disk::journal::Journals)> {
+    fn start_storage(&self) -> anyhow::Result<fitness::Disks> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -227,13 +226,12 @@ impl Node {
             Store::open_across(&data::store_dirs(settings), options)
         })?;
         let journals = dir.join("journal");
-        let journals =
-            disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
-                .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
+            .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
         let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
-        Ok((fitness::Disks { store, folders }, journals))
+        Ok(fitness::Disks { store, folders })
     }
 
     /// Returns the endpoint for other sites.

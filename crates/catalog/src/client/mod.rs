@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use futures::{Stream, TryStreamExt};
-use rpc::{Endpoint, Peer};
+use rpc::{Endpoint, Method, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -24,7 +24,8 @@ pub use self::mirror::Mirror;
 pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
-use crate::protocol::Commit;
+use crate::epoch::witness::Witness;
+use crate::protocol::{Commit, NotLeader};
 use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
@@ -38,12 +39,14 @@ const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
 pub struct Catalog {
     route: Arc<Route>,
     members: Arc<OnceLock<watch::Receiver<Arc<Members>>>>,
+    pub(crate) witness: Arc<OnceLock<Witness>>,
 }
 
 impl Catalog {
     /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
     pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
-        Self { route: Arc::new(Route::new(endpoint, seeds)), members: Arc::default() }
+        let route = Arc::new(Route::new(endpoint, seeds));
+        Self { route, members: Arc::default(), witness: Arc::default() }
     }
 
     /// Also looks for the leader on these catalog nodes, until the catalog has listed its own. A
@@ -57,6 +60,23 @@ impl Catalog {
     pub(crate) fn seeded(self, seed: u64) -> Self {
         *self.route.rng.lock() = rand::SeedableRng::seed_from_u64(seed);
         self
+    }
+
+    pub(crate) fn random(&self) -> u128 {
+        self.route.random()
+    }
+
+    /// Sends `request` to the leader, and again to each successor. Never returns.
+    pub(crate) async fn tell_each_leader(
+        &self,
+        request: impl Method<Reply = Result<(), NotLeader>>,
+    ) {
+        loop {
+            let leader = self.route.current().await;
+            if self.route.call(&request).await.is_ok() {
+                self.route.changed_from(Some(&leader)).await;
+            }
+        }
     }
 
     pub fn endpoint(&self) -> &Endpoint {

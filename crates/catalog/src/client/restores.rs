@@ -17,8 +17,7 @@ use crate::protocol::{Following, SEEK_PERIOD};
 use crate::{Members, Node, Restored, Role};
 
 impl Catalog {
-    /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0. Save
-    /// each new value outside the data folder, and pass it to [`Self::note_restore`] at the next start.
+    /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0.
     pub fn latest_restore(&self) -> watch::Receiver<u64> {
         self.route.restore.subscribe()
     }
@@ -29,7 +28,7 @@ impl Catalog {
     }
 
     /// Tells nodes that ask which leader this client follows, and the latest restore that it knows of.
-    pub fn tell_who_leads(&self, router: &Router) {
+    pub(crate) fn tell_who_leads(&self, router: &Router) {
         router.handle_with(&self.route, |route, _, Following| async move {
             (route.sighting(), *route.restore.borrow())
         });

@@ -14,8 +14,7 @@ use super::disk::{self, Contents, DiskError, Head, Image, Update};
 use super::file::{self, DatabaseFile, Reserve};
 use super::records::{Fates, Stored};
 use super::types::{LogId, Membership, Vote, id_of};
-use crate::dump::clock_us;
-use crate::{CatalogError, Dump, Restored};
+use crate::{CatalogError, Dump, Epoch, Restored};
 
 const DATABASE: &str = "catalog.redb";
 /// A file that this node has done without, because it was damaged or stayed unreadable.
@@ -39,10 +38,6 @@ pub enum StartError {
     Unreadable { dir: PathBuf, cause: String },
     #[error("cannot use the catalog in {dir}: {cause}")]
     Storage { dir: PathBuf, cause: String },
-    #[error(
-        "this machine's clock is behind the backup's last restore; set the clock and try again"
-    )]
-    ClockBehind,
     #[error(transparent)]
     Backup(#[from] CatalogError),
 }
@@ -59,49 +54,20 @@ pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), Star
 /// Creates a catalog in `data_dir` from a backup, with `first` as its only voter. Start it with
 /// only itself as a seed; the other catalog nodes then rejoin, whatever their folders hold.
 ///
-/// `adjust` gets the records and a number above every counter that the lost catalog gave out.
-///
-/// That number is the time in microseconds, which no counter outruns. The new catalog's term and
-/// revision start from it too, so it overrules whatever is left of the old one, and transactions
-/// and mirrors that began there start again. If the clock is behind `last_restore`, which is a
-/// [`crate::Catalog::latest_restore`], or behind the backup's own last restore, it waits for up to a minute.
-/// If that would not do, the number is far above that restore's instead.
+/// The epoch is from [`crate::take_epoch`], and so is above every counter that the lost catalog gave
+/// out. `adjust` gets it with the records. The new catalog's term and revision start from it too, so it
+/// overrules whatever is left of the old one, and transactions and mirrors that began there start again.
 pub fn restore(
     data_dir: &Path,
     first: Peer,
     mut backup: Dump,
-    last_restore: u64,
+    Epoch(floor): Epoch,
     adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
 ) -> Result<(), StartError> {
-    let in_backup = backup.get::<Restored>(Restored::KEY)?.map_or(0, |it| it.number_floor);
-    let last_restore = last_restore.max(in_backup);
-    // The revision is ahead of a right clock too, if that of the backup's last restore was.
-    if clock_us() <= backup.taken_us.unwrap_or(u64::MAX).min(backup.revision()) {
-        return Err(StartError::ClockBehind);
-    }
-    wait_if_soon_past(last_restore);
-    let now = clock_us();
-    // The time in milliseconds is more than a counter gains in years, and still orders two restores.
-    let floor = if now > last_restore { now } else { last_restore + now / 1000 };
-    if floor <= backup.revision() {
-        return Err(StartError::ClockBehind);
-    }
     backup.put(Restored::KEY, &Restored { number_floor: floor });
     adjust(&mut backup, floor)?;
     let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));
     create(data_dir, updates)
-}
-
-/// Counters that are ahead of the clock overrule each later restore that does not know of them.
-fn wait_if_soon_past(last_restore: u64) {
-    const WAIT_MAX: Duration = Duration::from_secs(60);
-    /// Voters tell a restore from an election by a term that has gained over a second.
-    const MARGIN_US: u64 = 2_000_000;
-    let wait_us = last_restore.saturating_add(MARGIN_US).saturating_sub(clock_us());
-    let wait = Duration::from_micros(wait_us);
-    if wait <= WAIT_MAX {
-        std::thread::sleep(wait);
-    }
 }
 
 /// A checkpoint at term and revision `start`, as if all that came before had been purged.

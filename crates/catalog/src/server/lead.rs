@@ -13,7 +13,7 @@ use super::Voter;
 use super::presence::TICK;
 use super::roster::{Candidate, Health, Roster, Step};
 use super::types::{Id, Types, id_of};
-use crate::protocol::{HEARTBEAT_PERIOD, NotLeader};
+use crate::protocol::{Ballot, HEARTBEAT_PERIOD, NotLeader};
 use crate::record::{decode, path};
 use crate::{Node, NodeState, Role, reach};
 
@@ -68,7 +68,8 @@ impl Voter {
                     biased;
                     () = self.deposed(ballot) => {}
                     _ = self.take_attendance() => {}
-                    _ = self.choose_voters() => {}
+                    () = self.keep_roster(ballot) => {}
+                    _ = self.choose_voters(ballot) => {}
                     _ = self.give_way_if_shut_out() => {}
                 }
             }
@@ -101,11 +102,9 @@ impl Voter {
         }
     }
 
-    async fn choose_voters(&self) -> Result<(), NotLeader> {
-        // The node table may be far behind the log until this leader's first entry is applied.
-        while self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await.is_err() {
-            sleep(TICK).await;
-        }
+    async fn choose_voters(&self, ballot: Ballot) -> Result<(), NotLeader> {
+        // Until then the node table may be far behind the log, too.
+        self.roster_is_recorded(ballot).await;
         let (mut nodes, mut mute) = (Nodes::default(), BTreeMap::new());
         loop {
             nodes.refresh(self);

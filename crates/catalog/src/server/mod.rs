@@ -27,6 +27,7 @@ mod survivors;
 mod tests;
 mod types;
 mod upkeep;
+mod vouching;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -174,6 +175,7 @@ struct Voter {
     restore: watch::Receiver<u64>,
     /// See [`returning`].
     has_asked: watch::Sender<bool>,
+    vouching: vouching::Vouching,
     commit_slots: Semaphore,
     attendance: Mutex<Attendance>,
     presence: watch::Sender<Presence>,
@@ -225,6 +227,7 @@ async fn run(
         machine,
         reserve,
         leader: watch::Sender::new(None),
+        vouching: Default::default(),
         commit_slots: Semaphore::new(COMMITS_IN_FLIGHT_MAX),
         attendance: Mutex::default(),
         presence: watch::Sender::default(),

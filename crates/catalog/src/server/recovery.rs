@@ -46,17 +46,10 @@ impl Position {
         Self { ballot: Ballot { term: u64::MAX, candidate: u64::MAX }, index: u64::MAX };
 
     /// Whether `ballot` comes from a catalog that was restored after this log was written. A restore
-    /// sets the term to the time in microseconds, and no run of failed campaigns raises it as far.
+    /// sets the term to its epoch, and no run of failed campaigns raises it as far.
     pub fn predates_restore_in(self, ballot: Ballot) -> bool {
         const CAMPAIGNS_MAX: u64 = 1_000_000;
         ballot.term.saturating_sub(self.ballot.term) > CAMPAIGNS_MAX
-    }
-
-    /// While the counters are ahead of the clock, two restores differ by only 1,000 terms a second.
-    /// Failed campaigns can add as many, so only a node that has heard of the restore can tell.
-    pub fn may_predate_restore_in(self, ballot: Ballot) -> bool {
-        const CAMPAIGNS_USUAL_MAX: u64 = 100;
-        ballot.term.saturating_sub(self.ballot.term) > CAMPAIGNS_USUAL_MAX
     }
 }
 

@@ -1,4 +1,5 @@
 //! A voter that starts cannot tell whether the site has been restored without it, so it asks.
+//! That spares readers old answers. Changes are guarded by [`crate::epoch`].
 //!
 //! It serves as leader only once it has asked every node of its catalog, or has itself been served
 //! by another leader, of which the same holds. So only a catalog's first leader after an outage waits.
@@ -8,8 +9,6 @@ use tokio::time::sleep;
 
 use super::Voter;
 use super::presence::TICK;
-use super::recovery::Standing;
-use super::types::position_of;
 use crate::Catalog;
 use crate::protocol::{Ballot, SEEK_PERIOD};
 
@@ -19,24 +18,12 @@ impl Voter {
         if ballot.term < *self.restore.borrow() {
             tracing::warn!(
                 "this node's catalog is from before a restore, so it serves nothing until it has \
-                 copied the restored one; start the restored catalog's nodes, or if this one is the \
-                 later and a clock was wrong, repeat `site restore` here"
+                 copied the restored one; start the restored catalog's nodes, or repeat a restore \
+                 that failed halfway"
             );
             return false;
         }
         ballot.candidate != self.id || *self.has_asked.borrow()
-    }
-
-    /// Whether a restore lies between this node's log and its vote. If it cannot tell, it asks.
-    pub(super) async fn has_restored_term(&self, own: &Standing) -> bool {
-        let is_known = || {
-            own.log.predates_restore_in(own.vote)
-                || (own.log.ballot.term + 1..=own.vote.term).contains(&self.restore.borrow())
-        };
-        if let Some(client) = self.options.client.as_ref().filter(|_| !is_known()) {
-            client.ask_about_restores(&self.other_nodes()).await;
-        }
-        is_known()
     }
 
     pub(super) async fn ask_whether_restored(&self) {
@@ -56,14 +43,11 @@ impl Voter {
     async fn ask_when_elected(&self, client: &Catalog) {
         while !*self.has_asked.borrow() {
             let wait = self.raft.wait(None);
-            if let Ok(elected) = wait.metrics(|now| now.state.is_leader(), "an election").await
+            if wait.metrics(|now| now.state.is_leader(), "an election").await.is_ok()
                 && self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
             {
                 client.ask_about_restores(&self.other_nodes()).await;
-                // A node of 0.6.0 shows a restore only by its leader's term.
-                let heard = Ballot { term: client.term(), candidate: 0 };
-                let own = position_of(elected.last_applied.as_ref());
-                self.has_asked.send_replace(!own.predates_restore_in(heard));
+                self.has_asked.send_replace(true);
             }
             sleep(TICK).await;
         }

@@ -36,6 +36,7 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         |voter, call, request| async move { voter.watch(&call, request).await },
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
+    router.handle_with(voter, |voter, _, request| async move { voter.announce(request) });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
@@ -128,6 +129,7 @@ impl Voter {
         // Without a recent quorum the entry would only wait in the log, and leave its fate unknown.
         self.raft.ensure_linearizable(ReadPolicy::LeaseRead).await.map_err(|_| NotLeader)?;
         let started = tokio::time::Instant::now();
+        self.ask_vouchers(ballot).await?;
         let written = tokio::select! {
             biased;
             written = timeout(COMMIT_TIMEOUT, self.raft.client_write(commit)) => written,

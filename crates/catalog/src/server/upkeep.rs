@@ -115,12 +115,9 @@ impl Voter {
     /// A voter that has taken up a restored catalog's term must first get its log.
     async fn allow_campaigns(&self) {
         while let Some((own, _)) = self.standing().await
-            && own.log.may_predate_restore_in(own.vote)
+            && own.log.predates_restore_in(own.vote)
         {
             self.raft.runtime_config().elect(false);
-            if !self.has_restored_term(&own).await {
-                break;
-            }
             sleep(STAGGER).await;
         }
         self.raft.runtime_config().elect(true);
@@ -188,7 +185,7 @@ impl Voter {
         sleep(STAGGER / 10 + STAGGER * rank as u32).await;
         let Some((standing, _)) = self.standing().await else { return };
         if standing.vote == dead.ballot
-            && !standing.log.may_predate_restore_in(standing.vote)
+            && !standing.log.predates_restore_in(standing.vote)
             && self.gate.lock().is_caught_up(standing.log)
         {
             let _ = self.raft.trigger().elect(true).await;

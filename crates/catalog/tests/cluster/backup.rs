@@ -1,5 +1,5 @@
 use catalog::testing::Cluster;
-use catalog::{Catalog, CatalogError, Dump, Node, Role, StartError, restore};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Role, StartError, restore};
 
 use crate::{Count, Text, soon};
 
@@ -22,18 +22,19 @@ async fn a_restore_overrules_old_disks_and_never_repeats_a_number() {
     let file = serde_json::to_string(&catalog.backup().await.unwrap()).unwrap();
     let backup = || serde_json::from_str::<Dump>(&file).unwrap();
 
-    for _ in 0..2 {
+    for epoch in [1 << 51, 3 << 50].map(Epoch) {
         catalog.put("lost", &Text("after the backup".into())).await.unwrap();
         let mut mirror = catalog.mirror::<Text>("").await;
         let (last_fence, last_tick) = (fence(&catalog).await, catalog.tick().await.unwrap());
         for node in 0..3 {
             cluster.stop(node).await;
         }
-        let refused = restore(&cluster.data_dir(1), cluster.peer(1), backup(), 0, |_, _| Ok(()));
+        let refused =
+            restore(&cluster.data_dir(1), cluster.peer(1), backup(), epoch, |_, _| Ok(()));
         assert!(matches!(refused, Err(StartError::Exists(_))));
 
         cluster.wipe(1).await;
-        restore(&cluster.data_dir(1), cluster.peer(1), backup(), 0, |_, _| Ok(())).unwrap();
+        restore(&cluster.data_dir(1), cluster.peer(1), backup(), epoch, |_, _| Ok(())).unwrap();
         for node in [1, 0, 2] {
             cluster.restart(node).await;
         }
@@ -57,7 +58,9 @@ async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
     std::fs::write(dir.join("catalog.awaited-1"), "").unwrap();
     let (me, mark) = (cluster.peer(0), dir.with_extension("mark"));
     let keeper = catalog::Keeper { me, dir, mark, has_role: true };
-    keeper.prepare_next(|dir| restore(dir, cluster.peer(0), backup, 0, |_, _| Ok(()))).unwrap();
+    keeper
+        .prepare_next(|dir| restore(dir, cluster.peer(0), backup, Epoch(1 << 51), |_, _| Ok(())))
+        .unwrap();
     keeper.take_next().unwrap();
     cluster.restart(0).await;
     assert_eq!(catalog.get::<Text>("lost").await, Ok(None));
@@ -68,9 +71,10 @@ async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
 async fn a_voter_that_returns_serves_nothing_once_any_node_tells_it_of_a_restore() {
     let mut cluster = Cluster::start(1).await;
     let (catalog, (endpoint, router, peer)) = (cluster.catalog(), cluster.listen("store").await);
-    catalog.put("store", &Node::new(peer, [Role::Storage])).await.unwrap();
+    catalog.put("store", &Node::new(peer.clone(), [Role::Storage])).await.unwrap();
     let witness = Catalog::connect(endpoint, cluster.seeds());
-    witness.tell_who_leads(&router);
+    let dir = tempfile::tempdir().unwrap();
+    witness.witness(dir.path(), peer, &router, Default::default()).unwrap();
     cluster.restart(0).await;
     catalog.tick().await.unwrap();
 

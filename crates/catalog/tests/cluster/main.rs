@@ -1,6 +1,7 @@
 //! Whole catalogs on real sockets and disks.
 
 mod backup;
+mod epochs;
 mod faults;
 mod members;
 mod transactions;

@@ -27,5 +27,5 @@ pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;
-pub use service::{Journals, serve};
+pub use service::serve;
 pub(crate) use writer::{Durability, Writer};

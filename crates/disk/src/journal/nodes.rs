@@ -105,8 +105,13 @@ impl Nodes {
         join_all(probes).await.into_iter().flatten().collect()
     }
 
-    /// Succeeds only if every node does, in good time.
-    pub(super) async fn call_all<M>(&self, nodes: &[Peer], request: &M) -> Result<(), String>
+    /// Succeeds only if every node does, in good time, and the epoch of `term` has not ended.
+    pub(super) async fn call_all<M>(
+        &self,
+        nodes: &[Peer],
+        term: u64,
+        request: &M,
+    ) -> Result<(), String>
     where
         M: Method<Reply = Result<(), Refusal>>,
     {
@@ -116,7 +121,11 @@ impl Nodes {
         let has_spare = members.up_with_role(Role::Storage).nth(COPIES).is_some();
         let enough = if has_spare { 1 } else { COPIES_MIN };
         let (_, faults) = self.gather(nodes, calls, enough, Instant::now()).await;
-        if faults.is_empty() { Ok(()) } else { Err(describe(&faults)) }
+        if !faults.is_empty() {
+            return Err(describe(&faults));
+        }
+        let may_confirm = self.catalog().may_confirm(term).await;
+        may_confirm.then_some(()).ok_or_else(|| "the catalog has been restored".into())
     }
 
     /// Waits until a segment may have lost a copy. A writer with nothing to send would not notice
@@ -304,10 +313,10 @@ impl Nodes {
         while let Some(first) = rest.first() {
             let (batch, later) = rest.split_at(batch_length(rest));
             let (segment, position) = (create.segment, first.position);
-            self.call(node, &Append { segment, position, bytes: encode(batch) }).await?;
+            self.call(node, &Append { segment, position, bytes: encode(batch), term }).await?;
             rest = later;
         }
-        self.call(node, &Sync { segment: create.segment }).await
+        self.call(node, &Sync { segment: create.segment, term }).await
     }
 
     /// Frees segments that the catalog does not and will not list. Janitors catch what this misses.

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
+use catalog::Catalog;
 use format::Name;
 use parking_lot::Mutex;
-use rpc::{Call, Method, Router};
+use rpc::{Method, Router};
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
@@ -31,18 +32,6 @@ pub(super) struct Shelf {
     unread: Mutex<HashSet<u64>>,
 }
 
-/// A running journal service.
-#[derive(Clone)]
-pub struct Journals(Arc<Shelf>);
-
-impl Journals {
-    /// Has every segment here take no more entries. A writer that still holds its disk starts
-    /// another, and any other finds that it is fenced. May block.
-    pub fn close_all(&self) {
-        self.0.list().values().for_each(|file| file.fence());
-    }
-}
-
 /// Starts the journal service of the storage node `me`. It owns the folder `dir`.
 pub fn serve(
     dir: &Path,
@@ -50,24 +39,29 @@ pub fn serve(
     site: Site,
     router: &Router,
     stop: CancellationToken,
-) -> io::Result<Journals> {
+) -> io::Result<()> {
     let shelf = Arc::new(Shelf::open(dir)?);
     let state = (shelf.clone(), site.catalog().clone());
     router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
-        let is_rightful = move || term >= *catalog.latest_restore().borrow();
-        blocking(move || shelf.create_if(Create { segment, label }, is_rightful))
+        blocking(move || {
+            admit(&catalog, term).and_then(|()| shelf.create(Create { segment, label }))
+        })
     });
-    let appends = shelf.clone();
-    router.handle(move |_: Call, Append { segment, position, bytes }| {
-        let file = appends.get(segment);
+    router.handle_with(&state, |(shelf, catalog), _, Append { segment, position, bytes, term }| {
+        let file = shelf.get(segment);
         async move {
             let (file, is_small) = (file?, bytes.len() <= INLINE_BYTES_MAX);
             file.await_turn(position).await;
-            let append = move || file.append(position, &bytes);
+            let append = move || in_term(&file, &catalog, term, || file.append(position, &bytes));
             if is_small { append() } else { blocking(append).await }
         }
     });
-    route(router, &shelf, |shelf, Sync { segment }| shelf.get(segment)?.sync());
+    router.handle_with(&state, |(shelf, catalog), _, Sync { segment, term }| {
+        blocking(move || {
+            let file = shelf.get(segment)?;
+            in_term(&file, &catalog, term, || file.sync())
+        })
+    });
     route(router, &shelf, |shelf, Fence { segment, position }| {
         shelf.get(segment)?.fence_and_read(position)
     });
@@ -77,8 +71,24 @@ pub fn serve(
     route(router, &shelf, |shelf, SyncedTo { segment }| shelf.get(segment)?.synced_to());
     route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
-    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf.clone(), me, site)));
-    Ok(Journals(shelf))
+    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));
+    Ok(())
+}
+
+fn admit(catalog: &Catalog, term: u64) -> Result<(), Refusal> {
+    if term >= *catalog.latest_restore().borrow() { Ok(()) } else { Err(Refusal::Closed) }
+}
+
+/// Checks afterwards too, so that what is confirmed was done before this node promised a later epoch.
+fn in_term(
+    file: &SegmentFile,
+    catalog: &Catalog,
+    term: u64,
+    work: impl FnOnce() -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    admit(catalog, term).inspect_err(|_| file.fence())?;
+    work()?;
+    admit(catalog, term)
 }
 
 /// Answers `M` on a thread that may block.
@@ -141,18 +151,6 @@ impl Shelf {
         }
         let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
-        Ok(())
-    }
-
-    /// Refuses a caller that follows a catalog from before a restore. The check comes last, so that
-    /// a segment is either refused or seen by [`Journals::close_all`].
-    fn create_if(&self, request: Create, is_rightful: impl Fn() -> bool) -> Result<(), Refusal> {
-        let segment = request.segment;
-        self.create(request)?;
-        if !is_rightful() {
-            self.delete(segment)?;
-            return Err(Refusal::Closed);
-        }
         Ok(())
     }
 

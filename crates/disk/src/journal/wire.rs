@@ -1,4 +1,7 @@
 //! Requests to the journal service. A node sees a segment as plain bytes at positions.
+//!
+//! A `term` is the [`catalog::Catalog::term`] under which the segment was made. A node that has
+//! promised a later epoch refuses it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,19 +53,19 @@ pub(super) struct Create {
 }
 
 method! {
-    /// A [`Create`] that is refused if the caller's [`catalog::Catalog::term`] is from before a restore.
+    /// Asks for a [`Create`].
     CreateInTerm "journal.create.v2" { segment: u64, label: Label, term: u64 } -> ()
 }
 
 method! {
     /// Adds bytes at the segment's end, once the appends before it have arrived. They then outlive
     /// the node's process, but not its power.
-    Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes } -> ()
+    Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes, term: u64 } -> ()
 }
 
 method! {
     /// Makes everything appended so far durable.
-    Sync "journal.sync.v1" { segment: u64 } -> ()
+    Sync "journal.sync.v1" { segment: u64, term: u64 } -> ()
 }
 
 method! {

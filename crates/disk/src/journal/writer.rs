@@ -180,13 +180,15 @@ impl Writer {
     /// Starts a segment, and writes to it for as long as it is good.
     async fn write_segment(&self, ticket: &mut u64) -> Result<(), DiskError> {
         let members = self.nodes.members().await;
+        let term = self.nodes.catalog().term();
         let opened = self.open(ticket).await;
         let full = opened.as_ref().err().filter(|error| matches!(error, DiskError::Full(_)));
         self.progress.send_modify(|progress| progress.full = full.cloned());
         let (id, start, nodes) = opened?;
         let ending = tokio::select! {
-            ending = self.keep_appending(id, start, &nodes) => ending,
-            Err(cause) = self.keep_syncing(id, &nodes) => Ending::Failed(cause),
+            ending = self.keep_appending(id, start, &nodes, term) => ending,
+            never = self.nodes.catalog().stay_vouched_for() => match never {},
+            Err(cause) = self.keep_syncing(id, &nodes, term) => Ending::Failed(cause),
             cause = self.nodes.first_loss(id, &nodes, &members) => Ending::Failed(cause),
             () = self.more_copies_possible(nodes.len()) => {
                 Ending::Failed("it is short of copies, and more nodes are fit now".into())
@@ -262,14 +264,14 @@ impl Writer {
         Ok(after)
     }
 
-    async fn keep_appending(&self, segment: u64, start: u64, nodes: &[Peer]) -> Ending {
+    async fn keep_appending(&self, segment: u64, start: u64, nodes: &[Peer], term: u64) -> Ending {
         let (mut sent, mut in_flight) = (self.progress.borrow().received, FuturesOrdered::new());
         loop {
             while let Some(batch) = self.next_batch(sent, in_flight.len()) {
-                let append = Append { segment, position: sent, bytes: encode(&batch) };
+                let append = Append { segment, position: sent, bytes: encode(&batch), term };
                 sent += append.bytes.len() as u64;
                 in_flight.push_back(async move {
-                    self.nodes.call_all(nodes, &append).await.map(|()| sent)
+                    self.nodes.call_all(nodes, term, &append).await.map(|()| sent)
                 });
             }
             // In order, so that `received` never passes an append that has not been answered.
@@ -310,12 +312,17 @@ impl Writer {
         })
     }
 
-    async fn keep_syncing(&self, segment: u64, nodes: &[Peer]) -> Result<Infallible, String> {
+    async fn keep_syncing(
+        &self,
+        segment: u64,
+        nodes: &[Peer],
+        term: u64,
+    ) -> Result<Infallible, String> {
         loop {
             let Progress { received, synced, .. } = *self.progress.borrow();
             let wanted = self.queue.lock().sync_wanted.min(received);
             if wanted > synced || received - synced >= UNSYNCED_BYTES_MAX {
-                self.nodes.call_all(nodes, &Sync { segment }).await?;
+                self.nodes.call_all(nodes, term, &Sync { segment, term }).await?;
                 self.advance(received, received);
             } else {
                 self.to_sync.notified().await;

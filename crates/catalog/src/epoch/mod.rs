@@ -1,0 +1,17 @@
+//! The rule that keeps an old catalog from confirming anything beside a restored one.
+//!
+//! Each node promises, on its disk, to vouch for no epoch below the highest that it has heard of. A
+//! leader logs a commit only after enough storage nodes have vouched for its epoch since the request
+//! came. A restore first takes a higher epoch from so many that the rest are not enough.
+
+mod lease;
+#[cfg(test)]
+mod model;
+mod pledge;
+pub(crate) mod roster;
+pub(crate) mod rounds;
+mod takeover;
+pub(crate) mod witness;
+
+pub use pledge::forget_epochs;
+pub use takeover::{EpochError, Taken, Takeover, can_serve_without, finish_restore, take_epoch};

@@ -1,0 +1,311 @@
+//! How a restore takes a new epoch from the storage nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use format::Name;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use rpc::{Endpoint, Peer};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::lease::LEASE;
+use super::pledge::{self, Pledge, WAITING_RESTORE};
+use super::roster::{Roster, Vouchers};
+use super::rounds::{CALL_TIMEOUT, LANE};
+use super::witness::{Promise, key_of};
+use crate::{CatalogError, Dump, Epoch, Node, Restored};
+
+/// Each epoch has this many numbers for its counters, and starts at random in their first quarter.
+const SPAN: u64 = 1 << 40;
+/// Above the epochs of releases up to 0.7.0, which are times in microseconds.
+const FIRST: u64 = 1 << 51;
+/// Counters must fit in JSON's numbers.
+const END: u64 = 1 << 53;
+/// A restore that relies on lost nodes leaves room for this many that only they knew of.
+const UNKNOWN_EPOCHS_MAX: u64 = 7;
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const WARN_PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub struct Takeover {
+    /// The operator's word that these machines are off for good.
+    pub lost: BTreeSet<Name>,
+    /// The highest number that the caller knows the site to have used, such as a stamp or a term.
+    pub above: u64,
+    /// If the nodes that it needs are only stopped, leave the rest to [`finish_restore`].
+    pub may_wait: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Taken {
+    /// Also the first number of the new catalog's terms, revisions and counters.
+    pub epoch: Epoch,
+    /// Unless this is empty, nothing is fenced until enough of these nodes run, and this one.
+    pub awaited: Vec<Name>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum EpochError {
+    /// Nothing was changed.
+    #[error(
+        "the storage nodes {} do not answer, so the old catalog could still be serving with them; \
+         start them, or name those that are off for good with --lost",
+        list(.0)
+    )]
+    TooFew(Vec<Name>),
+    #[error(
+        "the storage nodes {} fell silent halfway, and the old catalog may be stopped already; \
+         start them or name them with --lost, and repeat this command",
+        list(.0)
+    )]
+    Interrupted(Vec<Name>),
+    #[error("node {0} has just taken part in another restore; make only one at a time")]
+    Overtaken(Name),
+    #[error(
+        "node {node} knows of a restore that this one did not, and which may be the later. Repeat \
+         `site restore` here while the other nodes run. Or to keep the site as it is, delete this \
+         node's catalog.redb and then {}",
+        file.display()
+    )]
+    MayBeOutdated { node: Name, file: PathBuf },
+    #[error(transparent)]
+    Records(#[from] CatalogError),
+    #[error(transparent)]
+    Folder(#[from] io::Error),
+}
+
+fn list(names: &[Name]) -> String {
+    Vec::from_iter(names.iter().map(Name::as_str)).join(", ")
+}
+
+/// The random part tells apart two restores that nobody is left to tell of each other.
+fn epoch_after(known: u64, is_blind: bool, random: u64) -> Option<u64> {
+    let spans = known.max(FIRST - 1) / SPAN + 1 + u64::from(is_blind) * UNKNOWN_EPOCHS_MAX;
+    (spans < END / SPAN).then(|| spans * SPAN + random % (SPAN / 4))
+}
+
+/// Fences every catalog that the site has had, for a new one that holds `records` and whose only
+/// voter is this node. `dir` holds the node's key. Call this last before creating that catalog.
+pub async fn take_epoch(
+    endpoint: &Endpoint,
+    dir: &Path,
+    records: &Dump,
+    Takeover { lost, above, may_wait }: Takeover,
+) -> Result<Taken, EpochError> {
+    let mut restore = Restore::of(records, lost, above)?;
+    let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
+    let remembers = |name: &Name| restore.roster.is_among(name, &heard.keys);
+    let is_blind = !restore.roster.is_fenced_by(remembers, &BTreeSet::new());
+    restore.known = heard.promises.values().copied().fold(restore.known, u64::max);
+    restore.epoch = epoch_after(restore.known, is_blind, rand::random()).ok_or_else(|| {
+        io::Error::other("this site has used up its epochs; found another, and import the flocks")
+    })?;
+    let (epoch, file) = (Epoch(restore.epoch), dir.join(WAITING_RESTORE));
+    if restore.has_enough(&heard) {
+        restore.fence(endpoint, dir).await?;
+        restore.hand_out_roster(endpoint, dir).await?;
+        pledge::remove(&file)?;
+        return Ok(Taken { epoch, awaited: Vec::new() });
+    }
+    let awaited = restore.silent(&heard);
+    if !may_wait || !restore.lacks_only_stopped_nodes(&heard).await {
+        return Err(EpochError::TooFew(awaited));
+    }
+    pledge::write(&file, &restore)?;
+    Ok(Taken { epoch, awaited })
+}
+
+/// Waits until a restore that was made in `dir` while the storage nodes were stopped has fenced
+/// them. A node must start no role before this returns.
+pub async fn finish_restore(endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
+    let file = dir.join(WAITING_RESTORE);
+    let Some(mut restore) = pledge::read::<Restore>(&file)? else { return Ok(()) };
+    let mut warn_at = Instant::now() + CALL_TIMEOUT;
+    loop {
+        let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
+        let is_news = |promise: u64| promise > restore.known && promise != restore.epoch;
+        if let Some((node, _)) = heard.promises.iter().find(|(_, promise)| is_news(**promise)) {
+            return Err(EpochError::MayBeOutdated { node: node.clone(), file });
+        }
+        if restore.has_enough(&heard) && restore.fence(endpoint, dir).await.is_ok() {
+            // The next step overwrites the nodes' copies of the roster that was fenced.
+            pledge::write(&file, &restore)?;
+            if restore.hand_out_roster(endpoint, dir).await.is_ok() {
+                return Ok(pledge::remove(&file)?);
+            }
+        }
+        if Instant::now() > warn_at {
+            warn_at = Instant::now() + WARN_PERIOD;
+            tracing::warn!(
+                silent = list(&restore.silent(&heard)),
+                "the restore waits for more storage nodes; start them, or repeat `site restore` \
+                 with --lost"
+            );
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+/// Whether a catalog of these records could confirm changes without these nodes. If not, only a new
+/// epoch can drop them.
+pub fn can_serve_without(records: &Dump, lost: &BTreeSet<Name>) -> Result<bool, CatalogError> {
+    Ok(vouchers_in(records)?.rosters().all(|it| it.serves_with(|name| !lost.contains(name))))
+}
+
+fn vouchers_in(records: &Dump) -> Result<Vouchers, CatalogError> {
+    let Epoch(epoch) = Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref());
+    let all = Roster::of_all(epoch, records.list::<Node>()?.iter().map(|(_, node)| node));
+    Ok(records.get(Vouchers::KEY)?.unwrap_or(all.into()))
+}
+
+#[derive(Serialize, Deserialize)]
+struct Restore {
+    epoch: u64,
+    /// The highest number that was known to be used when the epoch was chosen.
+    known: u64,
+    lost: BTreeSet<Name>,
+    /// The newest that it has found of an earlier epoch.
+    roster: Roster,
+    /// Nodes of any role may know a newer one.
+    nodes: Vec<Peer>,
+}
+
+/// Of the nodes that have answered.
+#[derive(Default)]
+struct Heard {
+    keys: BTreeMap<Name, u64>,
+    promises: BTreeMap<Name, u64>,
+}
+
+impl Restore {
+    fn of(records: &Dump, lost: BTreeSet<Name>, above: u64) -> Result<Self, CatalogError> {
+        let Epoch(last) = Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref());
+        Ok(Self {
+            epoch: u64::MAX,
+            known: above.max(last).max(records.revision()),
+            lost,
+            roster: vouchers_in(records)?.roster,
+            nodes: records
+                .list::<Node>()?
+                .iter()
+                .flat_map(|(_, node)| node.whereabouts())
+                .collect(),
+        })
+    }
+
+    fn has_enough(&self, heard: &Heard) -> bool {
+        self.roster.is_fenced_by(|name| heard.keys.contains_key(name), &self.lost)
+    }
+
+    fn silent(&self, heard: &Heard) -> Vec<Name> {
+        let is_silent =
+            |name: &&Name| !heard.keys.contains_key(*name) && !self.lost.contains(*name);
+        self.roster.members.keys().filter(is_silent).cloned().collect()
+    }
+
+    /// A machine that refuses a connection is there to be started. Safety does not depend on this.
+    async fn lacks_only_stopped_nodes(&self, heard: &Heard) -> bool {
+        let knock = async |peer: Peer| {
+            let error =
+                timeout(CALL_TIMEOUT, TcpStream::connect(&peer.address)).await.ok()?.err()?;
+            (error.kind() == io::ErrorKind::ConnectionRefused).then_some(peer.name)
+        };
+        let knocks = Vec::from_iter(self.roster.peers().map(knock));
+        let stopped = BTreeSet::from_iter(join_all(knocks).await.into_iter().flatten());
+        let will_answer = |name: &Name| heard.keys.contains_key(name) || stopped.contains(name);
+        self.roster.is_fenced_by(will_answer, &self.lost)
+    }
+
+    /// No roster goes with the promise. If this failed halfway, that would hide the old catalog's later ones.
+    async fn fence(&mut self, endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
+        let promise = Promise { epoch: self.epoch, roster: None };
+        let heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
+        // A machine that has taken over a lost one's name has promised now, so it can vouch.
+        for (name, member) in &mut self.roster.members {
+            member.key = heard.keys.get(name).copied().or(member.key);
+        }
+        self.judge(&heard)
+    }
+
+    /// Lets any later restore find the new roster, and outlasts the lease of any host that may
+    /// have a journal wholly on nodes that are not fenced.
+    async fn hand_out_roster(&mut self, endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
+        let roster = Some(self.roster.without(&self.lost, self.epoch));
+        let (promise, until) = (Promise { epoch: self.epoch, roster }, Instant::now() + LEASE);
+        let mut heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
+        while self.roster.members.keys().filter(|it| !heard.keys.contains_key(*it)).count() > 1
+            && Instant::now() < until + RETRY_PAUSE
+        {
+            sleep(RETRY_PAUSE).await;
+            heard = self.ask(endpoint, dir, &promise, heard).await?;
+        }
+        self.judge(&heard)
+    }
+
+    fn judge(&self, heard: &Heard) -> Result<(), EpochError> {
+        if let Some((node, _)) = heard.promises.iter().find(|(_, promise)| **promise > self.epoch) {
+            return Err(EpochError::Overtaken(node.clone()));
+        }
+        let is_enough =
+            self.roster.is_fenced_by(|name| self.roster.is_among(name, &heard.keys), &self.lost);
+        if is_enough { Ok(()) } else { Err(EpochError::Interrupted(self.silent(heard))) }
+    }
+
+    /// Sends `request` to every node that is not among the `heard`, and to those of each newer roster.
+    async fn ask(
+        &mut self,
+        endpoint: &Endpoint,
+        dir: &Path,
+        request: &Promise,
+        mut heard: Heard,
+    ) -> io::Result<Heard> {
+        let call = async |peer: Peer| {
+            let answer = endpoint.call_on(LANE, &peer, request, CALL_TIMEOUT).await;
+            Some((peer.name, answer.ok()??))
+        };
+        // This node is called as well, in case it is running.
+        let done = BTreeSet::from_iter(heard.keys.keys().cloned());
+        let own = Pledge::raise(dir, request.epoch, request.roster.clone())?;
+        let mut answer = Some((endpoint.name().clone(), (key_of(endpoint)?, own)));
+        let (mut asked, mut calls) = (BTreeSet::new(), FuturesUnordered::new());
+        loop {
+            if let Some((name, (key, Pledge { promise, roster }))) = answer {
+                heard.keys.insert(name.clone(), key);
+                heard.promises.insert(name, promise);
+                let newer = roster
+                    .filter(|it| it.version > self.roster.version && it.version.epoch < self.epoch);
+                if newer.map(|newer| self.roster = newer).is_some() || asked.is_empty() {
+                    for peer in self.nodes.iter().cloned().chain(self.roster.peers()) {
+                        if !done.contains(&peer.name) && asked.insert(peer.clone()) {
+                            calls.push(call(peer));
+                        }
+                    }
+                }
+            }
+            let Some(next) = calls.next().await else { return Ok(heard) };
+            answer = next;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_epoch_is_far_above_the_last_whatever_is_drawn_and_fits_in_json() {
+        let (mut last, mut epochs) = (1_799_380_800_000_000, 0);
+        while let Some(next) = epoch_after(last, false, if epochs % 2 == 0 { u64::MAX } else { 0 })
+        {
+            assert!(next - last > SPAN / 2 && next + SPAN / 2 < END);
+            (last, epochs) = (next, epochs + 1);
+        }
+        assert_eq!(epochs, 6144);
+    }
+}

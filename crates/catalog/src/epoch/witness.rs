@@ -1,0 +1,163 @@
+//! A running node's part: it vouches for epochs, and takes the promises that restores ask for.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rpc::{Endpoint, NodeKey, Peer, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use super::lease::Lease;
+use super::pledge::Pledge;
+use super::roster::{Roster, Vouchers};
+use crate::Catalog;
+use crate::protocol::NotLeader;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(5);
+
+/// Asks a node to vouch for this epoch, after storing this roster. Only the end of a change of roster
+/// sends one, so that a full disk stops no commit.
+#[derive(Serialize, Deserialize)]
+pub struct Vouch {
+    pub epoch: u64,
+    pub roster: Option<Roster>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    HasPromised(u64),
+    CannotStore,
+}
+
+// The answer is the node's key.
+rpc::method!(Vouch, "catalog.vouch.v1" -> Result<u64, Refusal>);
+
+/// Has a node promise this epoch and store this roster. With neither, it only says what it knows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Promise {
+    pub epoch: u64,
+    pub roster: Option<Roster>,
+}
+
+// With the node's key. `None` if its disk fails.
+rpc::method!(Promise, "catalog.promise.v1" -> Option<(u64, Pledge)>);
+
+/// Tells each leader where a node listens. Recording a new address may take this node's own vouching.
+#[derive(Serialize, Deserialize)]
+pub struct Announce {
+    pub peer: Peer,
+    pub key: u64,
+}
+
+rpc::method!(Announce, "catalog.announce.v1" -> Result<(), NotLeader>);
+
+pub struct Witness {
+    dir: PathBuf,
+    key: u64,
+    /// As the catalog last listed them.
+    pub(super) vouchers: Mutex<Option<Arc<Vouchers>>>,
+    pub(super) lease: Lease,
+}
+
+pub(super) fn key_of(endpoint: &Endpoint) -> io::Result<u64> {
+    let key = NodeKey::from_pem(&endpoint.identity().key_pem).map_err(io::Error::other)?;
+    Ok(xxhash_rust::xxh3::xxh3_64(key.public_pem.as_bytes()) >> 11)
+}
+
+impl Catalog {
+    /// Makes this the client of the node `me`, whose key is in `dir`. Nodes of every role keep the
+    /// epoch and the roster there, so that a restore can learn them from any. Only storage nodes count.
+    pub fn witness(
+        &self,
+        dir: &Path,
+        me: Peer,
+        router: &Router,
+        stop: CancellationToken,
+    ) -> io::Result<()> {
+        let (pledge, key) = (Pledge::read(dir)?, key_of(self.endpoint())?);
+        self.note_restore(pledge.promise);
+        self.witness.get_or_init(|| Witness {
+            dir: dir.to_owned(),
+            key,
+            vouchers: Mutex::default(),
+            lease: Lease::default(),
+        });
+        self.tell_who_leads(router);
+        router
+            .handle_with(self, |catalog, _, request| async move { catalog.vouch(&request).await });
+        router.handle_with(self, move |catalog, _, request| async move {
+            Some((key, catalog.promise(request).await?))
+        });
+        let catalog = self.clone();
+        tokio::spawn(stop.run_until_cancelled_owned(async move {
+            tokio::join!(
+                biased;
+                catalog.tell_each_leader(Announce { peer: me, key }),
+                catalog.keep_rosters(),
+                catalog.keep_restores(),
+            )
+        }));
+        Ok(())
+    }
+
+    /// Returns whether the latest restore that this node has heard of is on its disk.
+    pub async fn store_latest_restore(&self) -> bool {
+        let epoch = *self.latest_restore().borrow();
+        self.promise(Promise { epoch, roster: None }).await.is_some()
+    }
+
+    /// The roster that a restore on this node left for `epoch`.
+    pub(crate) async fn first_roster(&self, epoch: u64) -> io::Result<Option<Roster>> {
+        let Some(dir) = self.witness.get().map(|it| it.dir.clone()) else { return Ok(None) };
+        let pledge = rpc::joined(rpc::spawn_blocking(move || Pledge::read(&dir))).await?;
+        Ok(pledge.roster.filter(|roster| roster.version.epoch == epoch))
+    }
+
+    pub(super) async fn vouch(&self, Vouch { epoch, roster }: &Vouch) -> Result<u64, Refusal> {
+        let witness = self.witness.get().ok_or(Refusal::CannotStore)?;
+        if roster.is_some() {
+            let promise = Promise { epoch: *epoch, roster: roster.clone() };
+            self.promise(promise).await.ok_or(Refusal::CannotStore)?;
+        }
+        // Only now, so that a restore either hears of the roster or stops this answer.
+        let promise = *self.latest_restore().borrow();
+        if promise > *epoch { Err(Refusal::HasPromised(promise)) } else { Ok(witness.key) }
+    }
+
+    async fn promise(&self, Promise { epoch, roster }: Promise) -> Option<Pledge> {
+        let witness = self.witness.get()?;
+        self.note_restore(epoch);
+        let dir = witness.dir.clone();
+        let raised = rpc::joined(rpc::spawn_blocking(move || Pledge::raise(&dir, epoch, roster)));
+        let warn = |error: &_| tracing::warn!(%error, "cannot record the catalog's epoch");
+        raised.await.inspect_err(warn).ok()
+    }
+
+    async fn keep_rosters(&self) -> Option<()> {
+        let (witness, mut records) = (self.witness.get()?, self.mirror::<Vouchers>("").await);
+        loop {
+            let listed = records.borrow_and_update().get(Vouchers::KEY).cloned();
+            if let Some(vouchers) = listed {
+                let roster = vouchers.roster.clone();
+                *witness.vouchers.lock() = Some(Arc::new(vouchers));
+                self.promise(Promise { epoch: roster.version.epoch, roster: Some(roster) }).await;
+            }
+            records.changed().await.ok()?;
+        }
+    }
+
+    /// Or else the node would follow the voters of before, if they came up first after a restart.
+    async fn keep_restores(&self) -> Option<()> {
+        let mut latest = self.latest_restore();
+        loop {
+            while !self.store_latest_restore().await {
+                sleep(RETRY_PAUSE).await;
+            }
+            latest.changed().await.ok()?;
+        }
+    }
+}
