@@ -12,7 +12,7 @@ use crate::Assignment;
 use crate::hook::HookError;
 use crate::record::VmId;
 
-/// Clones share their guests, which therefore outlive an agent. It suits one VM at a time.
+/// Clones share their guests, which therefore outlive an agent.
 #[derive(Clone, Debug, Default)]
 pub struct FakeHypervisor(Arc<Mutex<State>>);
 
@@ -24,17 +24,17 @@ struct State {
 }
 
 impl FakeHypervisor {
-    pub fn is_on(&self) -> bool {
-        !self.0.lock().on.is_empty()
+    pub fn is_on(&self, vm: &Assignment) -> bool {
+        self.0.lock().on.contains_key(&vm.id())
     }
 
-    /// Whether a guest has been asked to stop since the last call.
-    pub fn take_request(&self) -> bool {
-        self.0.lock().on.values_mut().fold(false, |any, is_asked| std::mem::take(is_asked) | any)
+    /// Whether the guest has been asked to stop since the last call.
+    pub fn take_request(&self, vm: &Assignment) -> bool {
+        self.0.lock().on.get_mut(&vm.id()).is_some_and(std::mem::take)
     }
 
-    pub fn power_off(&self) {
-        self.0.lock().on.clear();
+    pub fn power_off(&self, vm: &Assignment) {
+        self.0.lock().on.remove(&vm.id());
     }
 
     /// While it is mute, it cannot say whether a guest is on.

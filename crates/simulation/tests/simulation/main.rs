@@ -44,6 +44,13 @@ fn hand_over() {
     simulate("hand_over", &["east", "west"], scenarios::hand_over, &races);
 }
 
+#[test]
+fn stops() {
+    scenarios::HYPERVISOR.get_or_init(Default::default);
+    let races = ["host crashes", "ignored requests", "mute spells", "failed stops", "power-offs"];
+    simulate("stops", &["east"], scenarios::stops, &races);
+}
+
 /// Runs each seed, and the first of them again to see that it leaves the same trace.
 fn simulate(
     test: &str,

@@ -154,6 +154,7 @@ impl Plan {
                 run_dir,
                 kvm: Some(false),
                 measures_speed: false,
+                fake: crate::scenarios::HYPERVISOR.get().cloned(),
                 ..Default::default()
             };
             host::start(config, &dir, me.clone(), site, link, router, stop.clone()).await?;

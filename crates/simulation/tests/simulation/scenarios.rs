@@ -1,5 +1,6 @@
 //! What the client does while the faults go on, and what it checks.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,7 +10,8 @@ use flock::{
 };
 use format::Name;
 use futures::future::join_all;
-use host::{DiskSpec, VmSpec};
+use host::testing::FakeHypervisor;
+use host::{Assignment, DiskSpec, VmSpec};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -18,6 +20,9 @@ use crate::guest::{Contents, Guest};
 use crate::world::{Side, Stage};
 
 const PATIENCE: Duration = Duration::from_secs(300);
+
+/// If this is set before the hosts start, it runs their guests.
+pub static HYPERVISOR: OnceLock<FakeHypervisor> = OnceLock::new();
 
 fn name(text: &str) -> Name {
     text.parse().expect("the scenarios' names are valid")
@@ -173,6 +178,70 @@ pub async fn journal(stage: &Stage, sides: &[Side]) -> Result<()> {
         guest.read_all().await
     };
     under_faults(stage, sides, work).await
+}
+
+/// A guest that is idle, slow and at times deaf is stopped without force. It is off by then.
+pub async fn stops(stage: &Stage, sides: &[Side]) -> Result<()> {
+    let (side, hypervisor) = (&sides[0], HYPERVISOR.get().context("no hypervisor")?);
+    let assigned = async || {
+        let read = |tx| async move { host::assignments(&tx, "p/f").await };
+        side.site.catalog().transact(read).await?.pop().context("it is not launched")
+    };
+    let stop = async || {
+        let request = StopRequest { timeout_s: Some(3.0), ..Default::default() };
+        let stopped = side.flocks.stop(&name("p"), &name("f"), request).await;
+        Ok(stopped.inspect_err(|_| stage.note("failed stops", ()))?)
+    };
+    let work = async {
+        let contents = Contents::numbered(1, 256);
+        import(side, "f", &contents).await?;
+        let mut guest = Guest::new(stage, contents, String::new());
+        for _ in 0..8 {
+            let uri = launch(side).await?;
+            let vm = persist("finding the launch", assigned).await?;
+            guest.hang_up(uri.clone());
+            guest.work(10).await?;
+            pause(10_000).await;
+            tokio::select! {
+                stopped = persist("stopping", stop) => stopped?,
+                Err(error) = dawdle(stage, hypervisor, &vm, &mut guest, &uri) => return Err(error),
+            };
+            ensure!(!hypervisor.is_on(&vm), "a plain stop fenced a guest that is on");
+            hypervisor.set_mute(false);
+        }
+        check_stored(side, "f", &guest.contents).await
+    };
+    under_faults(stage, sides, work).await
+}
+
+/// Plays a guest that uses its disk again only to shut down.
+async fn dawdle(
+    stage: &Stage,
+    hypervisor: &FakeHypervisor,
+    vm: &Assignment,
+    guest: &mut Guest<'_>,
+    uri: &str,
+) -> Result<std::convert::Infallible> {
+    loop {
+        sleep(Duration::from_millis(50)).await;
+        if !hypervisor.take_request(vm) {
+            continue;
+        }
+        if rand::random_ratio(1, 4) {
+            stage.note("ignored requests", ());
+            continue;
+        }
+        if rand::random_ratio(1, 3) {
+            stage.note("mute spells", ());
+            hypervisor.set_mute(true);
+        }
+        pause(12_000).await;
+        guest.work(5).await?;
+        guest.hang_up(uri.into());
+        hypervisor.power_off(vm);
+        hypervisor.set_mute(false);
+        stage.note("power-offs", ());
+    }
 }
 
 /// A flock is moved back and forth under its guest, the link is cut in each move, and some are cancelled.
