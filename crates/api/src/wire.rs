@@ -47,7 +47,7 @@ pub struct Uploaded {
 
 impl Uploaded {
     pub fn root(&self) -> Root {
-        Root { size: self.size, top: self.top.map(|top| top.page) }
+        Root::new(self.size, self.top.map(|top| top.page))
     }
 }
 

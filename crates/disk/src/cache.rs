@@ -33,7 +33,8 @@ const COMPANY_PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Key {
     Chunk(Fingerprint),
-    Leaf(Root, u64),
+    /// By the top page and length of its map, and its span.
+    Leaf(Option<Fingerprint>, u64, u64),
     /// A branch or a patch, each of which serves many leaves.
     Page(Fingerprint),
 }
@@ -309,13 +310,14 @@ impl Reader {
 
     /// The leaf of one span, empty if the span is all zeros.
     pub async fn leaf(&self, root: Root, span: u64) -> Result<Arc<Leaf>, ReadError> {
-        if let Some(Item::Leaf(leaf)) = self.cache.items.get(&Key::Leaf(root, span)) {
+        let key = Key::Leaf(root.top.map(|top| top.page), root.size, span);
+        if let Some(Item::Leaf(leaf)) = self.cache.items.get(&key) {
             return Ok(leaf);
         }
         let first_byte = span * format::SPAN_BYTES..span * format::SPAN_BYTES + 1;
         let found = tree::leaves(self, root, &[first_byte]).boxed().await?.pop();
         let leaf = Arc::new(found.map(|(_, leaf)| leaf).unwrap_or_default());
-        self.cache.items.insert(Key::Leaf(root, span), Item::Leaf(leaf.clone()));
+        self.cache.items.insert(key, Item::Leaf(leaf.clone()));
         Ok(leaf)
     }
 }

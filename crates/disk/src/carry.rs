@@ -172,6 +172,15 @@ impl Attached {
             return Ok(root);
         }
         let catalog = self.shared.site.catalog();
+        let still_kept = async |tx: &Txn| {
+            let record = self.lease.load(tx).await?;
+            hold.require(tx).await?;
+            if !record.cuts.iter().any(|cut| cut.roots.contains(&root)) {
+                return Err(DiskError::Unavailable("the disk was salvaged during a cut".into()));
+            }
+            Ok(record)
+        };
+        let still_kept = &still_kept;
         self.unless_ended(async {
             let mut backoff = Backoff::default();
             let root = &loop {
@@ -181,15 +190,14 @@ impl Attached {
                         | DiskError::Missing(_)
                         | DiskError::Unfound(_)),
                     ) => {
-                        catalog.transact(|tx| async move { hold.require(&tx).await }).await?;
+                        catalog.transact(|tx| async move { still_kept(&tx).await }).await?;
                         backoff.after(&self.lease.disk, "completing a cut", &error).await;
                     }
                     added => break added?,
                 }
             };
             let keep = |tx: Txn| async move {
-                let mut record = self.lease.load(&tx).await?;
-                hold.require(&tx).await?;
+                let mut record = still_kept(&tx).await?;
                 record.cuts.push(Kept { hold: hold.id.clone(), roots: vec![*root] });
                 record.save(&tx, &self.lease.disk);
                 Ok(*root)

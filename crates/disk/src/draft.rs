@@ -33,6 +33,8 @@ pub(crate) struct Draft {
     pub parent: Root,
     pub position: u64,
     pub patch: Patch,
+    /// Exactly the bytes that it changes, if the parent has holes.
+    pub closed: RangeSet<u64>,
 }
 
 /// The entries that a draft does not have yet, by block.
@@ -50,7 +52,7 @@ pub(crate) struct Pending {
 impl Draft {
     /// `parent` includes everything before `position`.
     pub fn new(parent: Root, position: u64) -> Self {
-        Self { parent, position, patch: Patch::default() }
+        Self { parent, position, patch: Patch::default(), closed: RangeSet::new() }
     }
 
     /// `entries` start where the parent ends.
@@ -101,7 +103,12 @@ impl Draft {
         // A written block that no chunk has is all zeros.
         let zeros = pending.zeroed.union(&pending.written).map(Change::Zeros).collect();
         let patch = data.over(&Patch { changes: zeros }).over(&self.patch);
-        Ok(Self { parent: pending.parent, position: pending.position, patch })
+        let mut closed = self.closed.clone();
+        if pending.parent.holes.is_some() {
+            let parts = pending.zeroed.union(&pending.written).flat_map(|it| pending.parts(&it));
+            closed.extend(parts.filter(|it| !matches!(it.1, Part::Inherited)).map(|it| it.0));
+        }
+        Ok(Self { parent: pending.parent, position: pending.position, patch, closed })
     }
 }
 
@@ -145,7 +152,7 @@ impl Pending {
     pub async fn unreadable(&self, reader: &Reader) -> Vec<(Range<u64>, ReadError)> {
         let try_one = async |block: u64| {
             let blocks = block..block + 1;
-            let found = read(reader, self.parent, self.parts(&blocks)).await;
+            let found = read(reader, self.parent.map(), self.parts(&blocks)).await;
             Some((self.bytes_of(&blocks), found.err()?))
         };
         let tries = Vec::from_iter(self.partial.iter().copied().map(try_one));
@@ -186,7 +193,8 @@ impl Pending {
         sink: Arc<Batches>,
         runs: Vec<Range<u64>>,
     ) -> Result<Vec<Change>, DiskError> {
-        let reads = runs.iter().map(|run| read(&reader, self.parent, self.parts(run)));
+        // Where the rest of a block is a hole, it stays one.
+        let reads = runs.iter().map(|run| read(&reader, self.parent.map(), self.parts(run)));
         let contents = try_join_all(Vec::from_iter(reads)).await?;
         let cut = move || {
             let (mut changes, mut chunks) = (Vec::new(), Vec::<Chunk>::new());

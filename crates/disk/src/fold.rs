@@ -39,7 +39,12 @@ pub(crate) struct Fold<'a> {
 
 impl Fold<'_> {
     /// The draft's parent with its changes.
-    pub async fn root(&self, Draft { parent, patch, .. }: Draft) -> Result<Root, DiskError> {
+    pub async fn root(&self, draft: Draft) -> Result<Root, DiskError> {
+        let root = self.map(draft.parent, draft.patch).await?;
+        Ok(tree::holes::close(self.reader, &**self.sink, root, &draft.closed).await?)
+    }
+
+    async fn map(&self, parent: Root, patch: Patch) -> Result<Root, DiskError> {
         if patch.changes.is_empty() {
             return Ok(parent);
         }

@@ -6,7 +6,7 @@
 //! journal is folded into a new root.
 //!
 //! A read goes to the disk's unfolded writes, the host's cache, the site and then the link. It
-//! returns verified bytes or it waits.
+//! returns verified bytes or it waits. It fails only in a [hole](tree::holes).
 
 mod ahead;
 mod arrived;
@@ -29,6 +29,7 @@ mod metrics;
 mod overlay;
 mod read;
 mod record;
+mod replace;
 mod resize;
 mod runs;
 mod strays;
@@ -47,6 +48,7 @@ pub use read::Run;
 pub use record::{
     DiskState, after_restore, create, feed, had_journal, had_left_out, has_journal, remove, state,
 };
+pub use replace::replace_root;
 pub use resize::resize;
 
 /// Names a disk within a site.

@@ -76,6 +76,7 @@ pub(crate) struct Attached {
 pub(crate) struct State {
     /// As the catalog has them.
     pub root: Root,
+    pub edition: u64,
     pub profile: Option<Root>,
     pub boot_sample: Vec<u64>,
     pub arriving: Option<Arc<Arriving>>,
@@ -127,6 +128,7 @@ impl LiveDisk {
         let journal = Writer::new(shared.nodes.clone(), lease.clone(), folded, &recovered);
         let state = State {
             root: record.root,
+            edition: record.edition,
             profile: record.profile,
             boot_sample: record.boot_sample,
             arriving: record.arriving.map(Arc::new),
@@ -163,7 +165,10 @@ impl LiveDisk {
             disk.ended.cancel();
         });
         disk.spawn(|disk| async move { disk.keep_folding().await });
-        disk.spawn(|disk| async move { disk.await_arrival().await });
+        disk.spawn(|disk| async move {
+            // In this order: a salvage ends the transfer too, and its edition must not be missed.
+            futures::join!(disk.follow_editions(), disk.await_arrival());
+        });
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
     }
 
@@ -192,7 +197,8 @@ impl LiveDisk {
         }
     }
 
-    /// Exactly `len` bytes, in pieces. Waits for as long as any of them cannot be had.
+    /// Exactly `len` bytes, in pieces. Waits for as long as any of them cannot be had, and
+    /// fails if any lies in a hole.
     pub async fn read(&self, offset: u64, len: u64) -> Result<Vec<Bytes>, DiskError> {
         let (disk, range) = (&self.disk, self.range(offset, len)?);
         let range = &range;

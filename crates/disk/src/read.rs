@@ -43,6 +43,7 @@ pub(crate) async fn read(
             Part::Written(bytes) => pieces.push(Piece::Ready(bytes)),
             Part::Zeroed => pieces.push(Piece::Zeros(range.end - range.start)),
             Part::Inherited => {
+                tree::holes::require_arrived(reader, root, range.clone()).await?;
                 for part in windows::split(range) {
                     match reader.cache.windows.read(root, &part) {
                         Some(bytes) => pieces.push(Piece::Ready(bytes)),
@@ -147,13 +148,19 @@ pub(crate) async fn status(
         return Ok(Vec::new());
     };
     let mut whole = first.start..last.end;
-    let leaves = tree::leaf_refs(reader, root, std::slice::from_ref(&whole)).await?;
-    if let Some((span, _)) = leaves.get(STATUS_SPANS_MAX) {
-        whole.end = span * SPAN_BYTES;
+    // Nobody knows that a hole is zero, so it counts as data.
+    let maps = [root.map(), root.mask()];
+    for map in maps {
+        let leaves = tree::leaf_refs(reader, map, std::slice::from_ref(&whole)).await?;
+        if let Some((span, _)) = leaves.get(STATUS_SPANS_MAX) {
+            whole.end = span * SPAN_BYTES;
+        }
     }
     let mut data = RangeSet::new();
-    for extent in tree::extents(reader, root, std::slice::from_ref(&whole)).await? {
-        data.insert(extent.offset..extent.offset + extent.length as u64);
+    for map in maps {
+        for extent in tree::extents(reader, map, std::slice::from_ref(&whole)).await? {
+            data.insert(extent.offset..extent.offset + extent.length as u64);
+        }
     }
     for (range, part) in parts {
         match part {

@@ -17,6 +17,9 @@ pub(crate) struct DiskRecord {
     /// The one host that may write. `None` once it has detached or been fenced.
     pub holder: Option<Name>,
     pub root: Root,
+    /// See [`crate::replace`].
+    #[serde(default, skip_serializing_if = "is_first")]
+    pub edition: u64,
     pub journal: Chain,
     pub profile: Option<Root>,
     /// A few chunks of the boot set, by which other disks find a profile to borrow.
@@ -31,6 +34,10 @@ pub(crate) struct DiskRecord {
     /// The disk comes from a backup of the catalog, and has not been found whole since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_collected: bool,
+}
+
+fn is_first(edition: &u64) -> bool {
+    *edition == 0
 }
 
 impl Record for DiskRecord {
@@ -208,6 +215,7 @@ pub async fn create(
         attachment: replaced.map_or(0, |replaced| replaced.attachment + 1),
         holder: None,
         root,
+        edition: 0,
         journal: Chain { ticket: rand::random(), ..Chain::default() },
         profile,
         boot_sample: Vec::new(),

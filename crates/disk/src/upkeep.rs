@@ -61,6 +61,7 @@ pub(crate) struct Folding {
 struct Begun {
     /// Covers the draft's chunks. `None` if there is nothing to store.
     hold: Option<Hold>,
+    edition: u64,
     parent_position: u64,
     draft: Draft,
 }
@@ -91,6 +92,7 @@ impl Drop for Awaited<'_> {
 
 /// What a fold has stored and now commits.
 struct Outcome {
+    edition: u64,
     parent_position: u64,
     position: u64,
     /// False when an earlier cut still needs the parent.
@@ -190,7 +192,7 @@ impl Attached {
             state.limit()
         };
         let extend = async {
-            let mut begun = match turn.clone() {
+            let mut begun = match turn.clone().filter(|begun| self.is_current(begun)) {
                 Some(begun) => begun,
                 None => self.begin(Goal::Background, true).await?,
             };
@@ -211,6 +213,20 @@ impl Attached {
 
     /// Safe to cancel, even while it commits: the next fold starts from what the catalog has.
     pub async fn fold(&self, goal: Goal<'_>) -> Result<Folded, DiskError> {
+        loop {
+            let edition = self.state.lock().edition;
+            match self.try_fold(goal).await {
+                Err(_) if self.state.lock().edition != edition => {}
+                folded => return folded,
+            }
+        }
+    }
+
+    fn is_current(&self, begun: &Begun) -> bool {
+        begun.edition == self.state.lock().edition
+    }
+
+    async fn try_fold(&self, goal: Goal<'_>) -> Result<Folded, DiskError> {
         let in_background = matches!(goal, Goal::Background);
         let turn = async {
             let _awaited = (!in_background).then(|| self.folding.awaited());
@@ -259,7 +275,8 @@ impl Attached {
         let (parent, hold) = self.shared.site.catalog().transact(begin).await?;
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
-        Ok(Begun { hold, parent_position, draft: Draft::new(parent.root, parent_position) })
+        let draft = Draft::new(parent.root, parent_position);
+        Ok(Begun { hold, edition: parent.edition, parent_position, draft })
     }
 
     fn entries_before(&self, position: u64) -> Vec<Arc<Entry>> {
@@ -284,7 +301,8 @@ impl Attached {
             (position, advances, position > state.folded)
         };
         let profile = self.unsaved_profile();
-        let Begun { hold, parent_position, draft } = match left.take() {
+        let begun = left.take().filter(|begun| self.is_current(begun));
+        let Begun { hold, edition, parent_position, draft } = match begun {
             Some(begun) => begun,
             None => self.begin(goal, has_writes || profile.is_some()).await?,
         };
@@ -294,6 +312,7 @@ impl Attached {
         };
         assert!(draft.position <= position, "a fold passed a position that was still needed");
         let mut outcome = Outcome {
+            edition,
             parent_position,
             position,
             advances,
@@ -322,7 +341,7 @@ impl Attached {
         let draft = if effort == Effort::Full && arriving.is_some() {
             // It may be waiting for blocks that a cut can do without.
             let Some(extended) = self.folding.unless_in_the_way(extend).await else {
-                *left = Some(Begun { hold: outcome.hold, parent_position, draft });
+                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
                 return Ok(None);
             };
             extended?
@@ -333,7 +352,7 @@ impl Attached {
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {
-                *left = Some(Begun { hold: outcome.hold, parent_position, draft });
+                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
                 return Ok(None);
             };
             root?
@@ -355,6 +374,7 @@ impl Attached {
         outcome: &Outcome,
     ) -> Result<(DiskRecord, crate::journal::Chain), DiskError> {
         let mut record = self.lease.load(&tx).await?;
+        record.require_edition(outcome.edition).inspect_err(|_| self.adopt(&record))?;
         let before = record.journal.clone();
         if before.folded != outcome.parent_position {
             return Err(DiskError::Unavailable("an earlier fold committed late; try again".into()));
@@ -386,11 +406,16 @@ impl Attached {
     }
 
     /// Takes up the catalog's root, and lets go of the entries that it includes.
-    fn adopt(&self, record: &DiskRecord) {
+    pub fn adopt(&self, record: &DiskRecord) {
         let folded = record.journal.folded;
         let mut state = self.state.lock();
+        if record.edition < state.edition {
+            return;
+        }
         (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
-        if folded == state.folded && record.root.size > state.root.size {
+        let is_replaced = record.edition > std::mem::replace(&mut state.edition, record.edition);
+        state.arriving.take_if(|_| is_replaced);
+        if folded == state.folded && (is_replaced || record.root.size > state.root.size) {
             state.root = record.root;
         }
         if folded <= state.folded {

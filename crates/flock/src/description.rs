@@ -57,13 +57,13 @@ impl Description {
         })
     }
 
-    /// Everything that must be kept for this to stay readable, each root once.
+    /// Everything that must be kept for this to stay readable, each [map](Root::maps) once.
     pub fn roots(&self) -> Vec<Root> {
         let disks = self.images().flat_map(|(_, _, image)| [Some(image.root), image.profile]);
         let blobs = self.vms.iter().flat_map(|vm| vm.spec.blobs());
         let mut seen = BTreeSet::new();
         let is_new = |root: &Root| root.top.is_some_and(|top| seen.insert(top.page));
-        disks.flatten().chain(blobs).filter(is_new).collect()
+        disks.flatten().chain(blobs).flat_map(Root::maps).filter(is_new).collect()
     }
 
     /// The non-zero bytes of all the disks.

@@ -67,7 +67,7 @@ impl Pages {
 
     /// With no size, none of these is taken for a disk that a transfer could use as its base.
     fn pin(&self) -> Pin {
-        let roots = self.0.values().flatten().map(|&page| Root { size: 0, top: Some(page) });
+        let roots = self.0.values().flatten().map(|&page| Root::new(0, Some(page)));
         Pin { roots: roots.collect(), covered_by: None }
     }
 }

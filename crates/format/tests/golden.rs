@@ -30,7 +30,7 @@ fn the_same_bytes_give_the_same_pages() {
     assert_eq!(Page::decode(&leaf_page), Ok(Page::Leaf(leaf)));
     assert_eq!(Page::decode(&branch_page), Ok(Page::Branch(branch)));
 
-    let root = serde_json::to_string(&Root { size: 1 << 30, top: Some(top) }).unwrap();
+    let root = serde_json::to_string(&Root::new(1 << 30, Some(top))).unwrap();
     assert_eq!(root, include_str!("golden/root.v1.json"));
 }
 

@@ -105,6 +105,6 @@ async fn only_a_large_flocks_bulk_waits_and_only_while_its_guests_miss() {
     assert_eq!(polls.load(Relaxed), 0);
 
     let top = small.top.map(|top| PageRef { blocks: 1 << 30, ..top });
-    west.link().await_lull(&transfer, &[wanted(Root { size: 1 << 42, top })]).await;
+    west.link().await_lull(&transfer, &[wanted(Root::new(1 << 42, top))]).await;
     assert_eq!(polls.load(Relaxed), 13);
 }

@@ -6,7 +6,8 @@ use async_trait::async_trait;
 use format::{Chunk, Fingerprint};
 use parking_lot::Mutex;
 
-use crate::{ChunkSink, ChunkSource, ReadError, WriteError};
+use crate::holes::Stock;
+use crate::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
 
 #[derive(Default)]
 pub struct Memory {
@@ -32,5 +33,16 @@ impl ChunkSink for Memory {
     async fn seal(&self, pages: &[Fingerprint]) -> Result<(), WriteError> {
         self.seals.lock().extend(pages);
         Ok(())
+    }
+}
+
+#[async_trait]
+impl Stock for Memory {
+    async fn secure(&self, ids: &[Fingerprint]) -> Result<Vec<bool>, UpdateError> {
+        Ok(ids.iter().map(|id| self.chunks.lock().contains_key(id)).collect())
+    }
+
+    async fn sealed(&self, pages: &[Fingerprint]) -> Result<Vec<bool>, UpdateError> {
+        Ok(pages.iter().map(|id| self.seals.lock().contains(id)).collect())
     }
 }

@@ -1,4 +1,6 @@
 //! From byte ranges to leaves, extents and bytes.
+//!
+//! Leaves and extents are those of a root's own map, and say nothing of its [holes](crate::holes).
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -261,6 +263,7 @@ pub async fn read(
     root: Root,
     range: Range<u64>,
 ) -> Result<Bytes, ReadError> {
+    crate::holes::require_arrived(source, root, range.clone()).await?;
     let extents = extents(source, root, std::slice::from_ref(&range)).await?;
     assemble(source, &extents, range).await
 }

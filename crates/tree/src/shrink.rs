@@ -19,6 +19,10 @@ pub async fn shrink(
     size: u64,
 ) -> Result<Root, UpdateError> {
     assert!(size <= root.size, "shrinking would add bytes");
+    if let Some(origin) = root.origin() {
+        let [map, mask] = [root.map(), root.mask()].map(|it| Box::pin(shrink(source, sink, it, size)));
+        return Ok(map.await?.with_holes(mask.await?, origin));
+    }
     let short = Root::zeros(size);
     let Some(last) = short.spans().checked_sub(1) else { return Ok(short) };
 

@@ -87,6 +87,9 @@ pub async fn grow(
 ) -> Result<Root, UpdateError> {
     assert!(size >= root.size, "growing would drop bytes");
     let mut grown = Root { size, ..root };
+    if root.holes.is_some() {
+        grown = grown.with_mask(Box::pin(grow(source, sink, root.mask(), size)).await?);
+    }
     let Some(top) = root.top.filter(|_| grown.level() > root.level()) else { return Ok(grown) };
     let mut pages = Vec::new();
     let mut store = |branch: Branch| {
@@ -143,7 +146,7 @@ pub(crate) fn rebuild(
         }
         levels.push(pages);
     }
-    (Root { size: root.size, top: changed.remove(&0).unwrap_or(root.top) }, levels)
+    (Root { top: changed.remove(&0).unwrap_or(root.top), ..root }, levels)
 }
 
 /// Stores and seals bytes that fit in memory, such as a kernel or a boot profile.

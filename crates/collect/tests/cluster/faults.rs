@@ -187,7 +187,7 @@ async fn a_map_with_a_lost_chunk_is_not_resealed() {
     let (top, page) = leaf.encode().unwrap();
     let lost = std::mem::replace(&mut chunks[0], page);
     site.put(chunks, hold.floor).await.unwrap();
-    commit(site, &hold, "disk", Root { size: SPAN_BYTES, top: Some(top) }).await.unwrap();
+    commit(site, &hold, "disk", Root::new(SPAN_BYTES, Some(top))).await.unwrap();
 
     let report = cycles(site, 1).await;
     assert!(report.warnings[0].contains("found on no node"), "{report:?}");

@@ -152,7 +152,7 @@ impl Handmade {
     async fn commit(&self, size: u64, top: Receipt) -> Result<()> {
         let disks = json!([{ "name": "d", "size": size }]);
         let spec = json!({ "name": "vm", "cpus": 1, "memory_bytes": 1 << 27, "disks": disks });
-        let root = Root { size, top: Some(top.page) };
+        let root = Root::new(size, Some(top.page));
         let description = json!({ "vms": [{ "spec": spec, "disks": [{ "root": root }] }] });
         let uploaded = Uploaded { size, top: Some(top) };
         Ok(self.1.commit(serde_json::from_value(description)?, &[uploaded]).await.map(drop)?)

@@ -50,7 +50,7 @@ impl Writers for Arc<Counter> {
     }
 
     async fn finish(&self, held: Held, _: &Hold) -> Result<Share, HostError> {
-        let root = Root { size: held.1, top: None };
+        let root = Root::new(held.1, None);
         Ok(vec![(self.name.clone(), CutDisk { root, profile: None, attachment: 1 })])
     }
 }

@@ -13,7 +13,7 @@ use super::*;
 pub const SIZE: u64 = 1 << 20;
 
 pub async fn blank(cluster: &Cluster, node: usize, spec: VmSpec) -> Assignment {
-    assign(cluster, node, spec, Mode::DisksOnly, Some(Root { size: SIZE, top: None })).await
+    assign(cluster, node, spec, Mode::DisksOnly, Some(Root::new(SIZE, None))).await
 }
 
 pub async fn connect(status: &VmStatus) -> Client {

@@ -47,7 +47,7 @@ mod tests {
     fn each_disk_follows_the_first_of_its_size_that_it_resembles() {
         let root = |n: u8| {
             let top = Some(PageRef { page: Fingerprint::of_page(&[n]), blocks: 1 });
-            Root { size: u64::from(n / 5), top }
+            Root::new(u64::from(n / 5), top)
         };
         let chunks = [0..80, 75..155, 5..85, 0..0, 70..150, 0..80];
         let samples =

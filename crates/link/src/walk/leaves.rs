@@ -85,7 +85,7 @@ mod tests {
     fn only_what_a_boot_reads_most_of_a_large_disk_is_busy() {
         let disk = |gib: u64| {
             let (page, blocks) = (Fingerprint::of_page(b""), (gib << 30) / BLOCK_BYTES as u64);
-            Root { size: gib << 30, top: Some(PageRef { page, blocks }) }
+            Root::new(gib << 30, Some(PageRef { page, blocks }))
         };
         let read = |gib: u64| gib << 30..(gib << 30) + 4096;
         let profile = Vec::from_iter((0..60).chain([57; 9]).chain([3; 20]).map(read));

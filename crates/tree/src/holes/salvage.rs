@@ -1,0 +1,258 @@
+//! From a map that lacks pages and chunks to a whole one with holes.
+//!
+//! A missing chunk is a hole wherever it shows. A missing leaf or branch is one over all that it
+//! covers, and a missing patch from its first block to its last. Later patches lie over all of these.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use format::{
+    BLOCK_BYTES, Branch, Change, Fingerprint, Leaf, Origin, Page, PageRef, Patch, PatchRef, Root,
+    SPAN_BLOCKS,
+};
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+
+use super::Stock;
+use super::blocks::{Blocks, Fresh};
+use super::mask::{self, MARKS, mark};
+use crate::{ReadError, UpdateError};
+
+const LEAVES_AT_ONCE: usize = 64;
+const BRANCHES_AT_ONCE: usize = 2;
+const BATCHES_IN_FLIGHT: usize = 4;
+
+/// What takes the place of a page in the map, and in the mask.
+#[derive(Clone, Copy)]
+struct Split {
+    kept: Option<PageRef>,
+    mask: Option<PageRef>,
+}
+
+/// A patch with zeros in place of what it lacks, and for each change whether it lacks that.
+#[derive(Clone)]
+struct Patched {
+    listed: PatchRef,
+    changes: Arc<Vec<(Change, bool)>>,
+}
+
+/// Looks at each page once, so a clone or a later version of a map costs only what differs.
+pub struct Salvage<'a> {
+    stock: &'a dyn Stock,
+    /// Pages that the source is known to have.
+    sent: HashSet<Fingerprint>,
+    /// `None` for a page that is whole, apart from any patches.
+    splits: Mutex<HashMap<Fingerprint, Option<Split>>>,
+    patches: Mutex<HashMap<Fingerprint, Patched>>,
+}
+
+impl<'a> Salvage<'a> {
+    /// For maps that were made from those `sent`. Leaving one out only costs space.
+    pub async fn new(stock: &'a dyn Stock, sent: &[Root]) -> Result<Self, UpdateError> {
+        stock.put(vec![MARKS.clone()]).await?;
+        let (splits, patches) = Default::default();
+        let mut salvage = Self { stock, sent: HashSet::new(), splits, patches };
+        for root in sent {
+            let pages = salvage.unsent_pages(*root).await?;
+            salvage.sent.extend(pages);
+        }
+        Ok(salvage)
+    }
+
+    /// A root that the stock has all of. It is `root` itself if nothing is missing.
+    pub async fn root(&self, root: Root) -> Result<Root, UpdateError> {
+        let (stock, (kept, mut mask)) = (self.stock, self.map(root.map()).await?);
+        let mut is_whole = kept == root.map();
+        // It was salvaged once before. Where that mask is missing, any byte may be.
+        if let Some(origin) = root.origin() {
+            let (old, unknown) = self.map(root.mask()).await?;
+            is_whole &= old == root.mask() && self.map(origin).await?.0 == origin;
+            let mut opened = RangeSet::new();
+            for other in [mask, unknown] {
+                opened.extend(mask::missing(stock, root.with_mask(other), 0..root.size).await?);
+            }
+            mask = mask::edit(stock, stock, old, &opened, &RangeSet::new()).await?;
+        }
+        if is_whole {
+            return Ok(root);
+        }
+        // A missing page or last block may reach past the end.
+        let mask = crate::shrink(stock, stock, mask, root.size).await?;
+        let own = self.present(self.unsent_pages(root).await?).await?;
+        let pages = crate::read::get(stock, &Vec::from_iter(own)).await?;
+        let origin = crate::write_blob(stock, Origin { root, pages }.encode()).await?;
+        Ok(kept.with_holes(mask, origin))
+    }
+
+    /// What the stock has of a map without holes, and a mask of the rest.
+    async fn map(&self, root: Root) -> Result<(Root, Root), UpdateError> {
+        let (stock, none) = (self.stock, Root::zeros(root.size));
+        let Some(top) = root.top else { return Ok((none, none)) };
+        self.split(root.level(), vec![top.page]).await?;
+        let split = self.split_of(top);
+        let (kept, mask) = (Root::new(root.size, split.kept), Root::new(root.size, split.mask));
+        if self.present([top.page].into()).await?.is_empty() {
+            return Ok((kept, mask));
+        }
+        let before = crate::patch_refs(stock, root).await?;
+        let (mut listed, mut opened, mut closed) = (Vec::new(), RangeSet::new(), RangeSet::new());
+        for some in before.chunks(LEAVES_AT_ONCE) {
+            for patched in self.patch(some).await? {
+                listed.push(patched.listed);
+                for (change, is_missing) in patched.changes.iter() {
+                    let blocks = change.blocks();
+                    let bytes = blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64;
+                    let (to, from) =
+                        if *is_missing { (&mut opened, &mut closed) } else { (&mut closed, &mut opened) };
+                    to.insert(bytes.clone());
+                    from.remove(bytes);
+                }
+            }
+        }
+        if opened.last().is_some_and(|last| last.end > root.spans() * format::SPAN_BYTES) {
+            return Err(ReadError::Malformed(top.page).into());
+        }
+        if kept == root && listed == before {
+            return Ok((root, none));
+        }
+        let kept = crate::repatch(stock, stock, kept, BTreeMap::new(), listed).await?;
+        Ok((kept, mask::edit(stock, stock, mask, &opened, &closed).await?))
+    }
+
+    fn split_of(&self, page: PageRef) -> Split {
+        self.splits.lock()[&page.page].unwrap_or(Split { kept: Some(page), mask: None })
+    }
+
+    /// Works out and stores what takes the place of these pages, which are of one level.
+    fn split(&self, level: u8, ids: Vec<Fingerprint>) -> BoxFuture<'_, Result<(), UpdateError>> {
+        let new = BTreeSet::from_iter(ids.into_iter().filter(|id| !self.splits.lock().contains_key(id)));
+        let size = if level == 0 { LEAVES_AT_ONCE } else { BRANCHES_AT_ONCE };
+        let new = Vec::from_iter(new);
+        let batches = Vec::from_iter(new.chunks(size).map(|ids| self.split_batch(level, ids.to_vec())));
+        stream::iter(batches).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().boxed()
+    }
+
+    async fn split_batch(&self, level: u8, ids: Vec<Fingerprint>) -> Result<(), UpdateError> {
+        let sealed = self.stock.sealed(&ids).await?;
+        let unsealed = ids.iter().zip(sealed).filter(|(_, is_sealed)| !is_sealed);
+        let unsealed = BTreeSet::from_iter(unsealed.map(|(id, _)| *id));
+        let (pages, mut below) = (self.open(unsealed.clone()).await?, Vec::new());
+        for (id, page) in &pages {
+            match &**page {
+                _ if page.level() != level => return Err(ReadError::Malformed(*id).into()),
+                Page::Branch(branch) => below.extend(branch.children.values().map(|it| it.page)),
+                leaf => below.extend(leaf.children()),
+            }
+        }
+        let chunks = match level {
+            0 => self.present(below.into_iter().collect()).await?,
+            _ => self.split(level - 1, below).await.map(|()| BTreeSet::new())?,
+        };
+        let mut splits = HashMap::<_, _>::from_iter(ids.into_iter().map(|id| (id, None)));
+        let mut fresh = Fresh::default();
+        for id in unsealed {
+            let split = match pages.get(&id).map(|page| &**page) {
+                Some(Page::Leaf(leaf)) => split_leaf(leaf, &chunks, &mut fresh),
+                Some(Page::Branch(branch)) => self.split_branch(branch, &mut fresh),
+                _ => Some(Split { kept: None, mask: all_missing(level, &mut fresh) }),
+            };
+            splits.insert(id, split);
+        }
+        self.stock.put(fresh.into_chunks()).await?;
+        self.splits.lock().extend(splits);
+        Ok(())
+    }
+
+    fn split_branch(&self, branch: &Branch, fresh: &mut Fresh) -> Option<Split> {
+        let mut side = |pick: fn(Split) -> Option<PageRef>| {
+            let child = |(slot, page): (&u8, &PageRef)| Some((*slot, pick(self.split_of(*page))?));
+            let children = branch.children.iter().filter_map(child).collect();
+            fresh.page(Branch::new(branch.level, children).encode())
+        };
+        Some(Split { mask: Some(side(|split| split.mask)?), kept: side(|split| split.kept) })
+    }
+
+    async fn patch(&self, listed: &[PatchRef]) -> Result<Vec<Patched>, UpdateError> {
+        let mut new = listed.to_vec();
+        new.retain(|patch| !self.patches.lock().contains_key(&patch.page));
+        let pages = self.open(new.iter().map(|patch| patch.page).collect()).await?;
+        let chunks = self.present(pages.values().flat_map(|page| page.children()).collect()).await?;
+        let judge = |change: &Change| match change {
+            Change::Data { extent, .. } if !chunks.contains(&extent.chunk) => {
+                (Change::Zeros(change.blocks()), true)
+            }
+            change => (change.clone(), false),
+        };
+        let (mut fresh, mut done) = (Fresh::default(), Vec::new());
+        for mut listed in new {
+            let id = listed.page;
+            let changes = match pages.get(&id).map(|page| &**page) {
+                Some(Page::Patch(patch)) => Vec::from_iter(patch.changes.iter().map(judge)),
+                Some(_) => return Err(ReadError::Malformed(id).into()),
+                None => vec![(Change::Zeros(listed.range.clone()), true)],
+            };
+            if changes.iter().any(|(_, is_missing)| *is_missing) {
+                let patch = Patch { changes: changes.iter().map(|it| it.0.clone()).collect() };
+                listed = fresh.page(patch.encode()).expect("it has a change");
+            }
+            done.push((id, Patched { listed, changes: Arc::new(changes) }));
+        }
+        self.stock.put(fresh.into_chunks()).await?;
+        let mut known = self.patches.lock();
+        known.extend(done);
+        Ok(listed.iter().map(|patch| known[&patch.page].clone()).collect())
+    }
+
+    /// The map's pages that the source is not known to have. It reads only branches.
+    async fn unsent_pages(&self, root: Root) -> Result<BTreeSet<Fingerprint>, UpdateError> {
+        let is_new = |id: &Fingerprint| !self.sent.contains(id);
+        let mut all = BTreeSet::from_iter(root.top.map(|top| top.page).filter(is_new));
+        let mut level = Vec::from_iter(all.clone());
+        for _ in 0..root.level() {
+            for ids in std::mem::take(&mut level).chunks(LEAVES_AT_ONCE) {
+                for page in self.open(ids.iter().copied().collect()).await?.values() {
+                    let Page::Branch(branch) = &**page else { continue };
+                    level.extend(branch.children.values().map(|child| child.page).filter(is_new));
+                    all.extend(page.children().into_iter().filter(is_new));
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Those of the pages that the stock has.
+    async fn open(
+        &self,
+        ids: BTreeSet<Fingerprint>,
+    ) -> Result<HashMap<Fingerprint, Arc<Page>>, UpdateError> {
+        let ids = Vec::from_iter(self.present(ids).await?);
+        let pages = self.stock.pages(&ids).await?;
+        Ok(ids.into_iter().zip(pages).collect())
+    }
+
+    async fn present(
+        &self,
+        ids: BTreeSet<Fingerprint>,
+    ) -> Result<BTreeSet<Fingerprint>, UpdateError> {
+        super::secured(self.stock, ids).await
+    }
+}
+
+fn split_leaf(leaf: &Leaf, present: &BTreeSet<Fingerprint>, fresh: &mut Fresh) -> Option<Split> {
+    let (extents, absent): (Vec<_>, Vec<_>) =
+        leaf.extents.iter().copied().partition(|extent| present.contains(&extent.chunk));
+    absent.first()?;
+    let mut mask = Blocks::of(None);
+    absent.iter().flat_map(|extent| extent.block_range()).for_each(|at| mask.0[at] = mark(at));
+    Some(Split { kept: fresh.page(Leaf { extents }.encode()), mask: mask.encode(fresh) })
+}
+
+/// The page of a mask that marks all that it covers.
+fn all_missing(level: u8, fresh: &mut Fresh) -> Option<PageRef> {
+    let leaf = Blocks((0..SPAN_BLOCKS).map(mark).collect()).encode(fresh)?;
+    (1..=level).try_fold(leaf, |below, level| {
+        fresh.page(Branch::new(level, (0..=u8::MAX).map(|slot| (slot, below)).collect()).encode())
+    })
+}
