@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub use api::wire::Uploaded;
 pub use error::Error;
-pub use export::{ExportOptions, Exported, export};
+pub use export::{ExportOptions, Exported, MISSING_FILE, Missing, export};
 pub use flock_file::{DiskEntry, FlockFile, NicEntry, Size, VmEntry};
 pub use import::{Begun, Import, Upload};
 pub use plan::{FIRMWARE_VARS, import};

@@ -75,6 +75,8 @@ pub struct Task {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Part {
     Chunks(Vec<Fingerprint>),
+    /// As [`Part::Chunks`], for a caller whose transfer has no hold to end with.
+    Lost(Vec<Fingerprint>),
     /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
     /// are left to staging while that goes on.
     Ahead(Vec<Fingerprint>, u64),

@@ -16,7 +16,6 @@ use crate::calls::{GetUsage, Poll, Relay};
 use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
-use crate::wire::{LENT_CHUNKS_MAX, Lend};
 use crate::{
     Class, Estimate, Lead, LinkError, LinkSource, Progress, Stats, Transfer, Tuning, Usage, Wanted,
     estimate,
@@ -162,17 +161,10 @@ impl Link {
         sum
     }
 
-    /// Stores those of these lost chunks that the site `from` has, under whatever map. Says whether
-    /// there were any.
+    /// Stores those of these lost chunks that the site `from` has, under whatever map. They cross
+    /// as bulk, within the cap. Says whether there were any.
     pub async fn fetch_lost(&self, from: &Name, ids: &[Fingerprint], floor: u64) -> bool {
-        const PATIENCE: Duration = Duration::from_secs(60);
-        let mut has_gained = false;
-        for ids in ids.chunks(LENT_CHUNKS_MAX) {
-            let Ok(mut lent) = self.call(from, &Lend(ids.to_vec()), PATIENCE).await else { break };
-            lent.retain(|(id, packed)| ids.contains(id) && packed.verify(*id).is_ok());
-            has_gained |= !lent.is_empty() && self.crew.site.put_packed(lent, floor).await.is_ok();
-        }
-        has_gained
+        Box::pin(walk::lost::fetch(self, from, ids, floor)).await
     }
 
     /// This site's nodes that answer as link nodes now.

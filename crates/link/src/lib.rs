@@ -48,7 +48,6 @@ use rpc::{Call, Method, Router};
 use site::Site;
 pub use tuning::Tuning;
 pub use types::*;
-pub use wire::is_lack_at_source;
 
 /// Which of an endpoint's pooled connections this crate's calls share.
 const LANE: u8 = 20;

@@ -90,7 +90,7 @@ pub struct Progress {
     /// Those of them not yet known to be durable at this site.
     pub bytes_remaining: u64,
     /// Why nothing is arriving, while that is so.
-    pub stalled: Option<String>,
+    pub stalled: Option<LinkError>,
 }
 
 /// What one transfer has cost so far.
@@ -141,6 +141,9 @@ pub enum LinkError {
     /// Worth trying again. The text names what failed.
     #[error("{0}")]
     Unavailable(String),
+    /// Every node that the source has not given up lacks a chunk. That may yet be mended.
+    #[error("{0}")]
+    SourceLacks(String),
     /// The text names the nodes, and the next step.
     #[error("{0}")]
     Full(String),

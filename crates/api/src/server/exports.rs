@@ -36,7 +36,7 @@ async fn export(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    Json(ExportRequest { snapshot, request_id }): Json<ExportRequest>,
+    Json(ExportRequest { snapshot, partial, request_id }): Json<ExportRequest>,
 ) -> Reply<ExportBegun> {
     let project = caller.project(Role::Operator)?;
     let (name, request_id) = (snapshot.as_ref(), request_id.as_ref());
@@ -46,8 +46,13 @@ async fn export(
     let changing = request_id.filter(|_| name.is_none()).map(String::as_str);
     let flock::Export { id, snapshot, description } =
         once_answering(&api, changing, ("export", &project, &flock), begin).await?;
+    if let Some(refusal) = description.require_no_holes().err().filter(|_| !partial) {
+        api.flocks.export_end(&project, &id).await?;
+        return Err(refusal.into());
+    }
     let signer = signer(&api, &project, &id).await?;
-    let tops = wire::roots(&description).filter_map(|root| root.top);
+    let maps = wire::roots(&description).flat_map(|root| [root.map(), root.mask()]);
+    let tops = maps.filter_map(|root| root.top);
     let grants = tops.map(|top| signer.grant(top.page)).collect();
     Ok(ExportBegun { id, snapshot, description, grants }.into())
 }

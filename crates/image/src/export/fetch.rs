@@ -1,6 +1,6 @@
 //! Walks a snapshot's maps and writes their data, checking every hash from the roots down.
 //!
-//! Holes are never visited. Disks are written side by side, the same span of each at once, so what
+//! Zeros are never visited. Disks are written side by side, the same span of each at once, so what
 //! clones share with their base is fetched and checked once for all of them.
 
 use std::collections::HashMap;
@@ -63,6 +63,10 @@ impl Fetch {
             writes: Semaphore::new(WRITES_AT_ONCE),
             progress,
         }))
+    }
+
+    pub fn tops(&self) -> &HashMap<Fingerprint, Grant> {
+        &self.0.tops
     }
 
     /// Fills the files and syncs them.
@@ -195,7 +199,7 @@ impl Fetch {
         grants.iter().zip(self.read(grants).await?).map(open).collect()
     }
 
-    async fn read(&self, grants: &[Grant]) -> Result<Vec<Granted>, Error> {
+    pub async fn read(&self, grants: &[Grant]) -> Result<Vec<Granted>, Error> {
         let granted: Vec<Granted> = self.0.client.bulk(&self.0.path, &grants, grants.len()).await?;
         self.0
             .progress

@@ -4,6 +4,7 @@ mod buffer;
 mod fetch;
 mod folder;
 mod loads;
+mod missing;
 mod output;
 mod patches;
 mod plan;
@@ -22,12 +23,15 @@ use tempfile::TempPath;
 
 use self::fetch::Fetch;
 use self::folder::{Folder, create_beside};
+pub use self::missing::Missing;
 use self::output::Blank;
 use self::plan::plan;
 use crate::source::qemu_img;
 use crate::{Error, Format, Progress, blocking, unless};
 
 const FLOCK_FILE: &str = "flock.toml";
+/// Lists what a partial export lacks.
+pub const MISSING_FILE: &str = "missing.json";
 
 #[derive(Clone, Debug, Default)]
 pub struct ExportOptions {
@@ -38,6 +42,8 @@ pub struct ExportOptions {
     pub qcow2: bool,
     /// Replaces files that are in the way.
     pub overwrite: bool,
+    /// Writes zeros for bytes that never arrived, where it would otherwise refuse.
+    pub partial: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -48,6 +54,8 @@ pub struct Exported {
     pub flock_file: PathBuf,
     /// The non-zero bytes of the disks.
     pub logical_bytes: u64,
+    /// Empty unless the export is partial.
+    pub missing: Vec<Missing>,
 }
 
 pub async fn export(
@@ -59,13 +67,18 @@ pub async fn export(
     interrupted: impl Future<Output = ()>,
 ) -> Result<Exported, Error> {
     let client = &client.clone().with_all_nodes().await?;
-    let which = &ExportRequest { snapshot: options.snapshot.clone(), request_id: None };
+    // The site does not know which VMs are wanted, and the others may have holes.
+    let partial = options.partial || !options.vms.is_empty();
+    let which = &ExportRequest { snapshot: options.snapshot.clone(), partial, request_id: None };
     let begun: ExportBegun = client.change(&format!("/v1/flocks/{flock}/export"), which).await?;
     let mut description = begun.description.clone();
     description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
     let writing = async {
         for name in &options.vms {
             description.vm(name).map_err(|error| Error::Invalid(error.to_string()))?;
+        }
+        if !options.partial {
+            description.require_no_holes().map_err(|error| Error::Invalid(error.to_string()))?;
         }
         write(Fetch::new(client, &begun, progress), flock, &description, folder, options).await
     };
@@ -74,7 +87,8 @@ pub async fn export(
     let written = async { blocking(written?).await }.await;
     // The site drops an export that nobody ends, so this may fail.
     let _ = client.post::<Empty>(&format!("/v1/exports/{}/end", begun.id), &Empty {}).await;
-    written.map(|()| Exported {
+    written.map(|missing| Exported {
+        missing,
         flock: flock.clone(),
         snapshot: Some(begun.snapshot).filter(|name| !name.is_empty()),
         flock_file: folder.join(FLOCK_FILE),
@@ -89,9 +103,12 @@ async fn write(
     description: &Description,
     folder: &Path,
     options: &ExportOptions,
-) -> Result<impl FnOnce() -> Result<(), Error> + use<>, Error> {
+) -> Result<impl FnOnce() -> Result<Vec<Missing>, Error> + use<>, Error> {
     let (file, planned) = plan(flock, description, options.qcow2)?;
+    // An earlier export's list must not stay beside these images.
+    let has_list = options.partial || (options.overwrite && folder.join(MISSING_FILE).is_file());
     let names = planned.iter().map(|planned| planned.path.as_path());
+    let names = names.chain(has_list.then_some(Path::new(MISSING_FILE)));
     let folder = Folder::new(folder, names, options.overwrite)?;
 
     let (mut blanks, mut partials) = (Vec::new(), Vec::new());
@@ -100,6 +117,7 @@ async fn write(
         blanks.push(Blank::new(file, &partial, path, planned.root)?);
         partials.push(partial);
     }
+    let missing = missing::list(&fetch, &planned).await?;
     fetch.write_all(blanks).await?;
 
     let mut images = Vec::new();
@@ -109,11 +127,23 @@ async fn write(
             format => convert(partial, path, format).await?,
         });
     }
-    let (mut listing, flock_file) = create_beside(&folder.flock_file)?;
-    let text = toml::to_string(&file).expect("paths made of names are UTF-8");
-    (listing.write_all(text.as_bytes()).and_then(|()| listing.sync_all()))
-        .map_err(Error::writing(folder.flock_file.display()))?;
-    Ok(move || folder.publish(images, flock_file))
+    if let Some(path) = folder.images.last().filter(|_| has_list) {
+        let list = serde_json::to_string_pretty(&missing).expect("paths made of names are UTF-8");
+        images.push(write_beside(path, &(list + "\n"))?);
+    }
+    let mut text = toml::to_string(&file).expect("paths made of names are UTF-8");
+    if !missing.is_empty() {
+        text = format!("# These images have zeros for the data that {MISSING_FILE} lists.\n{text}");
+    }
+    let flock_file = write_beside(&folder.flock_file, &text)?;
+    Ok(move || folder.publish(images, flock_file).map(|()| missing))
+}
+
+fn write_beside(path: &Path, text: &str) -> Result<TempPath, Error> {
+    let (mut file, written) = create_beside(path)?;
+    (file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+        .map_err(Error::writing(path.display()))?;
+    Ok(written)
 }
 
 async fn convert(raw: TempPath, path: &Path, format: Format) -> Result<TempPath, Error> {

@@ -36,7 +36,8 @@ pub fn plan(
 /// Adds the VM's files to `planned`.
 fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> VmEntry {
     // No name starts with `_`.
-    let aside = if spec.name.eq_ignore_ascii_case(super::FLOCK_FILE) { "_" } else { "" };
+    let is_taken = |file| spec.name.eq_ignore_ascii_case(file);
+    let aside = if is_taken(super::FLOCK_FILE) || is_taken(super::MISSING_FILE) { "_" } else { "" };
     let folder = format!("{aside}{}", spec.name);
     let mut add = |name: &str, root, format| {
         let path = Path::new(&folder).join(name);

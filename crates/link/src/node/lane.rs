@@ -120,7 +120,7 @@ impl Lane {
         flight.count_bytes(traffic.received, traffic.sent);
         let piece = match reply.map_err(|error| pairing.unreachable(error))? {
             // Other jobs' pieces share the stream.
-            Err(refusal @ Refusal::Unreadable(_)) => {
+            Err(refusal @ (Refusal::Unreadable(_) | Refusal::Lacks(_))) => {
                 breaks_stream.disarm();
                 remote.doubt();
                 return Err(refusal.into());

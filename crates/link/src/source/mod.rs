@@ -106,14 +106,9 @@ impl Source {
             timed(Class::Demand, "expect", source.expected.prepare(&source.pages, expect)).await;
         });
         handle(wan_router, &source, |source, _, Probe| async move { source.gates.stamp() });
-        handle(wan_router, &source, |source, _, Holds(pages)| async move {
-            let found = source.site.find(&pages[..pages.len().min(PIECE_CHUNKS_MAX)]).await;
+        handle(wan_router, &source, |source, _, Holds(ids)| async move {
+            let found = source.site.find(&ids[..ids.len().min(PIECE_CHUNKS_MAX)]).await;
             found.unwrap_or_default().iter().map(Option::is_some).collect()
-        });
-        handle(wan_router, &source, |source, _, Lend(ids)| async move {
-            let found = source.site.bulk().find(&ids[..ids.len().min(LENT_CHUNKS_MAX)]).await;
-            let found = found.unwrap_or_default().into_iter().flatten();
-            blocking(Class::Bulk, || found.map(|chunk| (chunk.id(), chunk.pack())).collect()).await
         });
         source
     }

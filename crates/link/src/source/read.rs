@@ -50,7 +50,7 @@ impl Source {
             // A top page is asked for by its fingerprint alone.
             self.site.doubt(top.or(id.is_page().then_some(id)));
         }
-        read.map_err(|error| Refusal::Unreadable(error.to_string()))
+        read.map_err(Refusal::from)
     }
 
     async fn gather(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), ReadError> {

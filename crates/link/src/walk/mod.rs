@@ -2,6 +2,7 @@
 
 mod hot;
 mod leaves;
+pub mod lost;
 pub mod lull;
 mod pool;
 mod profile;

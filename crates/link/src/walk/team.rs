@@ -37,7 +37,7 @@ pub struct Team {
     patience: Option<Duration>,
     members: Mutex<HashMap<Name, Member>>,
     /// The latest failure.
-    pub trouble: Mutex<Option<String>>,
+    pub trouble: Mutex<Option<LinkError>>,
 }
 
 struct Assigned<'a>(&'a Team, Peer);
@@ -134,7 +134,7 @@ impl Team {
         let (mut wait, mut failing_since) = (RETRY_WAIT_MIN, None);
         loop {
             let why = match step().await.map_err(LinkError::from) {
-                Err(LinkError::Unavailable(why)) => why,
+                Err(why @ (LinkError::Unavailable(_) | LinkError::SourceLacks(_))) => why,
                 outcome => return outcome,
             };
             let since = *failing_since.get_or_insert_with(Instant::now);
@@ -142,9 +142,9 @@ impl Team {
             if wait > RETRY_WAIT_MIN * 2
                 && self.patience.is_some_and(|patience| since.elapsed() > patience)
             {
-                return Err(LinkError::Unavailable(why));
+                return Err(why);
             }
-            tracing::debug!(transfer = self.transfer.id, why, "trying a step again");
+            tracing::debug!(transfer = self.transfer.id, %why, "trying a step again");
             *self.trouble.lock() = Some(why);
             tokio::time::sleep(wait.mul_f64(rand::random_range(0.5..1.0))).await;
             wait = (wait * 2).min(RETRY_WAIT_MAX);

@@ -1,0 +1,234 @@
+//! Salvaging and filling, against a plain array of bytes.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use format::{
+    BLOCK_BYTES, Change, Chunk, Fingerprint, Leaf, Origin, Page, Patch, Root, SPAN_BYTES,
+};
+use futures::executor::block_on;
+use proptest::prelude::*;
+use rangemap::RangeSet;
+use tree::holes::{self, Salvage};
+use tree::{ChunkSink, Memory, ReadError};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+/// Only the first blocks of these spans are used. They lie under two branches.
+const SPANS: [u64; 3] = [0, 1, 256];
+const USED_BYTES: u64 = 48 * BLOCK - 100;
+const SIZE: u64 = 256 * SPAN_BYTES + USED_BYTES;
+
+type Chunks = HashMap<Fingerprint, Chunk>;
+/// Which of the spans, the first byte there, the length and a seed. Seed 0 writes zeros.
+type Write = (usize, u64, u64, u8);
+
+struct Disk {
+    store: Memory,
+    root: Root,
+    /// The true bytes of each span, whether or not they can be read.
+    truth: [Vec<u8>; 3],
+    /// What has been written since the map was last sent.
+    written: RangeSet<u64>,
+}
+
+fn used(span: u64) -> Range<u64> {
+    span * SPAN_BYTES..span * SPAN_BYTES + USED_BYTES
+}
+
+impl Disk {
+    async fn new() -> Self {
+        let store = Memory::default();
+        let noise = |span| (0..USED_BYTES).map(move |at| (at * 31 + at / 4093 + span / 9) as u8);
+        let mut truth = SPANS.map(|span| Vec::from_iter(noise(span * 10)));
+        truth[1][3 * BLOCK_BYTES..9 * BLOCK_BYTES].fill(0);
+        let mut leaves = Vec::new();
+        for (span, bytes) in SPANS.into_iter().zip(&truth) {
+            let leaf = tree::write_span(&store, bytes.clone().into()).await;
+            leaves.push((span, leaf.unwrap().unwrap()));
+        }
+        let root = tree::build(&store, SIZE, leaves).await.unwrap();
+        Self { store, root, truth, written: RangeSet::new() }
+    }
+
+    /// As a fold does it: a patch of whole blocks, with zeros for what is missing of them.
+    async fn write(&mut self, (which, start, length, seed): Write) {
+        let (store, span, end) = (&self.store, SPANS[which], USED_BYTES.min(start + length));
+        let data = Vec::from_iter((start..end).map(|at| seed.wrapping_mul((at / 7) as u8 | 1)));
+        self.truth[which][start as usize..end as usize].copy_from_slice(&data);
+        let (base, first) = (span * SPAN_BYTES, start / BLOCK * BLOCK);
+        let blocks = base + first..base + end.next_multiple_of(BLOCK);
+        let mut bytes = Vec::from(tree::read(store, self.root.map(), blocks.clone()).await.unwrap());
+        bytes[(start - first) as usize..][..data.len()].copy_from_slice(&data);
+        let mut leaf = Leaf::default();
+        let mut chunks = leaf.overwrite((first / BLOCK) as usize, bytes.into());
+        let changes = leaf.extents.into_iter().map(|extent| Change::Data { span, extent }).collect();
+        let zeros = vec![Change::Zeros(blocks.start / BLOCK..blocks.end / BLOCK)];
+        let (listed, page) = Patch { changes }.over(&Patch { changes: zeros }).encode().unwrap();
+        chunks.push(page);
+        store.put(chunks).await.unwrap();
+        let patches = [tree::patch_refs(store, self.root).await.unwrap(), vec![listed]].concat();
+        let root = tree::repatch(store, store, self.root, BTreeMap::new(), patches).await.unwrap();
+        let written = RangeSet::from_iter(Some(base + start..base + end));
+        self.root = holes::close(store, store, root, &written).await.unwrap();
+        self.written.extend(written);
+    }
+
+    /// Keeps only what the root leads to, all of which must be there.
+    fn collect(&self) -> Chunks {
+        let (mut kept, chunks) = (Chunks::new(), &mut *self.store.chunks.lock());
+        let mut due = Vec::from_iter(self.root.maps().filter_map(|map| Some(map.top?.page)));
+        while let Some(id) = due.pop() {
+            if kept.insert(id, chunks[&id].clone()).is_none() && id.is_page() {
+                due.extend(Page::decode(&chunks[&id]).unwrap().children());
+            }
+        }
+        self.store.seals.lock().clear();
+        *chunks = kept.clone();
+        kept
+    }
+
+    /// Salvages after these writes, with `lost` in 256 of what was sent missing. Returns all that was sent.
+    async fn lose_source(&mut self, writes: Vec<Write>, (lost, salt): (u8, u8)) -> Chunks {
+        let (sent, maps) = (self.collect(), Vec::from_iter(self.root.maps()));
+        self.written.clear();
+        for write in writes {
+            self.write(write).await;
+        }
+        let is_lost = |id: &Fingerprint| id.as_bytes()[0].wrapping_add(salt) < lost;
+        self.store.chunks.lock().retain(|id, _| !(sent.contains_key(id) && is_lost(id)));
+        let readable = self.readable_blocks().await;
+        let salvage = Salvage::new(&self.store, &maps).await.unwrap();
+        self.root = salvage.root(self.root).await.unwrap();
+        self.check().await;
+        let after = self.readable_blocks().await;
+        assert!(readable.iter().all(|block| after.contains(block)), "what had arrived is stranded");
+        sent
+    }
+
+    async fn readable_blocks(&self) -> Vec<u64> {
+        let mut readable = Vec::new();
+        for at in SPANS.into_iter().flat_map(|span| used(span).step_by(BLOCK_BYTES)) {
+            let read = tree::read(&self.store, self.root, at..SIZE.min(at + BLOCK)).await;
+            readable.extend(read.ok().map(|_| at));
+        }
+        readable
+    }
+
+    async fn fill_from(&mut self, chunks: impl IntoIterator<Item = (Fingerprint, Chunk)>) {
+        self.store.chunks.lock().extend(chunks);
+        for spans in holes::spans(&self.store, self.root).await.unwrap().chunks(64) {
+            self.root = holes::fill(&self.store, self.root, spans).await.unwrap();
+        }
+        self.check().await;
+    }
+
+    /// Each byte is right, or else is listed as missing and cannot be read.
+    async fn check(&self) {
+        self.collect();
+        let (store, root) = (&self.store, self.root);
+        assert!(holes::missing(store, root, SIZE..2 * SIZE).await.unwrap().is_empty());
+        for (used, truth) in SPANS.map(used).into_iter().zip(&self.truth) {
+            let missing = holes::missing(store, root, used.clone()).await.unwrap();
+            for known in missing.gaps(&used) {
+                let within = (known.start - used.start) as usize..(known.end - used.start) as usize;
+                assert!(tree::read(store, root, known).await.unwrap() == truth[within]);
+            }
+            for at in missing.iter().flat_map(|hole| [hole.start, hole.end - 1]) {
+                let read = tree::read(store, root, at..at + 1).await;
+                assert_eq!(read, Err(ReadError::NeverArrived(at)));
+            }
+        }
+    }
+
+    async fn has_kept_its_writes(&self) -> bool {
+        let missing = holes::missing(&self.store, self.root, 0..SIZE).await.unwrap();
+        missing.intersection(&self.written).next().is_none()
+    }
+}
+
+fn writes() -> impl Strategy<Value = Vec<Write>> {
+    prop::collection::vec((0..SPANS.len(), 0..USED_BYTES, 1..6 * BLOCK, 0..5u8), 0..5)
+}
+
+fn loss() -> impl Strategy<Value = (u8, u8)> {
+    (0..160u8, any::<u8>())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    #[test]
+    fn holes_fail_until_they_are_filled_under_later_writes(
+        [before, during, after] in [writes(), writes(), writes()],
+        loss in loss(),
+    ) {
+        block_on(async {
+            let mut disk = Disk::new().await;
+            for write in before {
+                disk.write(write).await;
+            }
+            let sent = disk.lose_source(during, loss).await;
+            disk.written.clear();
+            for write in after {
+                disk.write(write).await;
+            }
+            disk.check().await;
+            assert!(disk.has_kept_its_writes().await);
+            disk.fill_from(sent.clone().into_iter().filter(|(id, _)| id.as_bytes()[1] > 60)).await;
+            disk.fill_from(sent).await;
+            assert_eq!(disk.root.holes, None);
+        });
+    }
+
+    #[test]
+    fn a_map_that_is_salvaged_twice_is_filled_from_both_sources(
+        between in writes(),
+        [first, second] in [loss(), loss()],
+    ) {
+        block_on(async {
+            let mut disk = Disk::new().await;
+            let first = disk.lose_source(Vec::new(), first).await;
+            for write in between {
+                disk.write(write).await;
+            }
+            let before = holes::missing(&disk.store, disk.root, 0..SIZE).await;
+            let second = disk.lose_source(Vec::new(), second).await;
+            disk.fill_from(second.clone()).await;
+            assert_eq!(holes::missing(&disk.store, disk.root, 0..SIZE).await, before);
+            disk.fill_from(first.into_iter().chain(second)).await;
+            assert_eq!(disk.root.holes, None);
+        });
+    }
+}
+
+#[test]
+fn a_map_of_which_nothing_arrived_becomes_the_very_same_again() {
+    block_on(async {
+        let mut disk = Disk::new().await;
+        let (whole, sent) = (disk.root, disk.collect());
+        disk.store.chunks.lock().clear();
+        disk.root = Salvage::new(&disk.store, &[whole]).await.unwrap().root(whole).await.unwrap();
+        assert_eq!(disk.root.missing_bytes(), SIZE);
+        disk.fill_from(sent).await;
+        assert_eq!(disk.root, whole);
+    });
+}
+
+#[test]
+fn holes_stay_where_they_are_when_a_disk_is_resized() {
+    block_on(async {
+        let (store, whole) = (&Memory::default(), Disk::new().await.root);
+        let root = Salvage::new(store, &[]).await.unwrap().root(whole).await.unwrap();
+        let short = tree::shrink(store, store, root, 5000).await.unwrap();
+        let long = tree::grow(store, store, short, 2 * SIZE).await.unwrap();
+        let missing = holes::missing(store, long, 0..long.size).await.unwrap();
+        assert_eq!(missing, RangeSet::from_iter(Some(0..5000)));
+    });
+}
+
+#[test]
+fn an_origin_is_stored_as_it_always_was() {
+    let origin = Origin { root: Root::zeros(300), pages: Vec::new() };
+    assert_eq!(origin.encode()[..], [1, 0xac, 2, 0, 0, 0]);
+    assert_eq!(Origin::decode(&origin.encode()), Some(origin));
+}
