@@ -40,7 +40,13 @@ pub async fn fence(
             Ok((record, Some(hold))) => {
                 up_to = Some(record.attachment);
                 let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
+                let edition = record.edition;
                 let settled = settle(&shared, record.lease(id), record, &hold).boxed().await;
+                // Whatever failed may only have belonged to the root that was replaced.
+                let is_replaced = |now: DiskRecord| now.edition != edition;
+                if settled.is_err() && site.catalog().get(id).await?.is_some_and(is_replaced) {
+                    continue;
+                }
                 if let Err(DiskError::Full(_) | DiskError::Damaged(_) | DiskError::Doubtful(_)) =
                     settled
                 {
@@ -152,6 +158,7 @@ async fn settle(
         let before = record.journal.clone();
         // With none left, another caller has settled it first.
         if !before.segments.is_empty() {
+            record.require_edition(parent.edition)?;
             record.require_length(root)?;
             hold.require(&tx).await?;
             hold.close(&tx);

@@ -166,7 +166,6 @@ impl LiveDisk {
         });
         disk.spawn(|disk| async move { disk.keep_folding().await });
         disk.spawn(|disk| async move {
-            // In this order: a salvage ends the transfer too, and its edition must not be missed.
             futures::join!(disk.follow_editions(), disk.await_arrival());
         });
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })

@@ -1,10 +1,10 @@
 //! A disk's record in the catalog, and the pin that always changes with it.
 
-use catalog::{CatalogError, Dump, Record, Txn};
+use catalog::{CatalogError, Dump, Record, Restored, Txn};
 use format::{Name, Root};
 use link::Transfer;
 use serde::{Deserialize, Serialize};
-use site::{Hold, HoldRecord, Pin};
+use site::{Hold, HoldRecord, Loss, Pin};
 
 use crate::journal::Chain;
 use crate::{DiskError, DiskId};
@@ -31,7 +31,7 @@ pub(crate) struct DiskRecord {
     pub feeds: Option<Feeds>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cuts: Vec<Kept>,
-    /// The disk comes from a backup of the catalog, and has not been found whole since.
+    /// The disk or its snapshot may come from a backup of the catalog, and has not been found whole since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_collected: bool,
 }
@@ -205,7 +205,8 @@ pub async fn create(
     profile: Option<Root>,
     arriving: Option<Transfer>,
 ) -> Result<(), CatalogError> {
-    let replaced = tx.get::<DiskRecord>(id).await?;
+    let (replaced, restored) =
+        futures::try_join!(tx.get::<DiskRecord>(id), tx.get::<Restored>(Restored::KEY))?;
     if replaced.is_some() {
         close_fold_hold(tx, id);
         tx.delete::<Donor>(id);
@@ -222,7 +223,7 @@ pub async fn create(
         arriving: arriving.map(|transfer| Arriving { transfer, root }),
         feeds: None,
         cuts: Vec::new(),
-        may_be_collected: false,
+        may_be_collected: restored.is_some() && Loss::may_last(tx).await?,
     };
     record.save(tx, id);
     Ok(())

@@ -4,44 +4,39 @@
 
 mod recut;
 pub mod stuck;
+mod supply;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use catalog::{Record, Restored, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
-use link::{PairedSite, Transfer, Wanted};
 use serde::{Deserialize, Serialize};
-use site::{Damage, Doubt, Generation, Hold, Loss, Reprieve};
-use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use site::{Damage, Doubt, Generation, Loss, Reprieve};
+use tokio::time::sleep;
 
+pub use self::supply::fetch;
+use self::supply::{Need, supply};
 use crate::commands::verify::Broken;
 use crate::flocks::heir;
-use crate::records::{Flock, Key, random_id};
+use crate::records::{Flock, Key};
 use crate::{Description, Error, Flocks, Result};
 
 /// Damage that stays is looked at again after this many times as long as the last look took.
 const REST_FACTOR: u32 = 10;
 const REST_MIN: Duration = Duration::from_secs(2);
 const REST_MAX: Duration = Duration::from_secs(600);
-/// A transfer waits for ever for a chunk that its source lacks too.
-const STALL_MAX: Duration = Duration::from_secs(3);
-/// Nor does it always say that it has stalled. What is left is then asked for chunk by chunk.
-const STANDSTILL_MAX: Duration = Duration::from_secs(15);
-const FETCHES_AT_ONCE: usize = 4;
 /// Keeps the record of a flock with thousands of damaged snapshots small.
 const RECORDED_ROOTS_MAX: usize = 1024;
 
 pub async fn run(flocks: Flocks) {
-    tokio::join!(settle_doubts(&flocks), mend(&flocks), keep_current(&flocks));
+    tokio::join!(settle_doubts(&flocks), mend(&flocks), keep_current(&flocks), crate::holes::fill::run(&flocks));
 }
 
-fn is_mine(flocks: &Flocks) -> bool {
+pub fn is_mine(flocks: &Flocks) -> bool {
     heir(&flocks.members(), "mend").is_some_and(|node| node.name == flocks.me)
 }
 
@@ -162,8 +157,8 @@ struct Seen {
     loss_floor: u64,
     /// By path and lineage. Only a new loss can damage a flock that has been found whole.
     flocks: HashSet<(String, String)>,
-    /// Each damaged flock, with a disk from which its chunks could not all be cut again.
-    donors: HashSet<(String, Root)>,
+    /// For each damaged flock, the disks from which its chunks could not all be cut again.
+    donors: HashMap<String, HashSet<Root>>,
 }
 
 impl Seen {
@@ -220,42 +215,19 @@ async fn survey_loss(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()>
 
 /// Returns whether the flock is whole now.
 async fn mend_flock(flocks: &Flocks, path: &str, damage: &Damage, seen: &mut Seen) -> Result<bool> {
-    let roots = states(flocks, path).await?.into_iter().flat_map(|state| state.1).collect();
-    let broken = fetch_from_paired_sites(flocks, path, damage, roots).await?;
-    recut::from_equal_disks(flocks, path, &broken, &mut seen.donors).await?;
-    Ok(flocks.presumed_broken(broken).await?.is_empty())
+    let roots = || roots_of(flocks, path);
+    let need = Need { roots, source: None, tried: seen.donors.entry(path.into()).or_default() };
+    let is_deleted = |flock: Option<&Flock>| is_partly_deleted(flock, damage);
+    tokio::select! {
+        biased;
+        Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
+        supplied = Box::pin(supply(flocks, need)) => _ = supplied?,
+    }
+    Ok(flocks.presumed_broken(roots().await?).await?.is_empty())
 }
 
-/// Returns those of a flock's `roots` that still seem to lack chunks.
-async fn fetch_from_paired_sites(
-    flocks: &Flocks,
-    path: &str,
-    damage: &Damage,
-    roots: Vec<Root>,
-) -> Result<Vec<Root>> {
-    // What has been deleted meanwhile must not be stored or stamped again.
-    let still_broken = async |mut roots: Vec<Root>| {
-        let kept = states(flocks, path).await?.into_iter().flat_map(|state| state.1);
-        let kept: HashSet<_> = kept.collect();
-        roots.retain(|root| kept.contains(root));
-        flocks.presumed_broken(roots).await
-    };
-    let mut broken = still_broken(roots).await?;
-    for (_, site) in flocks.catalog().list::<PairedSite>("").await? {
-        let fetches = stream::iter(broken.clone());
-        let fetches = fetches.map(|root| fetch(flocks, &site.name, root, path, damage));
-        let fetched: Vec<_> = fetches.buffer_unordered(FETCHES_AT_ONCE).collect().await;
-        fetched.into_iter().collect::<Result<()>>()?;
-        // That names data by its place, so it needs the other site to have the very same map.
-        loop {
-            broken = still_broken(broken).await?;
-            let lost = flocks.lost_below(&broken).await?;
-            if !flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await {
-                break;
-            }
-        }
-    }
-    Ok(broken)
+async fn roots_of(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
+    Ok(states(flocks, path).await?.into_iter().flat_map(|state| state.1).collect())
 }
 
 /// Replaces these flocks' records of damage, or deletes them.
@@ -323,9 +295,13 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
         let survey = match flocks.survey_maps(&roots).await {
             Ok(found) => found,
             Err(error) => {
-                let (path, damage) = (flock.key.path(), Damage::default());
-                outcome =
-                    fetch_from_paired_sites(flocks, &path, &damage, roots).await.and(Err(error));
+                let (path, doubted) = (&flock.key.path(), &roots);
+                let roots = || async move {
+                    let kept = roots_of(flocks, path).await?.into_iter();
+                    Ok(kept.filter(|root| doubted.contains(root)).collect())
+                };
+                let need = Need { roots, source: None, tried: &mut HashSet::new() };
+                outcome = Box::pin(supply(flocks, need)).await.and(Err(error));
                 continue;
             }
         };
@@ -506,51 +482,6 @@ async fn drop_profiles(
         flock.put_snapshot(tx, &entry.label, &kept, None);
     }
     Ok(kept)
-}
-
-/// Brings what `root` lacks from the site `from`, as far as that site has it, for the flock at `path`.
-async fn fetch(
-    flocks: &Flocks,
-    from: &Name,
-    root: Root,
-    path: &str,
-    damage: &Damage,
-) -> Result<()> {
-    let hold = Hold { id: format!("repair-{}", random_id()), floor: repair_floor(flocks).await? };
-    let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold };
-    let wanted = [Wanted { root, basis: None, profile: None }];
-    let (sender, mut progress) = watch::channel(link::Progress::default());
-    let mut counts = progress.clone();
-    let stands_still = async {
-        loop {
-            let left = counts.borrow().bytes_remaining;
-            let moves = counts.wait_for(|now| now.bytes_remaining != left);
-            if timeout(STANDSTILL_MAX, async { moves.await.is_ok() }).await != Ok(true) {
-                return;
-            }
-        }
-    };
-    let stuck = async {
-        while progress.wait_for(|now| now.stalled.is_some()).await.is_ok() {
-            let goes_on = progress.wait_for(|now| now.stalled.is_none());
-            if timeout(STALL_MAX, async { goes_on.await.is_ok() }).await.is_err() {
-                return;
-            }
-        }
-    };
-    // A walk that went on would stamp the deleted pages afresh.
-    let is_deleted = |flock: Option<&Flock>| is_partly_deleted(flock, damage);
-    tokio::select! {
-        biased;
-        Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
-        pulled = Box::pin(flocks.link.pull(&transfer, &wanted, sender)) => {
-            tracing::info!(%from, ?pulled, "fetched lost chunks again");
-        }
-        () = stuck => {}
-        () = stands_still => {}
-    }
-    flocks.link.forget(&transfer.id).await;
-    Ok(())
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -88,6 +88,9 @@ pub struct Export {
     /// Replace files that are in the way
     #[arg(long)]
     force: bool,
+    /// Write zeros for what a salvaged flock lacks, and list those ranges in missing.json
+    #[arg(long)]
+    partial: bool,
 }
 
 impl Export {
@@ -99,14 +102,33 @@ impl Export {
             vms: self.vms,
             qcow2: self.format == "qcow2",
             overwrite: self.force,
+            partial: self.partial,
         };
         let progress = Arc::<Progress>::default();
         let export =
             image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
         let done = watch("exporting", &progress, export).await?;
         let (size, file) = (bytes(done.logical_bytes), done.flock_file.display());
-        session.print(&done, format!("Exported {} ({size}) as {file}.", self.target))
+        let text = format!("Exported {} ({size}) as {file}.", self.target);
+        session.print(&done, text + &describe_missing(&done.missing))
     }
+}
+
+fn describe_missing(missing: &[image::Missing]) -> String {
+    const RANGES_SHOWN_MAX: usize = 20;
+    if missing.is_empty() {
+        return String::new();
+    }
+    let row = |it: &image::Missing| {
+        [it.file.display().to_string(), it.offset.to_string(), it.length.to_string()]
+    };
+    format!(
+        "\nIt has zeros in place of {} that never arrived. {} lists every range, {} in all.\n{}",
+        bytes(missing.iter().map(|it| it.length).sum()),
+        image::MISSING_FILE,
+        missing.len(),
+        crate::text::table(["FILE", "OFFSET", "LENGTH"], missing.iter().take(RANGES_SHOWN_MAX).map(row))
+    )
 }
 
 /// Completes at the first Ctrl-C, SIGTERM or hang-up, so that the command can tidy up. A second one ends it.

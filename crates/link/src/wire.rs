@@ -7,6 +7,7 @@ use bytes::Bytes;
 use format::{Fingerprint, Name, Packed, Root};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
+use tree::{ReadError, Why};
 
 use crate::{Class, LinkError};
 
@@ -138,22 +139,32 @@ pub enum Refusal {
     /// The stream goes on, in a new frame.
     #[error("at the source, {0}")]
     Unreadable(String),
+    /// As that, for a chunk that every node has denied which can be expected to answer.
+    #[error("at the source, {0}")]
+    Lacks(String),
     #[error("a stream from the source broke")]
     StreamBroke,
 }
 
-/// Whether a transfer's stall has this cause: every node that its source has not given up lacks a
-/// chunk. Only the text of a cause crosses the link.
-pub fn is_lack_at_source(cause: &str) -> bool {
-    let mut remarks =
-        [tree::Why::GivenUp, tree::Why::ReadErrors].into_iter().flat_map(tree::Why::remark);
-    cause.contains("at the source, no good copy of chunk")
-        || (cause.contains("at the source, chunk") && remarks.any(|it| cause.contains(it)))
+impl From<ReadError> for Refusal {
+    fn from(error: ReadError) -> Self {
+        let is_lack = match &error {
+            ReadError::Missing(_) => true,
+            ReadError::Unfound { unheard, .. } => {
+                !unheard.has(Why::OwnerSilent) && !unheard.has(Why::OtherSilent)
+            }
+            _ => false,
+        };
+        if is_lack { Self::Lacks(error.to_string()) } else { Self::Unreadable(error.to_string()) }
+    }
 }
 
 impl From<Refusal> for LinkError {
     fn from(refusal: Refusal) -> Self {
-        LinkError::Unavailable(refusal.to_string())
+        match refusal {
+            Refusal::Lacks(_) => LinkError::SourceLacks(refusal.to_string()),
+            _ => LinkError::Unavailable(refusal.to_string()),
+        }
     }
 }
 
@@ -245,16 +256,7 @@ pub struct OwnRoster {
 
 rpc::method!(OwnRoster, "link.wan.own-roster.v1" -> ());
 
-/// Asks for up to [`LENT_CHUNKS_MAX`] chunks that the caller has lost. Those that the other site
-/// lacks too are left out.
-#[derive(Serialize, Deserialize)]
-pub struct Lend(pub Vec<Fingerprint>);
-
-pub const LENT_CHUNKS_MAX: usize = 16;
-
-rpc::method!(Lend, "link.wan.lend.v1" -> Vec<(Fingerprint, Packed)>);
-
-/// Asks which of these pages the source has sealed, and so could code against.
+/// Asks which of up to [`PIECE_CHUNKS_MAX`] pages or chunks the other site can read.
 #[derive(Serialize, Deserialize)]
 pub struct Holds(pub Vec<Fingerprint>);
 
@@ -284,21 +286,19 @@ impl Method for Weigh {
 
 #[cfg(test)]
 mod tests {
-    use tree::ReadError;
-
     use super::*;
 
     #[test]
     fn only_a_chunk_that_the_source_is_sure_to_lack_counts_as_a_lack() {
-        let cause =
-            |error: ReadError| LinkError::from(Refusal::Unreadable(error.to_string())).to_string();
+        let is_lack =
+            |error: ReadError| matches!(Refusal::from(error).into(), LinkError::SourceLacks(_));
         let missing = ReadError::Missing(Fingerprint::of_data(b"lost"));
-        assert!(!is_lack_at_source(&missing.to_string()));
-        assert!(is_lack_at_source(&cause(missing)));
+        assert!(matches!(missing.clone().into(), LinkError::Unavailable(_)));
+        assert!(is_lack(missing));
         let (id, given_up) = (Fingerprint::of_data(b"lost"), ["s1".parse().unwrap()].into());
-        assert!(is_lack_at_source(&cause(ReadError::missing_unless_on(id, &given_up))));
+        assert!(is_lack(ReadError::missing_unless_on(id, &given_up)));
         let unheard = [("s1".parse().unwrap(), tree::Why::OwnerSilent)].into_iter().collect();
-        assert!(!is_lack_at_source(&cause(ReadError::Unfound { id, unheard })));
-        assert!(!is_lack_at_source(&cause(ReadError::Unavailable("node s1 is silent".into()))));
+        assert!(!is_lack(ReadError::Unfound { id, unheard }));
+        assert!(!is_lack(ReadError::Unavailable("node s1 is silent".into())));
     }
 }

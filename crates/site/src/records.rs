@@ -206,7 +206,7 @@ impl Pin {
 
     /// The top pages of the maps that it keeps.
     pub fn tops(&self) -> impl Iterator<Item = format::Fingerprint> {
-        self.roots.iter().filter_map(|root| Some(root.top?.page))
+        self.roots.iter().copied().flat_map(Root::maps).filter_map(|root| Some(root.top?.page))
     }
 }
 

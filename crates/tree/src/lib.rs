@@ -3,6 +3,7 @@
 //! Every function works a whole level at a time, so its round trips follow the map's depth.
 
 mod compare;
+pub mod holes;
 mod memory;
 mod read;
 mod shrink;

@@ -25,6 +25,9 @@ pub enum ReadError {
          is down, or remove it if it is lost"
     )]
     Unfound { id: Fingerprint, unheard: Unheard },
+    /// The byte at this offset lies in a [hole](crate::holes).
+    #[error("byte {0} never arrived before the flock was salvaged; see `status`")]
+    NeverArrived(u64),
 }
 
 impl ReadError {
@@ -38,7 +41,7 @@ impl ReadError {
     pub fn absent(&self) -> Option<Fingerprint> {
         match self {
             Self::Missing(id) | Self::Unfound { id, .. } => Some(*id),
-            Self::Unavailable(_) | Self::Malformed(_) => None,
+            Self::Unavailable(_) | Self::Malformed(_) | Self::NeverArrived(_) => None,
         }
     }
 }

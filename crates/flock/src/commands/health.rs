@@ -61,7 +61,8 @@ impl Flocks {
         self.name_disks(&mut health.problems).await?;
 
         let (vms, jobs) = (self.vms_without_hosts().await?, self.jobs_held_up().await?);
-        let held_up = [vms, jobs, lost_routes.iter().map(describe_route).collect()].concat();
+        let holes = self.describe_holes().await?;
+        let held_up = [holes, vms, jobs, lost_routes.iter().map(describe_route).collect()].concat();
         if !held_up.is_empty() && health.state == State::Ok {
             health.state = State::Degraded;
         }

@@ -59,7 +59,8 @@ pub(crate) struct Broken {
 
 impl Broken {
     fn finding(&self, root: &Root) -> Finding {
-        root.top.and_then(|top| self.pages.get(&top.page).copied()).unwrap_or(Finding::Whole)
+        let findings = root.maps().filter_map(|map| self.pages.get(&map.top?.page).copied());
+        findings.max().unwrap_or(Finding::Whole)
     }
 
     /// Whether a chunk of the map has been proven absent.
@@ -276,6 +277,14 @@ impl Flocks {
             if verified.ok || finding != Finding::Whole {
                 self.note_verified(key, &export, finding, loss).await?;
             }
+            // Holes are no damage to record, since their maps are whole.
+            verified.missing_bytes = export.description.missing_bytes();
+            verified.ok &= verified.missing_bytes == 0;
+            for (name, _) in export.description.with_holes() {
+                if !verified.damaged.contains(&name) {
+                    verified.damaged.push(name);
+                }
+            }
             Ok(verified)
         };
         let verified = verify.await;
@@ -382,15 +391,6 @@ impl Flocks {
         self.walk_maps(roots, Depth::Index, &mut Verified::default()).await
     }
 
-    /// The pages and chunks below `roots` that are presumed lost, as far as the maps can be read.
-    pub(crate) async fn lost_below(&self, roots: &[Root]) -> Result<Vec<Fingerprint>> {
-        let mut lost = BTreeSet::new();
-        for pages in self.incomplete_pages(roots).await? {
-            lost.extend(self.absent_at(&pages).await?);
-        }
-        Ok(lost.into_iter().collect())
-    }
-
     /// The pages of these maps that are presumed absent or to lack something below them, in batches.
     pub(crate) async fn incomplete_pages(&self, roots: &[Root]) -> Result<Vec<Vec<Fingerprint>>> {
         let broken = self.walk_maps(roots, Depth::Presumed, &mut Verified::default()).await?;
@@ -421,7 +421,7 @@ impl Flocks {
         depth: Depth,
         report: &mut Verified,
     ) -> Result<Broken> {
-        let tops = roots.iter().filter_map(|root| Some(root.top?.page));
+        let tops = roots.iter().copied().flat_map(Root::maps).filter_map(|root| Some(root.top?.page));
         let (mut broken, mut branches) = (Broken::default(), Vec::new());
         // A place counts the pages before it and not the holes, which is near enough among clones.
         let mut places = HashMap::new();

@@ -1,13 +1,15 @@
 //! The site's chunks, as a salvage and a filling see them.
 
+use std::collections::HashSet;
+
 use async_trait::async_trait;
 use catalog::Txn;
 use format::{Chunk, Fingerprint, Name};
-use site::{Hold, Loss, Site};
+use site::{Hold, Lookup, Loss, Site};
 use tree::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
 
 use crate::records::random_id;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, Result, mend};
 
 /// What to do about a chunk that the site does not seem to have.
 #[derive(Clone, Copy)]
@@ -38,6 +40,31 @@ impl<'a> Stock<'a> {
         }
         Ok(())
     }
+
+    /// Secures what it can, and returns the rest.
+    async fn unconfirmed(&self, ids: &[Fingerprint]) -> Result<Vec<Fingerprint>, WriteError> {
+        let answers = ids.iter().zip(self.site.have(ids, self.hold.floor).await?);
+        Ok(answers.filter(|(_, is_held)| !is_held).map(|(id, _)| *id).collect())
+    }
+
+    /// Returns those that no node has, and secures the others, which may only now have arrived.
+    async fn prove_absent(&self, ids: Vec<Fingerprint>) -> Result<Vec<Fingerprint>, UpdateError> {
+        let (mut absent, mut present) = (Vec::new(), Vec::new());
+        for (&id, lookup) in ids.iter().zip(self.site.look_up(&ids).await?) {
+            match lookup {
+                Lookup::Absent(proof) => absent.push(proof.chunk()),
+                Lookup::Present => present.push(id),
+                Lookup::Unknown(unheard) => return Err(ReadError::Unfound { id, unheard }.into()),
+            }
+        }
+        match self.unconfirmed(&present).await?.first() {
+            None => Ok(absent),
+            Some(id) => {
+                let text = format!("chunk {id} has yet to reach its storage nodes; try again");
+                Err(ReadError::Unavailable(text).into())
+            }
+        }
+    }
 }
 
 /// If this fails, collection closes the hold in time.
@@ -51,25 +78,13 @@ impl Drop for Stock<'_> {
 #[async_trait]
 impl tree::holes::Stock for Stock<'_> {
     async fn secure(&self, ids: &[Fingerprint]) -> Result<Vec<bool>, UpdateError> {
-        let (site, floor) = (&self.site, self.hold.floor);
-        let mut held = site.have(ids, floor).await?;
-        let absent = ids.iter().zip(&held).filter(|(_, is_held)| !**is_held);
-        let absent = Vec::from_iter(absent.map(|(id, _)| *id));
-        let gained = match self.if_absent {
-            IfAbsent::Prove => {
-                let found = PROVE;
-                let gained = Vec::from_iter(found.iter().map(Option::is_some));
-                site.put(found.into_iter().flatten().collect(), floor).await.map(|()| gained)?
-            }
-            IfAbsent::FetchFrom(sites) => {
-                for from in sites {
-                    self.flocks.link.fetch_lost(from, &absent, floor).await;
-                }
-                site.have(&absent, floor).await?
-            }
+        let (unconfirmed, floor) = (self.unconfirmed(ids).await?, self.hold.floor);
+        let absent = match self.if_absent {
+            IfAbsent::Prove => self.prove_absent(unconfirmed).await?,
+            IfAbsent::FetchFrom(sites) => mend::fetch(self.flocks, sites, unconfirmed, floor).await?,
         };
-        held.iter_mut().filter(|is_held| !**is_held).zip(gained).for_each(|(it, now)| *it = now);
-        Ok(held)
+        let absent = HashSet::<_>::from_iter(absent);
+        Ok(ids.iter().map(|id| !absent.contains(id)).collect())
     }
 
     async fn sealed(&self, pages: &[Fingerprint]) -> Result<Vec<bool>, UpdateError> {

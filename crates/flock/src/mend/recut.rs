@@ -21,30 +21,30 @@ const PROBES: usize = 16;
 
 type Places = Vec<(Fingerprint, Range<u64>)>;
 
-/// Tries the disks of each flock's newest snapshot, but none that is in `tried` for this `path`.
+/// Tries the disks of each flock's newest snapshot, but none that is in `tried`.
 /// A try counts only if all that it needed could be read, since an import may yet mend that.
 pub async fn from_equal_disks(
     flocks: &Flocks,
-    path: &str,
-    broken: &[Root],
-    tried: &mut HashSet<(String, Root)>,
+    roots: Vec<Root>,
+    lost: &HashSet<Fingerprint>,
+    tried: &mut HashSet<Root>,
 ) -> Result<()> {
-    if broken.is_empty() {
+    if lost.is_empty() {
         return Ok(());
     }
-    let mut donors = HashSet::new();
+    let (broken, mut donors) = (flocks.presumed_broken(roots).await?, HashSet::new());
     for (_, flock) in &flocks.catalog().list::<Flock>("").await? {
         let Some(newest) = flock.committed().next_back() else { continue };
         // It may just have been deleted.
         let contents = flocks.transact(|tx| async move { flock.contents(&tx, newest).await }).await;
         donors.extend(contents.iter().flat_map(|contents| contents.roots()));
     }
-    donors.retain(|donor| !broken.contains(donor) && !tried.contains(&(path.into(), *donor)));
+    donors.retain(|donor| !broken.contains(donor) && !tried.contains(donor));
     let site = &flocks.site.bulk();
     let mut unproven = HashSet::new();
     for root in broken.iter().filter(|root| donors.iter().any(|donor| donor.size == root.size)) {
         let mut map = Reads::default();
-        let mut places = places(site, *root, flocks.lost_below(&[*root]).await?, &mut map).await?;
+        let mut places = places(site, *root, lost, &mut map).await?;
         for donor in donors.iter().filter(|donor| donor.size == root.size) {
             let (floor, mut reads) = (repair_floor(flocks).await?, map);
             let probes = Vec::from_iter(places.iter().step_by(places.len() / PROBES + 1).cloned());
@@ -54,7 +54,7 @@ pub async fn from_equal_disks(
             unproven.extend(reads.met_a_hole.then_some(*donor));
         }
     }
-    tried.extend(donors.difference(&unproven).map(|donor| (path.into(), *donor)));
+    tried.extend(donors.difference(&unproven));
     Ok(())
 }
 
@@ -62,10 +62,10 @@ pub async fn from_equal_disks(
 async fn places(
     site: &Site,
     root: Root,
-    lost: Vec<Fingerprint>,
+    lost: &HashSet<Fingerprint>,
     reads: &mut Reads,
 ) -> Result<Places> {
-    let (lost, mut places) = (HashSet::<_>::from_iter(lost), HashMap::new());
+    let mut places = HashMap::new();
     let bytes = |blocks: u16| u64::from(blocks) * BLOCK_BYTES as u64;
     for start in (0..root.size).step_by(WINDOW_BYTES as usize) {
         let window = start..root.size.min(start + WINDOW_BYTES);

@@ -9,12 +9,11 @@ use std::time::{Duration, Instant};
 use catalog::{Record, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::future::try_join_all;
-use link::PairedSite;
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::Reprieve;
 
-use super::{repair_floor, rest_after};
+use super::{Need, rest_after, supply};
 use crate::records::{Entry, Flock, Incoming, Job, Progress};
 use crate::runner::Runner;
 use crate::transfer::dependents;
@@ -22,8 +21,6 @@ use crate::{Flocks, Result};
 
 const CHUNKS_PER_CALL: usize = 4096;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// More than this are fetched after the next look.
-const FETCHED_CHUNKS_MAX: usize = 1 << 16;
 /// Keeps the record of a transfer with thousands of clones small.
 const RECORDED_STATES_MAX: usize = 4096;
 
@@ -121,40 +118,41 @@ pub async fn watch(runner: &Runner) -> Result<()> {
     loop {
         tokio::time::sleep(rest_after(began)).await;
         began = Instant::now();
-        if let Err(error) = Box::pin(look(runner)).await {
-            tracing::debug!(job = runner.id, %error, "cannot tell whether the rest can arrive");
+        match Box::pin(look(runner)).await {
+            // The time went into the link, and more may be found lost as the transfer goes on.
+            Ok(true) => began = Instant::now(),
+            Ok(false) => {}
+            Err(error) => {
+                tracing::debug!(job = runner.id, %error, "cannot tell whether the rest can arrive");
+            }
         }
     }
 }
 
-async fn look(runner: &Runner) -> Result<()> {
+/// Says whether another site has supplied anything.
+async fn look(runner: &Runner) -> Result<bool> {
     let (flocks, id) = (&runner.flocks, &runner.id);
     let catalog = flocks.catalog();
-    let (known, progress) = tokio::try_join!(catalog.get(id), catalog.get::<Progress>(id))?;
-    let (known, cause): (Stuck, _) =
-        (known.unwrap_or_default(), progress.and_then(|it| it.stalled));
-    if known.states.is_empty() && !cause.is_some_and(|cause| link::is_lack_at_source(&cause)) {
-        return Ok(());
+    let (known, progress) = tokio::try_join!(catalog.get::<Stuck>(id), catalog.get::<Progress>(id))?;
+    let known = known.unwrap_or_default();
+    if known.states.is_empty() && !progress.is_some_and(|progress| progress.source_lacks) {
+        return Ok(false);
     }
     let job = &runner.update(|_, job: Received| async { Ok(job) }).await?;
-    // Fetching needs no certainty, and so goes on while a node is down.
-    let mut wanted = BTreeSet::new();
-    let judged = judge(runner, job, &known, &mut wanted).await;
-    fetch_elsewhere(flocks, &job.task.from, Vec::from_iter(wanted)).await.and(judged)
+    let judged = judge(runner, job, &known).await;
+    let roots =
+        || async move { Ok(waiting(flocks, job).await?.into_iter().flat_map(|it| it.1).collect()) };
+    let need = Need { roots, source: Some(&job.task.from), tried: &mut HashSet::new() };
+    Ok(supply(flocks, need).await? || judged.map(|()| false)?)
 }
 
-/// Brings the record up to date, and adds to `wanted` chunks that the source lacks.
-async fn judge(
-    runner: &Runner,
-    job: &Received,
-    known: &Stuck,
-    wanted: &mut BTreeSet<Fingerprint>,
-) -> Result<()> {
+/// Brings the record up to date.
+async fn judge(runner: &Runner, job: &Received, known: &Stuck) -> Result<()> {
     let (flocks, id) = (&runner.flocks, &runner.id);
     let (before, mut broken) = (waiting(flocks, job).await?, HashSet::new());
     for root in HashSet::<_>::from_iter(before.iter().flat_map(|(_, roots)| roots).copied()) {
         broken
-            .extend(is_any_lost_below(flocks, &job.task.from, root, wanted).await?.then_some(root));
+            .extend(is_any_lost_below(flocks, &job.task.from, root).await?.then_some(root));
     }
     let damaged = |states: Vec<(State, Vec<Root>)>| {
         let lacking = states.into_iter().filter(|it| it.1.iter().any(|root| broken.contains(root)));
@@ -174,17 +172,6 @@ async fn judge(
             Ok(())
         };
         runner.update(record).await?;
-    }
-    Ok(())
-}
-
-async fn fetch_elsewhere(flocks: &Flocks, source: &Name, mut ids: Vec<Fingerprint>) -> Result<()> {
-    for (_, site) in flocks.catalog().list::<PairedSite>("").await? {
-        if site.name != *source {
-            let mut held = flocks.site.bulk().have(&ids, 0).await?.into_iter();
-            ids.retain(|_| held.next() == Some(false));
-            flocks.link.fetch_lost(&site.name, &ids, repair_floor(flocks).await?).await;
-        }
     }
     Ok(())
 }
@@ -220,21 +207,26 @@ async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root
 }
 
 /// Whether a page or chunk below `root` is neither here nor at site `source`.
-async fn is_any_lost_below(
-    flocks: &Flocks,
-    source: &Name,
-    root: Root,
-    wanted: &mut BTreeSet<Fingerprint>,
-) -> Result<bool> {
+async fn is_any_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result<bool> {
     for pages in flocks.incomplete_pages(&[root]).await? {
-        for ids in flocks.absent_at(&pages).await?.chunks(CHUNKS_PER_CALL) {
-            let lacked = flocks.ask(source, &Lacks(ids.to_vec()), CALL_TIMEOUT).await?;
-            wanted.extend(lacked.iter().take(FETCHED_CHUNKS_MAX - wanted.len()));
-            // Last, since a chunk may have crossed before the source let go of it.
-            if !certainly_absent(flocks, &lacked).await?.is_empty() {
-                return Ok(true);
-            }
+        let lacked = lacked_at(flocks, source, &flocks.absent_at(&pages).await?).await?;
+        // Last, since a chunk may have crossed before the source let go of it.
+        if !certainly_absent(flocks, &lacked).await?.is_empty() {
+            return Ok(true);
         }
     }
     Ok(false)
+}
+
+/// Those of the chunks that site `source` is certain to lack.
+pub(super) async fn lacked_at(
+    flocks: &Flocks,
+    source: &Name,
+    ids: &[Fingerprint],
+) -> Result<Vec<Fingerprint>> {
+    let mut lacked = Vec::new();
+    for ids in ids.chunks(CHUNKS_PER_CALL) {
+        lacked.extend(flocks.ask(source, &Lacks(ids.to_vec()), CALL_TIMEOUT).await?);
+    }
+    Ok(lacked)
 }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use format::Leaf;
 use site::testing::{Cluster, Options};
 use site::{Health, Partition};
+use tokio::time::timeout;
 use tree::{ChunkSource, ReadError};
 
 use super::*;
