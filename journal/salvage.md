@@ -1,0 +1,58 @@
+# Holes as a second map
+
+## The problem
+
+A flock is launched before its data has crossed. If the source was then lost, a read of the rest waited for ever, and no snapshot, copy or
+export could finish, so the guests' flushed writes could not be got out. The case `loss-source-lost-while-flock-arrives` showed it, and was
+called unfixable because it asked for bytes that had never left the source. What can be had is everything else.
+
+Three things make it hard. A page of the map may be missing, and not only chunks. A guest may have written one sector of a missing block.
+And the source may come back, after more writes, copies and collections.
+
+## The options
+
+Only the third was built. The counts for the others come from reading the code, so they are estimates.
+
+| | Maps stay as they are, and pins say "may lack chunks" | A new kind of entry in pages | A second map beside the root |
+|---|---|---|---|
+| Page formats that change | 2, for the written sector | 4: leaf, branch, patch, top | None |
+| Walks that must learn of holes | Collection, `verify`, the link's sweep, staging and estimate, export | Every reader of extents: about 40 files | Reads, folds and export |
+| A read fails at once | Only while every storage node answers, since each read needs a proof | Yes | Yes |
+| A later loss is told from a hole | No | Yes | Yes |
+| Seals, and so cheap repeat copies | Never again for that disk | Yes | Yes |
+| Filling | Free: the chunks just appear | Rewrites roots | Rewrites roots |
+
+The first looked simplest, because filling is free. It lost because it weakens the one rule that collection and transfers rest on, that a
+committed root is whole, and it needs a format change for the sector anyway.
+
+## The design
+
+`Root::holes` names a *mask*: an ordinary map of the same length, whose bytes are 255 where the disk's are missing. A missing block is a slice of one
+constant chunk, and a missing branch is one constant page for each level, so a terabyte of holes costs four chunks. A block with a written sector gets a
+chunk of its own. The disk's own map has zeros in the holes. Both are whole, so collection changed by one line and the link by none.
+
+A flat list of ranges was the first idea for the mask. A repeat move that lacks 3% of a terabyte in scattered blocks would have 8 million ranges, or 128 MB
+to rewrite at each fold. A map rewrites one leaf.
+
+Holes keep no fingerprints of their own. Bytes never move on a disk, so the root that was salvaged, the *origin*, says what belongs at each offset.
+Filling lets the origin show through the mask, and so cannot touch a later write.
+
+## Wrong guesses
+
+- **The origin as the source sent it.** It is smaller, and the source has every page. But if a chunk that a guest wrote is lost here too, filling would
+  put the older bytes there: a wrong answer. So the origin is the root with the guests' writes, and carries the few pages that only this site had.
+- **A salvaged snapshot can simply keep its id.** A copy commits over a snapshot of the same id, so sending it to the returned source would have replaced the only
+  whole one. `put_snapshot` now keeps the record with fewer holes.
+- **A filled block can always be cut afresh.** The last block of a disk of odd length then had a new chunk, and an untouched disk did not get its old root back.
+  The test of that caught it.
+
+## What stays
+
+The `-aside-` flocks. `restore` makes one when a node that is out of reach may have a block, which is exactly when a salvage must refuse. `promote --force`
+must work in that state too.
+
+## One mender
+
+Filling needed chunks by fingerprint under the link's cap. There were two menders: one pulled whole maps and watched the pull for stalls with two timers, and
+one borrowed chunks outside the cap. Both, and filling, now ask a site which chunks it has, and put those in the link's own queue as bulk.
+The price is that mended chunks are no longer coded against a like disk.
