@@ -31,6 +31,9 @@ pub struct ExportRequest {
     /// By default, the flock's present state.
     #[schema(value_type = Option<String>)]
     pub snapshot: Option<Name>,
+    /// Accepts a state with holes, which its maps show as zeros.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub partial: bool,
     /// A repeat exports the snapshot that the first request took of a running flock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub request_id: Option<String>,

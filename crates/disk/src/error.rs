@@ -59,7 +59,9 @@ impl From<HoldError> for DiskError {
 impl From<ReadError> for DiskError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Malformed(_) | ReadError::NeverArrived(_) => Self::Damaged(error.to_string()),
+            ReadError::Malformed(_) | ReadError::NeverArrived(_) => {
+                Self::Damaged(error.to_string())
+            }
             ReadError::Missing(_) => Self::Missing(error),
             ReadError::Unfound { .. } => Self::Unfound(error),
             ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),

@@ -137,7 +137,7 @@ impl From<LinkError> for Error {
         let text = error.to_string();
         match error {
             LinkError::NotPaired(_) => Self::NotFound(text),
-            LinkError::Unavailable(_) => Self::Unavailable(text),
+            LinkError::Unavailable(_) | LinkError::SourceLacks(_) => Self::Unavailable(text),
             LinkError::Full(_) => Self::Full(text),
             LinkError::Malformed(_) => Self::Failed(text),
         }

@@ -33,7 +33,12 @@ const REST_MAX: Duration = Duration::from_secs(600);
 const RECORDED_ROOTS_MAX: usize = 1024;
 
 pub async fn run(flocks: Flocks) {
-    tokio::join!(settle_doubts(&flocks), mend(&flocks), keep_current(&flocks), crate::holes::fill::run(&flocks));
+    tokio::join!(
+        settle_doubts(&flocks),
+        mend(&flocks),
+        keep_current(&flocks),
+        crate::holes::fill::run(&flocks)
+    );
 }
 
 pub fn is_mine(flocks: &Flocks) -> bool {
@@ -221,7 +226,7 @@ async fn mend_flock(flocks: &Flocks, path: &str, damage: &Damage, seen: &mut See
     tokio::select! {
         biased;
         Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
-        supplied = Box::pin(supply(flocks, need)) => _ = supplied?,
+        supplied = Box::pin(supply(flocks, need)) => supplied.map(drop)?,
     }
     Ok(flocks.presumed_broken(roots().await?).await?.is_empty())
 }
@@ -557,14 +562,10 @@ pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> 
     let damage = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
     let mut is_derived = false;
     if !damage.roots.is_empty() {
-        let (description, _) = Flock::load(tx, key).await?.state(tx, snapshot).await?;
+        let (mut description, _) = Flock::load(tx, key).await?.state(tx, snapshot).await?;
+        // A transfer leaves out a boot profile that it cannot read.
+        description.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|it| it.profile = None);
         is_derived = description.roots().iter().any(|root| damage.roots.contains(root));
-    }
-    if is_derived && damage.is_of_profiles_only() {
-        return Err(Error::Conflict(format!(
-            "a boot profile of {key} has been missing since the catalog was restored; join again \
-             any node that may have it, or run `gc`, which drops it"
-        )));
     }
     let what = match snapshot {
         None if is_derived || damage.present_state => key.to_string(),

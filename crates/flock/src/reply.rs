@@ -83,6 +83,9 @@ pub struct SnapshotView {
     pub created: Timestamp,
     /// The non-zero bytes of its disks.
     pub logical_bytes: u64,
+    /// The bytes in blocks that never arrived before a salvage, and read as errors.
+    #[serde(default)]
+    pub missing_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -131,6 +134,9 @@ pub struct FlockView {
     pub deleted_at_home: bool,
     /// Some of its data is still only at another site.
     pub depends_on_source: bool,
+    /// The bytes in blocks that never arrived before a salvage, and read as errors.
+    #[serde(default)]
+    pub missing_bytes: u64,
     /// The move that is taking it away or bringing it here.
     pub job: Option<String>,
     pub vms: Vec<VmView>,
@@ -161,6 +167,9 @@ pub struct Verified {
     pub bytes: u64,
     /// Chunks and pages with no good copy on a node that is up.
     pub missing: u64,
+    /// The bytes in blocks that never arrived before a salvage, and read as errors.
+    #[serde(default)]
+    pub missing_bytes: u64,
     /// `copies[n]` is how many chunks have `n` copies.
     pub copies: Vec<u64>,
     pub copies_min: u8,

@@ -21,7 +21,7 @@ pub fn time() -> Timestamp {
 
 pub fn root() -> Root {
     let (leaf, _) = Leaf::cut(Bytes::from(vec![7; 4096]));
-    Root { size: 4096, top: leaf.encode().map(|(page, _)| page) }
+    Root::new(4096, leaf.encode().map(|(page, _)| page))
 }
 
 pub fn vm(vm: &str) -> Vm {

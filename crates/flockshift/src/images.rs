@@ -127,7 +127,10 @@ fn describe_missing(missing: &[image::Missing]) -> String {
         bytes(missing.iter().map(|it| it.length).sum()),
         image::MISSING_FILE,
         missing.len(),
-        crate::text::table(["FILE", "OFFSET", "LENGTH"], missing.iter().take(RANGES_SHOWN_MAX).map(row))
+        crate::text::table(
+            ["FILE", "OFFSET", "LENGTH"],
+            missing.iter().take(RANGES_SHOWN_MAX).map(row)
+        )
     )
 }
 

@@ -49,6 +49,10 @@ impl Show {
             format!("{target}: {}, {deleted}at home in {}\n", word(view.state), view.home);
         head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
         head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
+        if view.missing_bytes > 0 {
+            let missing = bytes(view.missing_bytes);
+            head += &format!("It was salvaged, and {missing} that never arrived read as errors.\n");
+        }
         head.extend(view.protection.as_ref().map(protect::describe));
         session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
     }
@@ -71,7 +75,9 @@ fn flocks(flocks: &[FlockSummary]) -> String {
 }
 
 fn snapshots(view: &FlockView) -> String {
-    let committed = view.snapshots.iter().map(|snapshot| (snapshot, "committed"));
+    let committed = view.snapshots.iter().map(|one| {
+        (one, if one.missing_bytes > 0 { "committed, with holes" } else { "committed" })
+    });
     let arriving = view.arriving.iter().map(|snapshot| (snapshot, "arriving"));
     let rows = committed.chain(arriving).map(|(one, state)| {
         [one.name.clone(), format!("{:.0}", one.created), bytes(one.logical_bytes), state.into()]

@@ -2,7 +2,8 @@
 
 use api::Which;
 use flock::{
-    Change, Committed, PromoteRequest, RestoreRequest, Restored, SnapshotRequest, Verified,
+    Change, Committed, PromoteRequest, RestoreRequest, Restored, SalvageRequest, Salvaged,
+    Shortfall, SnapshotRequest, Verified,
 };
 
 use crate::args::{self, Target};
@@ -74,6 +75,39 @@ impl Promote {
     }
 }
 
+/// Give up the source of a flock that is still arriving, and keep all that has come
+///
+/// Blocks that never came read as errors, until they are written over or a paired site supplies them.
+/// Clones and snapshots that wait for the same data are salvaged too.
+#[derive(clap::Args)]
+pub struct Salvage {
+    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
+    target: Target,
+    /// Even if the source is still sending
+    #[arg(long)]
+    force: bool,
+}
+
+impl Salvage {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self { target, force } = self;
+        let request = SalvageRequest { force, request_id: None };
+        let done: Salvaged = session.act(&target, "salvage", &request).await?;
+        if done.incomplete.is_empty() {
+            return session.print(&done, format!("Salvaged {target}. Nothing is missing."));
+        }
+        let row = |Shortfall { flock, snapshot, missing_bytes }: &Shortfall| {
+            let name = snapshot.as_ref().map_or(flock.clone(), |name| format!("{flock}@{name}"));
+            [name, bytes(*missing_bytes)]
+        };
+        let text = format!(
+            "Salvaged {target}. What never arrived reads as errors, and `export --partial` lists it.\n{}",
+            table(["NAME", "MISSING"], done.incomplete.iter().map(row))
+        );
+        session.print(&done, text)
+    }
+}
+
 /// Read and check every chunk of a snapshot, and count its copies
 #[derive(clap::Args)]
 pub struct Verify {
@@ -91,6 +125,7 @@ impl Verify {
         let copies = copies.map(|(copies, chunks)| [copies.to_string(), chunks.to_string()]);
         let verdict = match (done.ok, done.may_be_on.is_empty()) {
             (true, _) => "is whole",
+            _ if done.missing == 0 && done.missing_bytes > 0 => "has holes",
             (false, true) => "is damaged",
             (false, false) => "is partly out of reach",
         };
@@ -101,6 +136,11 @@ impl Verify {
         }
         let disks = done.damaged.join(", ");
         let error = match done.missing {
+            0 if done.missing_bytes > 0 => format!(
+                "{} of {disks} never arrived before the flock was salvaged; `export --partial` lists \
+                 the ranges",
+                bytes(done.missing_bytes)
+            ),
             0 => format!("the map of {disks} does not fit its chunks; import the image again"),
             missing if !done.may_be_on.is_empty() => format!(
                 "{missing} chunks of {disks} have no good copy within reach, but may be on {}; start \

@@ -20,7 +20,8 @@ pub async fn shrink(
 ) -> Result<Root, UpdateError> {
     assert!(size <= root.size, "shrinking would add bytes");
     if let Some(origin) = root.origin() {
-        let [map, mask] = [root.map(), root.mask()].map(|it| Box::pin(shrink(source, sink, it, size)));
+        let [map, mask] =
+            [root.map(), root.mask()].map(|it| Box::pin(shrink(source, sink, it, size)));
         return Ok(map.await?.with_holes(mask.await?, origin));
     }
     let short = Root::zeros(size);

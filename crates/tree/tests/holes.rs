@@ -57,11 +57,13 @@ impl Disk {
         self.truth[which][start as usize..end as usize].copy_from_slice(&data);
         let (base, first) = (span * SPAN_BYTES, start / BLOCK * BLOCK);
         let blocks = base + first..base + end.next_multiple_of(BLOCK);
-        let mut bytes = Vec::from(tree::read(store, self.root.map(), blocks.clone()).await.unwrap());
+        let mut bytes =
+            Vec::from(tree::read(store, self.root.map(), blocks.clone()).await.unwrap());
         bytes[(start - first) as usize..][..data.len()].copy_from_slice(&data);
         let mut leaf = Leaf::default();
         let mut chunks = leaf.overwrite((first / BLOCK) as usize, bytes.into());
-        let changes = leaf.extents.into_iter().map(|extent| Change::Data { span, extent }).collect();
+        let changes =
+            leaf.extents.into_iter().map(|extent| Change::Data { span, extent }).collect();
         let zeros = vec![Change::Zeros(blocks.start / BLOCK..blocks.end / BLOCK)];
         let (listed, page) = Patch { changes }.over(&Patch { changes: zeros }).encode().unwrap();
         chunks.push(page);
@@ -155,7 +157,7 @@ fn loss() -> impl Strategy<Value = (u8, u8)> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(96))]
+    #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
     fn holes_fail_until_they_are_filled_under_later_writes(

@@ -94,7 +94,9 @@ impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Unavailable(_) | ReadError::Unfound { .. } => Code::Unavailable,
-            ReadError::Missing(_) | ReadError::Malformed(_) => Code::Failed,
+            ReadError::Missing(_) | ReadError::Malformed(_) | ReadError::NeverArrived(_) => {
+                Code::Failed
+            }
         }
         .because(error)
     }

@@ -5,8 +5,8 @@ use axum::extract::State;
 use flock::{
     Committed, CopyRequest, EstimateRequest, Estimated, FlockSummary, FlockView, JobView,
     LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
-    RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped,
-    Verified,
+    RemoveRequest, Removed, RestoreRequest, Restored, SalvageRequest, Salvaged, SnapshotRequest,
+    StopRequest, Stopped, Verified,
 };
 use format::Name;
 use serde::Serialize;
@@ -32,6 +32,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(stop))
         .routes(routes!(restore))
         .routes(routes!(promote))
+        .routes(routes!(salvage))
         .routes(routes!(remove))
         .routes(routes!(prune))
         .routes(routes!(protect))
@@ -63,7 +64,7 @@ macro_rules! with_ids {
 }
 
 with_ids!(SnapshotRequest LaunchRequest StopRequest RestoreRequest PromoteRequest);
-with_ids!(RemoveRequest ProtectRequest CopyRequest MoveRequest);
+with_ids!(SalvageRequest RemoveRequest ProtectRequest CopyRequest MoveRequest);
 
 impl Action for PruneRequest {
     fn id(&self) -> Option<&String> {
@@ -110,6 +111,8 @@ action! {
     restore "/v1/flocks/{flock}/restore" RestoreRequest -> Restored;
     /// Makes a complete copy the live flock.
     promote "/v1/flocks/{flock}/promote" PromoteRequest -> Restored;
+    /// Gives up the source of a flock that is still arriving. What never came then reads as errors.
+    salvage "/v1/flocks/{flock}/salvage" SalvageRequest -> Salvaged;
     /// Deletes a snapshot, or a stopped flock.
     remove "/v1/flocks/{flock}/remove" RemoveRequest -> Removed;
     /// Thins out snapshots.

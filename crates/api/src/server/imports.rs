@@ -177,7 +177,9 @@ async fn commit(
     receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
     let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();
     for root in wire::roots(&description) {
-        if root.holes.is_some() || root.top.is_some_and(|top| levels.get(&top) != Some(&root.level())) {
+        if root.holes.is_some()
+            || root.top.is_some_and(|top| levels.get(&top) != Some(&root.level()))
+        {
             return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
         }
     }

@@ -75,7 +75,12 @@ impl Flocks {
                 VmView { state: is_off.then(|| "stopped".into()), ..idle_view(spec) }
             }
         };
+        let missing_bytes = match &entry {
+            Some(entry) => entry.missing_bytes,
+            None => self.missing_bytes(&flock).await?,
+        };
         Ok(FlockView {
+            missing_bytes,
             name: key.to_string(),
             snapshot: entry.as_ref().map(|entry| entry.label.name.to_string()),
             state: state(&flock),
@@ -121,5 +126,6 @@ fn snapshot_view(entry: &Entry) -> SnapshotView {
         name: entry.label.name.to_string(),
         created: entry.label.created,
         logical_bytes: entry.logical_bytes,
+        missing_bytes: entry.missing_bytes,
     }
 }

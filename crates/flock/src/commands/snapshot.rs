@@ -60,7 +60,7 @@ impl Flocks {
             flock.save(&tx);
             Box::pin(self.enforce_quota(&tx)).await?;
             // It saves writes, so a quota has no say in it.
-            aside.iter().for_each(|aside| aside.save(&tx));
+            aside.iter().for_each(|aside| aside.save_aside(&tx));
             let saved_as = saved_as.map(|name| name.to_string());
             Ok(Restored {
                 flock: key.to_string(),

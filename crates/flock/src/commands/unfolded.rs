@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use host::HostError;
 
 use crate::handover::Standing;
+use crate::holes::MayHaveHoles;
 use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Progress, Rescue, Task, random_id};
 use crate::runner::{Runner, interrupt};
 use crate::transfer::outgoing;
@@ -235,6 +236,11 @@ impl Flock {
             isolated: true,
             ..Self::new(key, lineage, Standing::founded(home))
         })
+    }
+
+    pub(super) fn save_aside(&self, tx: &Txn) {
+        MayHaveHoles::note(tx, &self.key);
+        self.save(tx);
     }
 }
 

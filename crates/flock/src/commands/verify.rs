@@ -421,7 +421,8 @@ impl Flocks {
         depth: Depth,
         report: &mut Verified,
     ) -> Result<Broken> {
-        let tops = roots.iter().copied().flat_map(Root::maps).filter_map(|root| Some(root.top?.page));
+        let tops =
+            roots.iter().copied().flat_map(Root::maps).filter_map(|root| Some(root.top?.page));
         let (mut broken, mut branches) = (Broken::default(), Vec::new());
         // A place counts the pages before it and not the holes, which is near enough among clones.
         let mut places = HashMap::new();

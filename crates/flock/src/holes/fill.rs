@@ -41,7 +41,8 @@ pub async fn run(flocks: &Flocks) {
     while noted.wait_for(|noted| !noted.is_empty()).await.is_ok() {
         if mend::is_mine(flocks) {
             let sites = answering_sites(flocks).await;
-            let notes = Vec::from_iter(noted.borrow().iter().map(|(path, it)| (path.clone(), it.clone())));
+            let notes =
+                Vec::from_iter(noted.borrow().iter().map(|(path, it)| (path.clone(), it.clone())));
             let now = Some((sites.clone(), notes.clone()));
             if now != last {
                 (last, rest, due) = (now, LOOK_PERIOD, Instant::now());
@@ -66,10 +67,17 @@ async fn answering_sites(flocks: &Flocks) -> Vec<Name> {
     join_all(asks).await.into_iter().flatten().collect()
 }
 
-async fn fill_flock(flocks: &Flocks, sites: &[Name], path: &str, note: &MayHaveHoles) -> Result<()> {
+async fn fill_flock(
+    flocks: &Flocks,
+    sites: &[Name],
+    path: &str,
+    note: &MayHaveHoles,
+) -> Result<()> {
     if let Some(flock) = flocks.catalog().get::<Flock>(path).await? {
         let holed = holed_roots(flocks, &flock).await?;
-        let fills = holed.into_iter().map(|(place, root)| fill_root(flocks, sites, &flock.key, place, root));
+        let fills = holed
+            .into_iter()
+            .map(|(place, root)| fill_root(flocks, sites, &flock.key, place, root));
         let filled: Vec<_> =
             stream::iter(Vec::from_iter(fills)).buffer_unordered(ROOTS_AT_ONCE).collect().await;
         if !flocks.shortfalls(&flock).await?.is_empty() {
@@ -96,7 +104,8 @@ async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Place, Root)
         }
     }
     for entry in flock.committed().rev().filter(|entry| entry.missing_bytes > 0) {
-        let contents = flocks.transact(|tx| async move { flock.contents(&tx, entry).await }).await?;
+        let contents =
+            flocks.transact(|tx| async move { flock.contents(&tx, entry).await }).await?;
         let holed = BTreeSet::from_iter(contents.with_holes().into_iter().map(|(_, root)| root));
         roots.extend(holed.into_iter().map(|root| (Place::Snapshot(entry.label.id.clone()), root)));
     }
@@ -146,7 +155,8 @@ async fn replace(tx: &Txn, key: &Key, place: &Place, old: Root, new: Root) -> Re
         }
         Place::Disk(id) => {
             let Some(now) = disk::state(tx, id).await? else { return Ok(None) };
-            let is_replaced = now.root == old && disk::replace_root(tx, id, &now, new, true).await?;
+            let is_replaced =
+                now.root == old && disk::replace_root(tx, id, &now, new, true).await?;
             return Ok(Some(if is_replaced { new } else { now.root }));
         }
         Place::File => {

@@ -124,7 +124,8 @@ impl Flocks {
                     "what had arrived is salvaged, but job {id} is still launching it; see `job show`"
                 )));
             }
-            let maps = tree::holes::Salvage::new(stock, &sent).await.map_err(disk::DiskError::from)?;
+            let maps =
+                tree::holes::Salvage::new(stock, &sent).await.map_err(disk::DiskError::from)?;
             let salvage = Salvage { flocks: self, job: id, stock, maps };
             for name in &names {
                 Box::pin(salvage.flock(&flock.sibling(name))).await?;
@@ -174,7 +175,8 @@ impl Salvage<'_> {
 
     /// Each fold meanwhile costs another look, but only at what that fold wrote.
     async fn disk(&self, key: &Key, id: &str) -> Result<()> {
-        while let Some(seen) = &self.flocks.disk_state(id).await?.filter(|it| it.arriving.is_some()) {
+        while let Some(seen) = &self.flocks.disk_state(id).await?.filter(|it| it.arriving.is_some())
+        {
             let new = &self.roots([seen.root].into_iter().chain(seen.profile).collect()).await?;
             let keeps_profile = seen.profile.is_none_or(|profile| new[&profile] == profile);
             let replace = |tx: Txn| async move {
@@ -193,7 +195,8 @@ impl Salvage<'_> {
     async fn files(&self, seen: &Flock) -> Result<()> {
         let new = &self.roots(seen.files()).await?;
         let replace = |tx: Txn| async move {
-            let is_same = |it: &Flock| (it.disk_ids(), it.files()) == (seen.disk_ids(), seen.files());
+            let is_same =
+                |it: &Flock| (it.disk_ids(), it.files()) == (seen.disk_ids(), seen.files());
             let Some(mut flock) = Flock::find(&tx, &seen.key).await?.filter(is_same) else {
                 return Ok(());
             };

@@ -81,7 +81,9 @@ impl tree::holes::Stock for Stock<'_> {
         let (unconfirmed, floor) = (self.unconfirmed(ids).await?, self.hold.floor);
         let absent = match self.if_absent {
             IfAbsent::Prove => self.prove_absent(unconfirmed).await?,
-            IfAbsent::FetchFrom(sites) => mend::fetch(self.flocks, sites, unconfirmed, floor).await?,
+            IfAbsent::FetchFrom(sites) => {
+                mend::fetch(self.flocks, sites, unconfirmed, floor).await?
+            }
         };
         let absent = HashSet::<_>::from_iter(absent);
         Ok(ids.iter().map(|id| !absent.contains(id)).collect())

@@ -133,7 +133,8 @@ pub async fn watch(runner: &Runner) -> Result<()> {
 async fn look(runner: &Runner) -> Result<bool> {
     let (flocks, id) = (&runner.flocks, &runner.id);
     let catalog = flocks.catalog();
-    let (known, progress) = tokio::try_join!(catalog.get::<Stuck>(id), catalog.get::<Progress>(id))?;
+    let (known, progress) =
+        tokio::try_join!(catalog.get::<Stuck>(id), catalog.get::<Progress>(id))?;
     let known = known.unwrap_or_default();
     if known.states.is_empty() && !progress.is_some_and(|progress| progress.source_lacks) {
         return Ok(false);
@@ -151,8 +152,7 @@ async fn judge(runner: &Runner, job: &Received, known: &Stuck) -> Result<()> {
     let (flocks, id) = (&runner.flocks, &runner.id);
     let (before, mut broken) = (waiting(flocks, job).await?, HashSet::new());
     for root in HashSet::<_>::from_iter(before.iter().flat_map(|(_, roots)| roots).copied()) {
-        broken
-            .extend(is_any_lost_below(flocks, &job.task.from, root).await?.then_some(root));
+        broken.extend(is_any_lost_below(flocks, &job.task.from, root).await?.then_some(root));
     }
     let damaged = |states: Vec<(State, Vec<Root>)>| {
         let lacking = states.into_iter().filter(|it| it.1.iter().any(|root| broken.contains(root)));

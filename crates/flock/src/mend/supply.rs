@@ -49,7 +49,9 @@ where
             lost.extend(left);
         }
         if !goes_on {
-            return recut::from_equal_disks(flocks, roots, &lost, need.tried).await.map(|()| has_gained);
+            return recut::from_equal_disks(flocks, roots, &lost, need.tried)
+                .await
+                .map(|()| has_gained);
         }
         has_gained = true;
     }

@@ -18,6 +18,7 @@ use site::{Pin, Reprieve};
 use super::{Label, Rescue, Schedule, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
+use crate::holes::MayHaveHoles;
 use crate::{Description, Error, Image, Result, Usage, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
@@ -137,6 +138,9 @@ pub struct Entry {
     /// The sum of its disks' sizes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_bytes: Option<u64>,
+    /// See [`Description::missing_bytes`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub missing_bytes: u64,
     /// The transfer that it waits for. `None` once it is committed.
     pub arriving: Option<Transfer>,
     /// Later jobs that bring it too. One of them takes over if that transfer ends early.
@@ -149,6 +153,10 @@ pub struct Entry {
     /// A schedule made it, but a copy has brought it back to the flock's home.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recalled: bool,
+}
+
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }
 
 impl Entry {
@@ -427,6 +435,9 @@ impl Flock {
         });
         try_join_all(creates.collect::<Vec<_>>()).await?;
         disks.pin_files(tx);
+        if description.missing_bytes() > 0 {
+            MayHaveHoles::note(tx, &self.key);
+        }
         self.disks = Some(disks);
         Ok(())
     }
@@ -590,7 +601,7 @@ impl Flock {
         Label { term: term.cloned(), ..Label::after(last, created, name, purpose) }
     }
 
-    /// Records a snapshot with its pin, replacing an earlier record of the same snapshot.
+    /// Records a snapshot with its pin, replacing any record of the same snapshot that has no fewer holes.
     pub fn put_snapshot(
         &mut self,
         tx: &Txn,
@@ -598,33 +609,41 @@ impl Flock {
         description: &Description,
         arriving: Option<Transfer>,
     ) -> &mut Entry {
+        let known = self.snapshots.iter().position(|entry| entry.label.id == label.id);
+        let missing_bytes = description.missing_bytes();
+        let is_fuller = |it: &Entry| it.arriving.is_none() && it.missing_bytes < missing_bytes;
+        if let Some(index) = known.filter(|index| is_fuller(&self.snapshots[*index])) {
+            return &mut self.snapshots[index];
+        }
+        if missing_bytes > 0 {
+            MayHaveHoles::note(tx, &self.key);
+        }
         let key = self.contents_key(&label.id);
         tx.put(&key, &Contents(description.clone()));
         let pin = Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) };
         tx.put(&pin_key(&key), &pin);
-        let index = self
-            .snapshots
-            .iter()
-            .position(|entry| entry.label.id == label.id)
-            .unwrap_or_else(|| {
-                let before = self.snapshots.iter().rposition(|entry| entry.label.precedes(label));
-                let index = before.map_or(0, |before| before + 1);
-                let entry = Entry {
-                    label: label.clone(),
-                    vm_count: description.vms.len(),
-                    logical_bytes: description.logical_bytes(),
-                    disk_bytes: Some(description.usage().disk_bytes),
-                    arriving: None,
-                    also_in: BTreeSet::new(),
-                    shared: BTreeSet::new(),
-                    interim_of: None,
-                    is_recalled: false,
-                };
-                self.snapshots.insert(index, entry);
-                index
-            });
+        let index = known.unwrap_or_else(|| {
+            let before = self.snapshots.iter().rposition(|entry| entry.label.precedes(label));
+            let index = before.map_or(0, |before| before + 1);
+            let entry = Entry {
+                label: label.clone(),
+                vm_count: description.vms.len(),
+                logical_bytes: description.logical_bytes(),
+                disk_bytes: Some(description.usage().disk_bytes),
+                missing_bytes,
+                arriving: None,
+                also_in: BTreeSet::new(),
+                shared: BTreeSet::new(),
+                interim_of: None,
+                is_recalled: false,
+            };
+            self.snapshots.insert(index, entry);
+            index
+        });
         self.snapshots[index].also_in.retain(|_| arriving.is_some());
         self.snapshots[index].arriving = arriving;
+        self.snapshots[index].logical_bytes = description.logical_bytes();
+        self.snapshots[index].missing_bytes = missing_bytes;
         if self.committed().next_back().is_some_and(|newest| newest.label.id == label.id) {
             tx.put(&self.newest_pin_key(), &pin);
         }
@@ -680,7 +699,10 @@ impl Flock {
 
 fn still_arriving(what: &str, transfer: &Transfer) -> Error {
     let Transfer { id, from, .. } = transfer;
-    Error::Conflict(format!("{what} is still arriving from site {from}; run `job wait {id}` first"))
+    Error::Conflict(format!(
+        "{what} is still arriving from site {from}; run `job wait {id}` first, or `salvage` it if that \
+         site is lost"
+    ))
 }
 
 fn covered_by(arriving: Option<&Transfer>) -> Option<String> {

@@ -372,6 +372,9 @@ pub struct Progress {
     /// What the job is queued behind.
     pub waiting: Option<String>,
     pub stalled: Option<String>,
+    /// It is stalled for a chunk that its source lacks too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub source_lacks: bool,
     pub bytes_remaining: Option<u64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub boot_set_here: bool,

@@ -44,6 +44,7 @@ fn the_first_releases_records_open() {
         later_ids: [].into(),
     });
     shop.snapshots.push(Entry {
+        missing_bytes: 0,
         disk_bytes: None,
         label: label("s1"),
         vm_count: 1,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use catalog::Txn;
 
 use jiff::Timestamp;
-use link::Transfer;
+use link::{LinkError, Transfer};
 use site::Pin;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -222,7 +222,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             let is_depended_on = runner.update(read).await;
             report(runner, job, |progress| {
                 progress.is_depended_on = is_depended_on.unwrap_or(progress.is_depended_on);
-                progress.stalled = now.stalled;
+                progress.source_lacks = matches!(now.stalled, Some(LinkError::SourceLacks(_)));
+                progress.stalled = now.stalled.map(|cause| cause.to_string());
                 progress.boot_set_here = staged.is_cancelled();
                 // Both are upper bounds. A zero is the round before's.
                 let known = progress.bytes_remaining.filter(|known| *known > 0);
@@ -247,7 +248,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     }
     report(runner, job, |progress| {
         (progress.stalled, progress.bytes_remaining) = (None, Some(0));
-        progress.is_depended_on = false;
+        (progress.is_depended_on, progress.source_lacks) = (false, false);
     })
     .await;
     let mut is_first = true;

@@ -62,8 +62,7 @@ async fn look(runner: &Runner) -> Result<()> {
         let is_in_doubt = match job.task.arrival {
             Some(arrival) => arrival == Arrival::Expected,
             // A copy that can finish may bring work that its source has lost.
-            None => (tx.get::<Progress>(id).await?.and_then(|now| now.stalled))
-                .is_some_and(|cause| link::is_lack_at_source(&cause)),
+            None => tx.get::<Progress>(id).await?.is_some_and(|now| now.source_lacks),
         };
         let Some(flock) = job.find_flock(&tx).await?.filter(|_| is_in_doubt) else {
             return Ok(None);

@@ -34,10 +34,15 @@ pub async fn list(fetch: &Fetch, planned: &[Planned]) -> Result<Vec<Missing>, Er
         let mask = Mask { fetch, grants: fetch.tops().clone().into(), failure: None.into() };
         let mut ranges: Vec<Range<u64>> = Vec::new();
         for start in (0..root.size).step_by(WINDOW_BYTES as usize) {
-            match tree::holes::missing(&mask, *root, start..root.size.min(start + WINDOW_BYTES)).await {
+            match tree::holes::missing(&mask, *root, start..root.size.min(start + WINDOW_BYTES))
+                .await
+            {
                 Ok(some) => ranges.extend(some),
                 Err(error) => {
-                    return Err(mask.failure.into_inner().unwrap_or(Error::Damaged(error.to_string())));
+                    return Err(mask
+                        .failure
+                        .into_inner()
+                        .unwrap_or(Error::Damaged(error.to_string())));
                 }
             }
         }

@@ -42,7 +42,9 @@ impl LinkNode {
                     .await
                     .ok_or_else(ended)??
             }
-            Part::Lost(ids) => self.bring(&by_id, ids.into_iter().map(Want::by_id).collect()).await?,
+            Part::Lost(ids) => {
+                self.bring(&by_id, ids.into_iter().map(Want::by_id).collect()).await?
+            }
             Part::Ahead(ids, due) => {
                 let wants = ids.into_iter().map(|id| Want { due, ..Want::by_id(id) });
                 let following = self.follow_staging(&by_id, wants.collect());

@@ -64,7 +64,9 @@ async fn patches_around(
         let mut rest = Patch::default();
         for change in crate::patches(stock, &[listed]).await?.remove(0).changes {
             match change {
-                Change::Zeros(blocks) => rest.changes.extend(taken.gaps(&blocks).map(Change::Zeros)),
+                Change::Zeros(blocks) => {
+                    rest.changes.extend(taken.gaps(&blocks).map(Change::Zeros))
+                }
                 Change::Data { span, .. } if spans.contains_key(&span) => {}
                 data => rest.changes.push(data),
             }
@@ -121,18 +123,24 @@ impl Pages<'_> {
         let ranges = Vec::from_iter(spans.iter().copied().map(bytes_of));
         let data = BTreeMap::from_iter(crate::leaves(self, root, &ranges).await?);
         let mask = BTreeMap::from_iter(crate::leaves(self, root.mask(), &ranges).await?);
-        let both = |span| Span { data: Blocks::of(data.get(span)), mask: Blocks::of(mask.get(span)) };
+        let both =
+            |span| Span { data: Blocks::of(data.get(span)), mask: Blocks::of(mask.get(span)) };
         Ok(spans.iter().map(|span| (*span, both(span))).collect())
     }
 
     /// An origin has holes of its own if it had been salvaged before.
-    fn fill<'f>(&'f self, root: Root, own: &'f mut Spans) -> BoxFuture<'f, Result<(), UpdateError>> {
+    fn fill<'f>(
+        &'f self,
+        root: Root,
+        own: &'f mut Spans,
+    ) -> BoxFuture<'f, Result<(), UpdateError>> {
         async move {
             let Some(blob @ Root { top: Some(top), .. }) = root.origin() else { return Ok(()) };
             let Some(bytes) = unless_missing(crate::read_blob(self, blob).await)? else {
                 return Ok(());
             };
-            let Origin { root, pages } = Origin::decode(&bytes).ok_or(ReadError::Malformed(top.page))?;
+            let Origin { root, pages } =
+                Origin::decode(&bytes).ok_or(ReadError::Malformed(top.page))?;
             self.known.lock().extend(pages.into_iter().map(|page| (page.id(), Some(page))));
             let mut under = self.read(root, &Vec::from_iter(own.keys().copied())).await?;
             self.fill(root, &mut under).await?;
@@ -179,7 +187,10 @@ async fn lay_over(stock: &dyn Stock, own: &mut Spans, under: &Spans) -> Result<(
                     (bytes[at], marks[at]) = (old[at], old_marks[at]);
                 }
             }
-            data.write(block, bytes, &mut fresh);
+            match bytes == old {
+                true => data.0[block] = layers[2],
+                false => data.write(block, bytes, &mut fresh),
+            }
             mask.write(block, marks, &mut fresh);
         }
     }

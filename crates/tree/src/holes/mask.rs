@@ -5,9 +5,7 @@ use std::ops::Range;
 use std::slice;
 use std::sync::LazyLock;
 
-use format::{
-    BLOCK_BYTES, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Chunk, Extent, Root, SPAN_BYTES,
-};
+use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Chunk, Extent, Root, SPAN_BYTES};
 use rangemap::RangeSet;
 
 use super::blocks::{Blocks, Fresh, Loaded};
@@ -138,8 +136,8 @@ async fn unmark(
 fn by_block(span: u64, bytes: &RangeSet<u64>) -> Vec<Part> {
     let (span, mut parts) = (bytes_of(span), Vec::new());
     for range in bytes.overlapping(&span) {
-        let [start, end] =
-            [range.start, range.end].map(|at| (at.clamp(span.start, span.end) - span.start) as usize);
+        let [start, end] = [range.start, range.end]
+            .map(|at| (at.clamp(span.start, span.end) - span.start) as usize);
         for block in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
             let first = block * BLOCK_BYTES;
             parts.push((block, start.saturating_sub(first)..BLOCK_BYTES.min(end - first)));

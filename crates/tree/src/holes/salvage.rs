@@ -104,8 +104,11 @@ impl<'a> Salvage<'a> {
                 for (change, is_missing) in patched.changes.iter() {
                     let blocks = change.blocks();
                     let bytes = blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64;
-                    let (to, from) =
-                        if *is_missing { (&mut opened, &mut closed) } else { (&mut closed, &mut opened) };
+                    let (to, from) = if *is_missing {
+                        (&mut opened, &mut closed)
+                    } else {
+                        (&mut closed, &mut opened)
+                    };
                     to.insert(bytes.clone());
                     from.remove(bytes);
                 }
@@ -127,10 +130,12 @@ impl<'a> Salvage<'a> {
 
     /// Works out and stores what takes the place of these pages, which are of one level.
     fn split(&self, level: u8, ids: Vec<Fingerprint>) -> BoxFuture<'_, Result<(), UpdateError>> {
-        let new = BTreeSet::from_iter(ids.into_iter().filter(|id| !self.splits.lock().contains_key(id)));
+        let new =
+            BTreeSet::from_iter(ids.into_iter().filter(|id| !self.splits.lock().contains_key(id)));
         let size = if level == 0 { LEAVES_AT_ONCE } else { BRANCHES_AT_ONCE };
         let new = Vec::from_iter(new);
-        let batches = Vec::from_iter(new.chunks(size).map(|ids| self.split_batch(level, ids.to_vec())));
+        let batches =
+            Vec::from_iter(new.chunks(size).map(|ids| self.split_batch(level, ids.to_vec())));
         stream::iter(batches).buffer_unordered(BATCHES_IN_FLIGHT).try_collect().boxed()
     }
 
@@ -178,7 +183,8 @@ impl<'a> Salvage<'a> {
         let mut new = listed.to_vec();
         new.retain(|patch| !self.patches.lock().contains_key(&patch.page));
         let pages = self.open(new.iter().map(|patch| patch.page).collect()).await?;
-        let chunks = self.present(pages.values().flat_map(|page| page.children()).collect()).await?;
+        let chunks =
+            self.present(pages.values().flat_map(|page| page.children()).collect()).await?;
         let judge = |change: &Change| match change {
             Change::Data { extent, .. } if !chunks.contains(&extent.chunk) => {
                 (Change::Zeros(change.blocks()), true)
