@@ -74,12 +74,14 @@ impl Cargo {
             }
         }
         let disks = self.description.images().map(|(vm, disk, image)| Wanted {
-            root: image.root,
-            basis: held.iter().find_map(|base| Some(base.image(vm, disk)?.root)),
+            root: image.root.map(),
+            basis: held.iter().find_map(|base| Some(base.image(vm, disk)?.root.map())),
             profile: image.profile,
         });
         let mut wanted: Vec<_> = disks.collect();
-        for root in self.description.specs().flat_map(|spec| spec.blobs()) {
+        let holes = self.description.images().flat_map(|(_, _, image)| image.root.maps().skip(1));
+        let files = self.description.specs().flat_map(|spec| spec.blobs()).flat_map(Root::maps);
+        for root in files.chain(holes) {
             if !wanted.iter().any(|earlier| earlier.root == root) {
                 wanted.push(Wanted { root, basis: None, profile: None });
             }
@@ -133,6 +135,7 @@ mod tests {
             vm_count: 1,
             logical_bytes: 0,
             disk_bytes: None,
+            missing_bytes: 0,
             arriving: None,
             also_in: [].into(),
             shared: is_shared.then(|| name("west")).into_iter().collect(),
