@@ -189,6 +189,8 @@ pub struct Estimated {
     pub link_bytes: Option<u64>,
     /// Also absent until a transfer has shown how fast the link is.
     pub seconds: Option<f64>,
+    /// A host was silent or could not fold, so its latest writes are not counted.
+    pub omits_latest_writes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -144,5 +144,8 @@ fn describe_estimate(estimate: &Estimated) -> String {
     let mut text = format!("{} holds {}.", estimate.flock, bytes(estimate.logical_bytes));
     text.extend(estimate.link_bytes.map(|n| format!(" About {} would cross the link.", bytes(n))));
     text.extend(estimate.seconds.map(|seconds| format!(" That would take about {seconds:.0} s.")));
+    if estimate.omits_latest_writes {
+        text += " The latest writes come on top of that, since a host could not count them; see `status`.";
+    }
     text
 }

@@ -14,7 +14,7 @@ use crate::records::{Cargo, Flock, Key, Lane, Run};
 use crate::{Error, EstimateRequest, Estimated, Flocks, MoveRequest, Result, Usage, vms};
 
 impl Flocks {
-    /// What sending a snapshot would cost. A running flock's disks are taken as last folded.
+    /// What sending a snapshot would cost. A running flock's writes are folded first, to be counted.
     pub async fn estimate(
         &self,
         project: &Name,
@@ -61,10 +61,13 @@ impl Flocks {
             let answer = self.inquire(&question, to).await?;
             answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
         };
-        match is_move || snapshot.is_some() {
-            true => ask(false).await,
-            false => self.folding_if_refused(key, ask).await,
+        if snapshot.is_some() {
+            return ask(false).await;
         }
+        let read = |tx| async move { Ok(host::assignments(&tx, &key.path()).await?) };
+        let vms = self.transact(read).await?;
+        let folded = self.hosts.checkpoint(&vms).await;
+        Ok(Estimated { omits_latest_writes: !folded, ..ask(folded && !vms.is_empty()).await? })
     }
 
     /// An estimate may take long, so a short letter finds out beside it whether anyone is there.
@@ -179,5 +182,6 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         logical_bytes: cargo.description.logical_bytes(),
         link_bytes: Some(estimate.link_bytes),
         seconds: estimate.seconds,
+        omits_latest_writes: false,
     })
 }
