@@ -19,7 +19,7 @@ def trial(s, control):
     last = copy()
     return last[
         "state"
-    ] == "failed", f"the copy is {last['state']}: {last['step']}; {last['error']}"
+    ] == "cancelled", f"the copy is {last['state']}: {last['step']}; {last['error']}"
 
 
 main(trial)

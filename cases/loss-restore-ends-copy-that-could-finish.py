@@ -42,7 +42,8 @@ def trial(sites, control):  # In the control the source is down as long, but kee
     until(lambda: sites.status("east"), 30)
     sites.run("link", "cap", "east", "west", "200mbit")
     until(lambda: all(job["ended"] for job in there()), 60, pause=0.5)
-    failed = [job["error"] for job in there() if job["state"] != "done"]
+    state = "done" if control else "unknown"  # The restored source has no outcome to tell.
+    failed = [job["error"] for job in there() if job["state"] != state or job["bytes_remaining"]]
     if failed:
         return False, f"{len(failed)} of {len(FLOCKS)} copies were ended at west: {failed[0]}"
     return all(

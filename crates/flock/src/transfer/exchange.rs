@@ -11,6 +11,7 @@ use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
 use super::wire::{Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
+use crate::partner::Epochs;
 use crate::protect::deletion::LastPlan;
 use crate::records::{
     Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Reading, Run, Schedule,
@@ -128,8 +129,9 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     }
     let report = send_for(runner, &letter, &to).await?;
     let report = &check_downtime(runner, moving.as_ref(), report).await;
-    let record =
-        |tx: Txn, mut job: Sent| async move { record(&tx, &flocks.name, &mut job, report).await };
+    let record = |tx: Txn, mut job: Sent| async move {
+        record(&tx, &flocks.name, &mut job, report, letter.epochs).await
+    };
     match runner.update(record).await? {
         true => runner.noted(report.progress.clone()).await,
         false => runner.note(|progress| *progress = report.progress.clone()).await,
@@ -169,17 +171,35 @@ pub async fn knock(runner: &Runner, change: fn(&mut Outgoing)) -> Result<()> {
 
 /// Records a report that has come some other way than to the job's runner, if it ends a copy. A move's
 /// report says who has the flock, and so counts only beside the destination's term.
-pub async fn end_copy(tx: &Txn, me: &Name, job: &mut Sent, report: &Report) -> Result<()> {
+pub async fn end_copy(
+    tx: &Txn,
+    me: &Name,
+    job: &mut Sent,
+    report: &Report,
+    epochs: Option<Epochs>,
+) -> Result<()> {
     if report.closed && job.task.moving.is_none() && job.task.step == Step::Following {
-        record(tx, me, job, report).await?;
+        record(tx, me, job, report, epochs).await?;
         interrupt(tx, &job.id).await?;
     }
     Ok(())
 }
 
-/// Saves whatever follows from a report. Returns whether the job has changed.
-async fn record(tx: &Txn, me: &Name, job: &mut Sent, report: &Report) -> Result<bool> {
-    let (before, flock_before) = (job.clone(), job.find_flock(tx).await?);
+/// Saves whatever follows from a report that was made in `epochs`, this site's first. Returns whether
+/// the job has changed.
+async fn record(
+    tx: &Txn,
+    me: &Name,
+    job: &mut Sent,
+    report: &Report,
+    epochs: Option<Epochs>,
+) -> Result<bool> {
+    let (flock_before, now) =
+        tokio::try_join!(job.find_flock(tx), partner::address(tx, &job.task.to))?;
+    if now != epochs {
+        return Err(partner::other_epoch(&job.task.to));
+    }
+    let before = job.clone();
     let mut flock = flock_before.clone();
     hear(tx, me, job, &mut flock, report).await?;
     if *job != before {

@@ -249,11 +249,13 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
         )
         .await
     });
-    match exchange::send(flocks, &letter.await?, to).await {
+    let letter = &letter.await?;
+    match exchange::send(flocks, letter, to).await {
         // A move's runner hears the same report next, and acts on it.
         Ok(ref report) if report.part.is_some() => {
             let record = |tx: Txn| async move {
-                exchange::end_copy(&tx, &flocks.name, &mut Job::load(&tx, id).await?, report).await
+                let job = &mut Job::load(&tx, id).await?;
+                exchange::end_copy(&tx, &flocks.name, job, report, letter.epochs).await
             };
             flocks.transact(record).await
         }

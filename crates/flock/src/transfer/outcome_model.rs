@@ -1,8 +1,8 @@
 //! An exhaustive search of how one copy or move ends, driving the [rules](super::outcome) that ship.
 //!
 //! Each action is one transaction. A message stays in the network for good, so it can come late, often or
-//! never. Either site may cancel, fail, be promoted, be restored from a backup, or unpair the other. No
-//! letter is refused for its epoch, so the rules are shown to hold without that help.
+//! never. Either site may cancel, fail, be promoted, be restored from a backup, or unpair the other. A
+//! restored site admits no message from before, and nor does the other once the two have met.
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
@@ -31,6 +31,8 @@ enum Break {
     DestinationGoesOn,
     /// A destination with no record of a job says that it refused it.
     ForgottenIsRefused,
+    /// Messages of an epoch that has ended are admitted.
+    NoEpochs,
 }
 
 /// An [`Outcome`] without its text.
@@ -66,6 +68,7 @@ impl End {
 enum Message {
     Offer { was_heard: bool },
     Take,
+    Watch,
     Withdraw { was_heard: bool },
     Word { end: End, was_heard: bool },
     Report { is_taken: bool, part: Option<End> },
@@ -91,7 +94,8 @@ enum Action {
     Promote(Side),
     BackUp,
     Restore,
-    /// The site that was not restored learns of it.
+    Meet,
+    /// The site that was not restored severs the job. Nothing here relies on its doing so as they meet.
     LearnOfRestore,
     Unpair(Side),
 }
@@ -130,6 +134,8 @@ struct State {
     network: BTreeSet<Message>,
     backup: Option<(Records, Standing)>,
     is_restored: bool,
+    /// The sites have yet to meet after the restore.
+    are_strangers: bool,
     /// Every outcome that either site has ever shown, apart from `unknown`.
     shown: BTreeSet<End>,
     was_taken: bool,
@@ -159,6 +165,9 @@ impl Transfer {
 
     /// What each site would say now. Saying it at once loses nothing, since it need never arrive.
     fn speak(&self, state: &mut State) {
+        if state.are_strangers {
+            return;
+        }
         let sent = state.now.sent.as_ref();
         let was_heard = sent.is_none_or(|job| job.task.round_heard > 0);
         let word = match (self.broken, sent) {
@@ -171,7 +180,7 @@ impl Transfer {
             (_, Some(Ask::Offer)) => Some(Message::Offer { was_heard }),
             (_, Some(Ask::Take(_))) => Some(Message::Take),
             (_, Some(Ask::Withdraw)) => Some(Message::Withdraw { was_heard }),
-            _ => None,
+            _ => was_heard.then_some(Message::Watch),
         });
         state.network.extend(state.now.received.as_ref().map(|job| Message::Report {
             is_taken: job.task.arrival == Some(Arrival::Taken),
@@ -244,6 +253,7 @@ impl Transfer {
             Action::Deliver(Message::Offer { was_heard }) => {
                 self.answer(state, Ask::Offer, was_heard, None)
             }
+            Action::Deliver(Message::Watch) => self.answer(state, Ask::Watch, true, None),
             Action::Deliver(Message::Take) => {
                 let mut given = Standing::founded(&self.names[0]);
                 assert!(Departure::Holding.give(&mut given, &self.names[1]));
@@ -262,7 +272,8 @@ impl Transfer {
                 departure.give(&mut state.standings[0], &self.names[1]).then_some(())?
             }
             Action::AskToCancel => {
-                let job = sent.as_ref().filter(|job| job.outcome.is_none())?;
+                let job =
+                    sent.as_ref().filter(|job| job.outcome.is_none() && !state.are_strangers)?;
                 state.network.insert(Message::Withdraw { was_heard: job.task.round_heard > 0 });
             }
             Action::GiveUp(Side::Source, end) => {
@@ -300,9 +311,17 @@ impl Transfer {
                     Side::Destination => *received = backup.received,
                 }
                 (state.standings[side as usize], state.is_restored) = (standing, true);
+                state.are_strangers = self.broken != Break::NoEpochs;
+                let is_to_source = |it: &Message| matches!(it, Message::Report { .. });
+                state.network.retain(|it| {
+                    !state.are_strangers || is_to_source(it) != (side == Side::Source)
+                });
                 if self.broken != [Break::SourceGoesOn, Break::DestinationGoesOn][side as usize] {
                     self.sever(state, side, Severed::Restored(self.names[side as usize].clone()));
                 }
+            }
+            Action::Meet => {
+                std::mem::take(&mut state.are_strangers).then(|| state.network.clear())?
             }
             Action::LearnOfRestore => {
                 let side = self.restored?;
@@ -342,6 +361,7 @@ impl Model for Transfer {
             network: BTreeSet::new(),
             backup: None,
             is_restored: false,
+            are_strangers: false,
             shown: BTreeSet::new(),
             was_taken: false,
             was_taken_back: false,
@@ -363,7 +383,7 @@ impl Model for Transfer {
             }
         }
         match (state.is_restored, &state.backup) {
-            (true, _) => actions.push(Action::LearnOfRestore),
+            (true, _) => actions.extend([Action::Meet, Action::LearnOfRestore]),
             (false, None) => actions.extend([Action::BackUp, Action::Restore]),
             (false, Some(_)) => actions.push(Action::Restore),
         }
@@ -411,6 +431,7 @@ fn both_show(state: &State, end: End) -> bool {
 /// Whether fresh messages and ordinary work end the job at both sites, with no operator's help.
 fn ends(model: &Transfer, state: &State) -> bool {
     let mut state = state.clone();
+    model.act(&mut state, Action::Meet);
     (0..8).any(|_| {
         state.network.clear();
         model.speak(&mut state);
@@ -462,6 +483,7 @@ fn each_guard_is_needed() {
         (Break::SourceGoesOn, Some(Side::Source), AGREE),
         (Break::DestinationGoesOn, Some(Side::Destination), ONE_HOME),
         (Break::ForgottenIsRefused, Some(Side::Destination), ONE_HOME),
+        (Break::NoEpochs, Some(Side::Destination), ONE_HOME),
     ] {
         let is_move = broken != Break::ForgottenIsDone;
         let until = stateright::HasDiscoveries::AnyOf([property].into());

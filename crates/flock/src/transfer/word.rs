@@ -9,6 +9,7 @@ use catalog::Txn;
 
 use super::wire::{Body, Letter, Report, Want};
 use super::{answer, exchange, incoming};
+use crate::partner::Epochs;
 use crate::records::{Incoming, Job, Outcome, Outgoing, Run};
 use crate::runner::Runner;
 use crate::{Flocks, Result};
@@ -66,10 +67,11 @@ pub async fn answer(
     id: &str,
     report: &Report,
 ) -> Result<Option<Outcome>> {
+    let epochs = letter.epochs.map(|it| Epochs { from: it.to, to: it.from });
     let decide = |tx: Txn| async move {
         let mut job = Job::<Outgoing>::find(&tx, id).await?.filter(|it| it.task.to == letter.from);
         if let Some(job) = &mut job {
-            exchange::end_copy(&tx, &flocks.name, job, report).await?;
+            exchange::end_copy(&tx, &flocks.name, job, report, epochs).await?;
         }
         Ok(Job::word(job.as_ref()))
     };
