@@ -1,10 +1,10 @@
-"""A site whose nodes have host names works on over its open connections while those names do not resolve, as 0.6.0 does.
+"""A site whose nodes have host names works on while those names do not resolve, and that is its only problem.
 
 Needs root."""
 
 import os
 
-from named_sites import NamedSites
+from named_sites import NamedSites, nameless
 from sites_by_hand import main
 from verdict import enter_namespace, need, until
 
@@ -22,10 +22,12 @@ def trial(sites, control):
         sites.resolve_only([])
     # A node has itself dialled every 10 s, and gives up 2 s after a failure.
     until(lambda: "h1" in sites.down("east") and len(sites.down("east")) > 2, 25, 1)
-    state, gone = sites.status("east")["state"], sites.down("east")
+    are_named = until(lambda: nameless(sites) == ([] if control else list(sites.nodes)), 15, 1)
+    status = sites.status("east")
+    others = [problem for problem in status["problems"] if "DNS" not in problem]
     launched, said = sites.attempt("launch", "east:shop", "--disks-only", timeout=30)
-    return launched and state == "ok", (
-        f"every node runs; status is {state} with {gone} down; launch: {launched or said}"
+    return launched and are_named and status["healthy"] and not others, (
+        f"every node runs; the problems are {status['problems']}; launch: {launched or said}"
     )
 
 

@@ -1,4 +1,3 @@
-# Expected to fail
 """An arriving disk's reads go on through other link nodes when one reaches its catalog but no storage node."""
 
 import time

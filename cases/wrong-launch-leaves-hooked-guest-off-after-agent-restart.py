@@ -22,7 +22,13 @@ cd {0}; [ ! -e $2.pid ] || kill $(cat $2.pid)
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
         host = c.nodes("east", "host")[0]
-        set_hooks(c, host, start=START.format(c.scratch), stop=STOP.format(c.scratch), status=status_by(f"{c.scratch}/$2.pid"))
+        set_hooks(
+            c,
+            host,
+            start=START.format(c.scratch),
+            stop=STOP.format(c.scratch),
+            status=status_by(f"{c.scratch}/$2.pid"),
+        )
 
         def end_guest():
             pid = int((c.scratch / "a.pid").read_text())

@@ -15,7 +15,9 @@ def check():
     with hung_up_on([FLOCK]) as c:
         if not CONTROL:
             reader = Disk(c.disks(f"east:{FLOCK}")[0])
-            need(lambda: stop_all(c, [FLOCK], "--timeout", "5s"), 0, "the reader to fail the `stop`")
+            need(
+                lambda: stop_all(c, [FLOCK], "--timeout", "5s"), 0, "the reader to fail the `stop`"
+            )
             reader.close()
             c.run("launch", f"east:{FLOCK}", "--disks-only")
             need(lambda: boots(c, FLOCK) == 2, 30, "the second boot")

@@ -1,4 +1,4 @@
-"""`status` is degraded, is not healthy, and names two nodes whose host names no longer resolve, until they do again. Needs root.
+"""`status` is degraded, stays healthy, and names two nodes whose host names no longer resolve, until they do again. Needs root.
 
 In the control the names stay."""
 
@@ -17,8 +17,12 @@ def trial(sites, control):
     sites.resolve_only([1, 2, 3, 4] if control else [1, 2])
     if bool(until(names_both, 40, 1)) == control:
         return False, f"the problems are {sites.status('east')['problems']}"
-    if not control and sites.status("east")["healthy"]:
-        return False, "the site is healthy with two names gone"
+    # Operators take `healthy` as leave to restart a node, which must then find the others again.
+    was_healthy = sites.status("east")["healthy"]
+    sites.stop("c1")
+    sites.start("c1")
+    if not (was_healthy and until(lambda: sites.status("east")["healthy"], 40, 1)):
+        return False, f"the site is not healthy: {sites.status('east')['problems']}"
     sites.resolve_only([1, 2, 3, 4])
     is_ok = until(lambda: (now := sites.status("east"))["state"] == "ok" and now["healthy"], 40, 1)
     return is_ok, f"with every name back, the problems are {sites.status('east')['problems']}"

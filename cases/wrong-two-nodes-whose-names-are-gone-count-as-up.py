@@ -1,9 +1,8 @@
-# Expected to fail: see the known issues in the README.
-"""Two of five nodes whose names no longer resolve count as down, as one does. Needs root."""
+"""Two of five nodes whose names no longer resolve count as up only while they can be reached. Needs root."""
 
-from named_sites import NamedSites
+from named_sites import NamedSites, judge_lost_names
 from sites_by_hand import main
-from verdict import enter_namespace, until
+from verdict import enter_namespace
 
 
 def trial(sites, control):  # In the control only one name goes.
@@ -11,10 +10,7 @@ def trial(sites, control):  # In the control only one name goes.
     voters = {"e1": "catalog,link,storage", "e2": store, "e3": store}
     sites.site("east", {**voters, "e4": "storage", "e5": "storage"})
     sites.resolve_only([1, 2, 3, 4] if control else [1, 2, 3])
-    sites.stop("e3")  # Any restart ends the old connections.
-    sites.start("e3")
-    is_down = until(lambda: sites.down("east") == (["e5"] if control else ["e4", "e5"]), 40, 1)
-    return is_down, f"the problems are {sites.status('east')['problems']}"
+    return judge_lost_names(sites, ["e5"] if control else ["e4", "e5"], restarted="e3")
 
 
 enter_namespace()

@@ -26,7 +26,9 @@ def launched(script=SYNCING, ready="SYNCED", options="", disks="") -> Iterator[C
     nodes = "--nodes", 1, "--link-nodes", 1, "--hosts", 1
     with cluster(*nodes, "--link", "1mbit", "--cache", "64MiB") as c:
         start, stop, status = (text.format(c.scratch, tiny()) for text in (START, STOP, STATUS))
-        set_hooks(c, host(c), "east.", start=f"{start.rstrip()} {options}\n", stop=stop, status=status)
+        set_hooks(
+            c, host(c), "east.", start=f"{start.rstrip()} {options}\n", stop=stop, status=status
+        )
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=script, disks=disks))
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")

@@ -32,7 +32,9 @@ def hooked_guest(script: str) -> Iterator[Cluster]:
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
         start, stop, status = (text.format(c.scratch, tiny()) for text in (START, STOP, STATUS))
         for site in "east", "west":
-            set_hooks(c, c.nodes(site, "host")[0], f"{site}.", start=start, stop=stop, status=status)
+            set_hooks(
+                c, c.nodes(site, "host")[0], f"{site}.", start=start, stop=stop, status=status
+            )
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=script))
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")

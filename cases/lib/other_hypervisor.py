@@ -67,7 +67,13 @@ def hung_up_on(flocks: list[str], first: Path | None = None, restarts=True) -> I
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
         (c.scratch / "hypervisor.py").write_text(HYPERVISOR)
         start = START.format(c.scratch, Path(__file__).parent, sys.executable)
-        set_hooks(c, c.nodes("east", "host")[0], start=start, stop=STOP.format(c.scratch), status=status_by(f"{c.scratch}/${{1#*/}}.pid"))
+        set_hooks(
+            c,
+            c.nodes("east", "host")[0],
+            start=start,
+            stop=STOP.format(c.scratch),
+            status=status_by(f"{c.scratch}/${{1#*/}}.pid"),
+        )
 
         def is_served(flock):
             return c.run("show", f"east:{flock}")["vms"][0]["state"] == "serving"

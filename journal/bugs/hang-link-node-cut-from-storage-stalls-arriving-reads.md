@@ -1,9 +1,7 @@
-# A link node that reaches its catalog but not its storage stalls arriving disks
+# A link node that reached its catalog but not its storage stalled arriving disks
 
-**Open.** Found by a tester, a model, at either site. Reads took 41 s or more beside a healthy link node, and `status` said `ok`. 0.6.0 has it too.
+**Cause.** It counted as up and answered probes. Reads took 41 s or more beside a healthy link node, and `status` said `ok`.
 
-**Cause, by the code.** The node counts as up and answers probes. Others pass over a link node only if it lacks a route to the other site.
+**Fix.** It pings the storage nodes, and both sites pass it over once it says that it lacks them. [The journal](../true-reports.md) has the options.
 
-**No fix was tried.** The probe would have to cover storage too, at both sites.
-
-**Test.** The case of this name, for the destination.
+**Test.** The case of this name, and `hang-sources-link-node-cut-from-storage-stalls-reads`.

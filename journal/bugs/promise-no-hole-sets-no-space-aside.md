@@ -1,15 +1,7 @@
-# Write-zeroes with `NO_HOLE` sets no space aside
+# Write-zeroes with `NO_HOLE` set no space aside
 
-**Open.** Known from the code, and reproduced by a model. On nodes of 256 MiB, zeroing 320 MiB succeeded, and a write at 145 MiB then got `ENOSPC`.
-The manual says that it can, but the NBD protocol says that later writes to such a range must not fail for lack of space.
+**Cause.** Nothing is overwritten in place, so no reservation is enough. On nodes of 256 MiB, zeroing 320 MiB succeeded, and a write at 145 MiB then got `ENOSPC`.
 
-**Cause.** Nothing is overwritten in place. Each write takes new space in a journal and then in a chunk, and the old space comes back only at collection, if no snapshot has it.
+**Fix.** The flag is refused with `ENOTSUP`. [The journal](../true-reports.md) has the options.
 
-| Option | Why not |
-|---|---|
-| Reserve the range's size | The second write to each block would need as much again, so no amount is enough |
-| Have such writes wait for room | Writes are promised `ENOSPC` on a full site, and the ranges would need recording in every map |
-| Refuse the flag | The protocol says that a server which offers write-zeroes must support it |
-| Stop offering write-zeroes | The only way within the protocol. But 0.6.0's manual promises the command, so programs that follow it would break, and the zeros that clients would then send reserve nothing either |
-
-**Test.** `cases/promise-no-hole-sets-no-space-aside.py`, expected to fail.
+**Test.** The case of this name, and `zeroing_works_though_no_space_can_be_set_aside`.

@@ -19,7 +19,7 @@ pub use dump::Dump;
 pub use epoch::{
     EpochError, Taken, Takeover, can_serve_without, finish_restore, forget_epochs, take_epoch,
 };
-pub use node::{Members, Node, NodeState, Role};
+pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::CHANGE_BYTES_MAX;
 pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, restore};

@@ -49,15 +49,32 @@ pub struct Node {
     pub weight: u32,
     #[serde(default)]
     pub state: NodeState,
-    /// The node says that it cannot store chunks or journals, though its other roles may work.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub store_has_failed: bool,
-    /// The node says that others cannot look up its host name. Only `status` goes by this.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub name_is_gone: bool,
     /// It runs no [`crate::Keeper`]. Only tests of storage set this, to keep their catalog apart.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub never_votes: bool,
+    #[serde(flatten)]
+    pub fitness: Fitness,
+}
+
+/// What a node has found out about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Fitness {
+    /// It cannot store chunks or journals, though its other roles may work.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub store_has_failed: bool,
+    /// It is a link node, and reaches too few storage nodes to work as one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_storage: bool,
+    /// No node that has tried can connect to it. If the fault is its own, it also counts as down.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub port_is_shut: bool,
+    /// Others reach it only at its `last_address`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub name_is_gone: bool,
+    /// Where its host name last led another node to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last_address: Option<String>,
 }
 
 impl Record for Node {
@@ -77,8 +94,7 @@ impl Node {
             rack: String::new(),
             weight: 1,
             state: NodeState::Active,
-            store_has_failed: false,
-            name_is_gone: false,
+            fitness: Fitness::default(),
             never_votes: false,
         }
     }
@@ -129,7 +145,7 @@ impl Members {
 
     /// Whether all of the node's roles work.
     pub fn is_up(&self, name: &Name) -> bool {
-        self.is_running(name) && !self.get(name).is_some_and(|node| node.store_has_failed)
+        self.is_running(name) && !self.get(name).is_some_and(|node| node.fitness.store_has_failed)
     }
 
     /// Whether its roles other than storage do.
@@ -141,8 +157,20 @@ impl Members {
         self.nodes().filter(move |node| node.has(role))
     }
 
+    /// Whether it is running, and should be given the work of `role`. A link node that lacks storage
+    /// should not, unless all do.
+    pub fn works_as(&self, name: &Name, role: Role) -> bool {
+        let is_sound = |link: &Node| self.is_running(&link.name) && !link.fitness.lacks_storage;
+        match role {
+            Role::Storage => self.is_up(name),
+            Role::Link if self.get(name).is_some_and(|node| node.fitness.lacks_storage) => {
+                self.is_running(name) && !self.with_role(role).any(is_sound)
+            }
+            _ => self.is_running(name),
+        }
+    }
+
     pub fn up_with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
-        let works = move |node: &&Node| role != Role::Storage || !node.store_has_failed;
-        self.with_role(role).filter(|node| self.is_running(&node.name)).filter(works)
+        self.with_role(role).filter(move |node| self.works_as(&node.name, role))
     }
 }

@@ -3,92 +3,119 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use format::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rpc::{Endpoint, Peer, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
-/// More than a site has voters, whose names alone may be in every node's hosts file.
-const NAMES_TRIED_MAX: usize = 8;
-const NAMES_PER_MISSING: usize = 5;
+/// How long one way is tried alone, so that a node which can be reached costs one connection.
+const HEAD_START: Duration = Duration::from_millis(500);
 
-/// Asks whether a new connection to this node can be opened. A witness that cannot look up its
-/// name does not say.
+/// Asks whether a new connection to a node can be opened.
 #[derive(Serialize, Deserialize)]
-struct DialBack(Peer);
+struct DialBack {
+    peer: Peer,
+    last_address: Option<String>,
+}
 
-rpc::method!(DialBack, "node.dial-back.v1" -> Option<bool>);
+rpc::method!(DialBack, "node.dial-back.v2" -> Option<Way>);
+
+#[derive(Serialize, Deserialize)]
+struct Ping;
+
+rpc::method!(Ping, "node.ping.v1" -> ());
+
+/// How a witness reached a node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Way {
+    /// It has no host name.
+    Direct,
+    /// By its host name, which resolved to this.
+    Named(String),
+    /// By the address that its host name had before.
+    Remembered,
+}
+
+pub enum Finding {
+    Reached(Way),
+    /// By no witness. Holds each that tried, and whether it takes new connections itself.
+    Unreached(Vec<(Name, bool)>),
+}
+
+impl Finding {
+    /// Whether the fault is the node's own. That takes two witnesses or one of the `voters`, since
+    /// any other may itself be at fault.
+    ///
+    /// A witness counts only if it takes new connections. A fault that stops them everywhere is best
+    /// ridden out on those that are open.
+    pub fn is_shut_out(&self, voters: &[Peer]) -> bool {
+        let Self::Unreached(tried) = self else { return false };
+        let sound = Vec::from_iter(tried.iter().filter(|(_, is_open)| *is_open).map(|it| &it.0));
+        sound.len() >= 2 || voters.iter().any(|voter| sound.contains(&&voter.name))
+    }
+}
 
 /// Makes this node a witness for others.
 pub fn serve(endpoint: &Endpoint, router: &Router) {
-    router.handle_with(endpoint, |endpoint, _, DialBack(peer)| async move {
-        if can_dial(&endpoint, &peer).await {
-            return Some(true);
+    router.handle(|_, Ping| async {});
+    router.handle_with(endpoint, |endpoint, _, DialBack { peer, last_address }| async move {
+        if !has_host_name(&peer) {
+            return can_dial(&endpoint, &peer).await.then_some(Way::Direct);
         }
-        timeout(LOOK_UP_TIMEOUT, endpoint.can_find(&peer)).await.ok()?.then_some(false)
+        match timeout(DIAL_TIMEOUT, endpoint.locate(&peer, last_address.as_ref())).await {
+            Ok(Some(address)) => Some(Way::Named(address)),
+            _ => can_dial(&endpoint, &peer).await.then_some(Way::Remembered),
+        }
     });
+}
+
+pub fn has_host_name(peer: &Peer) -> bool {
+    peer.address.parse::<SocketAddr>().is_err()
 }
 
 async fn can_dial(endpoint: &Endpoint, peer: &Peer) -> bool {
     matches!(timeout(DIAL_TIMEOUT, endpoint.connect(peer)).await, Ok(Ok(_)))
 }
 
+/// Whether `peer` answers this node, over a connection that may be open already.
+pub async fn answers(endpoint: &Endpoint, peer: &Peer) -> bool {
+    endpoint.call(peer, &Ping, DIAL_TIMEOUT).await.is_ok()
+}
+
 /// Whether `witness` answers, and can open a connection to `peer`.
 pub async fn reaches(endpoint: &Endpoint, witness: &Peer, peer: &Peer) -> bool {
-    let answer = endpoint.call(witness, &DialBack(peer.clone()), 2 * DIAL_TIMEOUT).await;
-    matches!(answer, Ok(Some(true)))
+    let ask = DialBack { peer: peer.clone(), last_address: None };
+    matches!(endpoint.call(witness, &ask, 2 * DIAL_TIMEOUT).await, Ok(Some(_)))
 }
 
-/// Whether the witness can look up nearly all of the first few host names among `others`, if there are any.
-async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> Option<bool> {
-    let named = others.iter().filter(|peer| peer.address.parse::<SocketAddr>().is_err());
-    let asks = Vec::from_iter(named.take(NAMES_TRIED_MAX).cloned().map(DialBack));
-    let mut missing = 0;
-    for ask in &asks {
-        let is_found = matches!(endpoint.call(witness, ask, 2 * DIAL_TIMEOUT).await, Ok(Some(_)));
-        missing += usize::from(!is_found);
-        if missing > asks.len() / NAMES_PER_MISSING {
-            return Some(false);
-        }
-    }
-    (!asks.is_empty()).then_some(true)
-}
-
-/// What the witnesses made of a node that none of them reached.
-#[derive(Default)]
-pub struct Findings {
-    /// At least two tried. One alone may itself be at fault.
-    pub is_shut_out: bool,
-    /// One could not look up its name, whether or not that counts against it.
-    pub name_is_gone: bool,
-}
-
-/// The witnesses are asked in turn, so a node that can be reached costs one connection.
-///
-/// A witness counts only if it takes new connections itself. A fault that stops them everywhere is
-/// best ridden out on those that are open. Likewise, one that cannot look up `me` counts only if it
-/// finds the names of `others`. If they have none, it counts only against a node that `is_spare`.
-pub async fn check(
+/// Asks the witnesses in turn, until one has reached `me`.
+pub async fn ask_witnesses(
     endpoint: &Endpoint,
     me: &Peer,
+    last_address: Option<String>,
     witnesses: &[Peer],
-    others: &[Peer],
-    is_spare: bool,
-) -> Findings {
-    let (mut failures, mut name_is_gone) = (0, false);
-    for witness in witnesses.iter().filter(|witness| witness.name != me.name) {
-        let answer = endpoint.call(witness, &DialBack(me.clone()), 2 * DIAL_TIMEOUT).await;
-        let failed = match answer {
-            Ok(Some(true)) => return Findings::default(),
-            Ok(Some(false)) => true,
-            Ok(None) => finds_names(endpoint, witness, others).await.unwrap_or(is_spare),
-            Err(_) => continue,
-        };
-        if can_dial(endpoint, witness).await {
-            failures += usize::from(failed);
-            name_is_gone |= answer == Ok(None);
+) -> Finding {
+    let ask = &DialBack { peer: me.clone(), last_address };
+    let mut asks = FuturesUnordered::new();
+    for (turn, witness) in (0..).zip(witnesses) {
+        asks.push(async move {
+            sleep(turn * HEAD_START).await;
+            Some(match endpoint.call(witness, ask, 3 * DIAL_TIMEOUT).await.ok()? {
+                Some(way) => Ok(way),
+                None => Err((witness.name.clone(), can_dial(endpoint, witness).await)),
+            })
+        });
+    }
+    let mut tried = Vec::new();
+    while let Some(answer) = asks.next().await {
+        match answer {
+            Some(Ok(way)) => return Finding::Reached(way),
+            Some(Err(witness)) => tried.push(witness),
+            None => {}
         }
     }
-    Findings { is_shut_out: failures >= 2, name_is_gone }
+    Finding::Unreached(tried)
 }

@@ -39,7 +39,7 @@ pub async fn supervise(flocks: Flocks) {
 
         let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
         let is_fit = |name: &Name| {
-            up.is_running(name) && up.get(name).is_none_or(|node| node.has(Role::Link))
+            up.works_as(name, Role::Link) && up.get(name).is_none_or(|node| node.has(Role::Link))
         };
         let mine = |id: &str, run: &Run| {
             run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))

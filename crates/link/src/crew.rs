@@ -40,12 +40,14 @@ pub struct Crew {
     pub stranded: Stranded,
     /// See [`crate::Link::is_cut`].
     pub cut_off: Arc<Mutex<HashMap<Name, bool>>>,
+    /// When [`crate::Link::answers`] last heard each site.
+    pub heard_at: Arc<Mutex<HashMap<Name, Instant>>>,
 }
 
 impl Crew {
     pub fn new(site: Site, tuning: &'static Tuning) -> Crew {
-        let (failed_at, pulses, stranded, cut_off) = Default::default();
-        Crew { site, tuning, failed_at, pulses, stranded, cut_off }
+        let (failed_at, pulses, stranded, cut_off, heard_at) = Default::default();
+        Crew { site, tuning, failed_at, pulses, stranded, cut_off, heard_at }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.
@@ -63,7 +65,7 @@ impl Crew {
         let doubt = |peer: &Peer| {
             (
                 failed_at.get(&peer.name).is_some_and(|at| at.elapsed() < SUSPECT_FOR),
-                !members.is_running(&peer.name),
+                !members.works_as(&peer.name, Role::Link),
             )
         };
         let least = all.iter().map(doubt).min();

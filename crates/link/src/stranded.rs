@@ -6,11 +6,13 @@
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catalog::{CatalogError, Node, Role};
 use format::Name;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,10 @@ use crate::{LANE, Link, LinkError, PairedSite};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
+/// How long a site has to answer before it is reported as cut off, and how long if it was before.
+const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE_IF_CUT: Duration = Duration::from_secs(1);
+const HEAD_START: Duration = Duration::from_millis(500);
 
 /// Asks a link node whether a link node of that site answers its probe now.
 #[derive(Serialize, Deserialize)]
@@ -120,6 +126,28 @@ impl Link {
     /// At a link node, whether it has lately found that none of this site's reaches `site`.
     pub fn is_cut(&self, site: &Name) -> bool {
         self.crew.cut_off.lock().get(site) == Some(&true)
+    }
+
+    /// At a link node, whether `site` answers any of this site's now, or did a moment ago.
+    pub async fn answers(&self, site: &Name) -> bool {
+        let crew = &self.crew;
+        if crew.heard_at.lock().get(site).is_some_and(|at| at.elapsed() < ASK_EVERY) {
+            return true;
+        }
+        let ask = async |node: Peer| {
+            if node.name != *crew.site.endpoint().name() {
+                tokio::time::sleep(HEAD_START).await;
+            }
+            crew.reaches(&node, site).await == Some(true)
+        };
+        let nodes = crew.nodes().await.unwrap_or_default();
+        let any = FuturesUnordered::from_iter(nodes.into_iter().map(ask)).any(std::future::ready);
+        let patience = if self.is_cut(site) { PATIENCE_IF_CUT } else { PATIENCE };
+        let is_heard = tokio::time::timeout(patience, any).await == Ok(true);
+        if is_heard {
+            crew.heard_at.lock().insert(site.clone(), Instant::now());
+        }
+        is_heard
     }
 
     /// Each link node that does not reach a site which another does, with that site. Nothing crosses

@@ -116,6 +116,7 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
 fn until_next_start(mut node: Node, known: Node) -> Node {
     node.roles.retain(|role| known.has(*role));
     (node.wan_address, node.api_address) = (known.wan_address, known.api_address);
+    node.fitness = known.fitness;
     if node.address != known.address {
         node.next_address = Some(std::mem::replace(&mut node.address, known.address));
     }

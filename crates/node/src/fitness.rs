@@ -3,6 +3,7 @@
 //! Its process may outlive its disk, or its port. The site then does what it does for a dead node:
 //! it says so, goes on without it, and in time copies its data elsewhere. A shut port ends the
 //! heartbeats. A failed disk goes in the node's record, since its guests and its link still work.
+//! So does a link node's lack of storage, for which the other link nodes take over its work.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -10,8 +11,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catalog::reach::{self, Findings};
-use catalog::{Catalog, CatalogError, Members, Node, NodeState, Txn};
+use catalog::reach::{self, Finding, Way};
+use catalog::{Catalog, CatalogError, Fitness, Members, Node, Role, Txn};
+use futures::future::join_all;
 use rpc::Peer;
 use store::Store;
 use tokio::sync::watch;
@@ -23,6 +25,11 @@ const TRIAL_PERIOD: Duration = Duration::from_secs(2);
 const TRIAL_TIME_MAX: Duration = Duration::from_secs(20);
 const DIAL_PERIOD: Duration = Duration::from_secs(10);
 const WITNESSES: usize = 5;
+/// How long a node's first heartbeat waits for its address to be on record.
+const ADDRESS_WAIT: Duration = Duration::from_secs(2);
+const PING_PERIOD: Duration = Duration::from_secs(1);
+/// How many storage nodes a link node pings each time, while all answer.
+const PINGS: usize = 32;
 
 /// Why the node cannot work, if it cannot.
 type Fault = watch::Sender<Option<String>>;
@@ -33,21 +40,36 @@ pub(crate) struct Disks {
     pub folders: Vec<PathBuf>,
 }
 
-/// Sends heartbeats whenever the node can be reached, and says whether it can store.
+/// Sends heartbeats whenever the node can be reached, and says what else is wrong with it.
 pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
     let (disk, port) = (Fault::default(), Fault::default());
-    let name_is_gone = watch::Sender::new(false);
+    let found = watch::Sender::<Fitness>::default();
+    let beat = async {
+        let _ = timeout(ADDRESS_WAIT, address_recorded(&catalog, &me)).await;
+        beat(&catalog, &me, port.subscribe()).await;
+    };
     let watch_disks = async {
         if let Some(disks) = disks {
             watch_disks(disks, &disk).await;
         }
     };
     tokio::join!(
-        beat(&catalog, &me, port.subscribe()),
+        beat,
         watch_disks,
-        watch_port(&catalog, &me, &port, &name_is_gone),
-        publish(&catalog, &me, disk.subscribe(), name_is_gone.subscribe())
+        watch_port(&catalog, &me, &port, &found),
+        watch_storage(&catalog, &me, &found),
+        publish(&catalog, &me, disk.subscribe(), found.subscribe())
     );
+}
+
+async fn address_recorded(catalog: &Catalog, me: &Peer) {
+    if reach::has_host_name(me) {
+        let _ = catalog.members().wait_for(|members| last_address(members, me).is_some()).await;
+    }
+}
+
+fn last_address(members: &Members, me: &Peer) -> Option<String> {
+    members.get(&me.name)?.fitness.last_address.clone()
 }
 
 async fn beat(catalog: &Catalog, me: &Peer, mut port: watch::Receiver<Option<String>>) {
@@ -64,26 +86,26 @@ async fn publish(
     catalog: &Catalog,
     me: &Peer,
     mut disk: watch::Receiver<Option<String>>,
-    mut name: watch::Receiver<bool>,
+    mut found: watch::Receiver<Fitness>,
 ) {
     let mut members = catalog.members_loaded().await;
     loop {
-        let store_has_failed = disk.borrow_and_update().is_some();
-        let name_is_gone = *name.borrow_and_update();
-        let differs = move |node: &Node| {
-            (node.store_has_failed, node.name_is_gone) != (store_has_failed, name_is_gone)
-        };
+        let known = members.borrow_and_update().clone();
+        let mut fitness = found.borrow_and_update().clone();
+        fitness.store_has_failed = disk.borrow_and_update().is_some();
+        fitness.last_address = fitness.last_address.or(last_address(&known, me));
+        let fitness = &fitness;
+        let differs = move |node: &Node| node.fitness != *fitness;
         let record = |tx: Txn| async move {
             if let Some(node) = tx.get::<Node>(&me.name).await?.filter(differs) {
-                tx.put(&me.name, &Node { store_has_failed, name_is_gone, ..node });
+                tx.put(&me.name, &Node { fitness: fitness.clone(), ..node });
             }
             Ok::<_, CatalogError>(())
         };
-        let is_due = members.borrow_and_update().get(&me.name).is_some_and(differs);
-        if !is_due || catalog.transact(record).await.is_ok() {
+        if !known.get(&me.name).is_some_and(differs) || catalog.transact(record).await.is_ok() {
             tokio::select! {
                 _ = disk.changed() => {}
-                _ = name.changed() => {}
+                _ = found.changed() => {}
                 Ok(()) = members.changed() => {}
             }
         }
@@ -144,48 +166,88 @@ impl Trial {
     }
 }
 
-async fn watch_port(
-    catalog: &Catalog,
-    me: &Peer,
-    fault: &Fault,
-    name_is_gone: &watch::Sender<bool>,
-) {
+/// A fault counts once it has been found twice running.
+async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault, found: &watch::Sender<Fitness>) {
     let members = catalog.members_loaded().await;
-    let (mut turn, mut last) = (0, Findings::default());
+    let is_refused = |it: &Finding| matches!(it, Finding::Unreached(tried) if !tried.is_empty());
+    let is_nameless = |it: &Finding| matches!(it, Finding::Reached(Way::Remembered));
+    let (mut turn, mut last) = (0, Finding::Reached(Way::Direct));
     loop {
-        sleep(if last.is_shut_out { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
-        // Nodes that are down are asked too: all may be, after a fault that shut every port.
-        let (witnesses, neighbours) = {
-            let members = members.borrow();
-            let mut others = Vec::from_iter(members.nodes().filter(|node| node.name != me.name));
-            let after_me = others.partition_point(|node| node.name < me.name);
-            others.rotate_left(after_me);
-            let neighbours = Vec::from_iter(others.iter().map(|node| node.peer()));
-            others.sort_by_key(|node| !members.is_up(&node.name));
-            // While it is refused it asks ever further away, in case its neighbours are at fault.
-            let start = turn * WITNESSES % others.len().max(1);
-            others.rotate_left(start);
-            (Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer)), neighbours)
-        };
-        let is_spare = is_spare(&members.borrow(), me);
-        let now = reach::check(catalog.endpoint(), me, &witnesses, &neighbours, is_spare).await;
+        let known = members.borrow().clone();
+        let mut voters = catalog.voters().borrow().to_vec();
+        voters.retain(|voter| voter.name != me.name && known.is_running(&voter.name));
+        let witnesses = witnesses(&known, &voters, me, turn);
+        let now =
+            reach::ask_witnesses(catalog.endpoint(), me, last_address(&known, me), &witnesses)
+                .await;
         let cause = format!("no other node can connect to {}; check the firewall", me.address);
-        report(fault, (now.is_shut_out && last.is_shut_out).then_some(cause));
-        name_is_gone.send_replace(now.name_is_gone && last.name_is_gone);
-        (turn, last) = (if now.is_shut_out { turn + 1 } else { 0 }, now);
+        report(fault, (now.is_shut_out(&voters) && last.is_shut_out(&voters)).then_some(cause));
+        found.send_modify(|found| {
+            found.port_is_shut = is_refused(&now) && is_refused(&last);
+            found.name_is_gone = is_nameless(&now) && is_nameless(&last);
+            if let Finding::Reached(Way::Named(address)) = &now {
+                found.last_address = Some(address.clone());
+            }
+        });
+        sleep(if is_refused(&now) { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
+        (turn, last) = (if matches!(now, Finding::Reached(_)) { 0 } else { turn + 1 }, now);
     }
 }
 
-/// Whether two other nodes that are up and active have each of this one's roles.
-fn is_spare(members: &Members, me: &Peer) -> bool {
-    let takes_work = |node: &&Node| node.name != me.name && node.state == NodeState::Active;
-    let others = |role| members.up_with_role(role).filter(takes_work).count();
-    members.get(&me.name).is_some_and(|node| node.roles.iter().all(|role| others(*role) >= 2))
+/// The node's neighbours, or in later turns others, in case they share its fault; and then a voter.
+/// A node that is alone asks itself.
+fn witnesses(members: &Members, voters: &[Peer], me: &Peer, turn: usize) -> Vec<Peer> {
+    let mut others = Vec::from_iter(members.nodes().filter(|node| node.name != me.name));
+    if others.is_empty() {
+        return vec![me.clone()];
+    }
+    let after_me = others.partition_point(|node| node.name < me.name);
+    others.rotate_left(after_me);
+    // Nodes that are down are asked too: all may be, after a fault that shut every port.
+    others.sort_by_key(|node| !members.is_up(&node.name));
+    let start = turn * WITNESSES % others.len();
+    others.rotate_left(start);
+    let mut chosen = Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer));
+    let voter = voters.iter().cycle().nth(turn % voters.len().max(1));
+    chosen.extend(voter.filter(|it| chosen.iter().all(|other| other.name != it.name)).cloned());
+    chosen
+}
+
+/// The same goes for a link node's lack of storage.
+async fn watch_storage(catalog: &Catalog, me: &Peer, found: &watch::Sender<Fitness>) {
+    let members = catalog.members_loaded().await;
+    let (mut has_missed, mut lacked) = (false, false);
+    for turn in 0.. {
+        sleep(PING_PERIOD).await;
+        let known = members.borrow().clone();
+        if !known.get(&me.name).is_some_and(|node| node.has(Role::Link)) {
+            continue;
+        }
+        let storage = Vec::from_iter(known.up_with_role(Role::Storage).map(Node::peer));
+        let count = if has_missed { storage.len() } else { storage.len().min(PINGS) };
+        let asked = storage.iter().cycle().skip(turn * PINGS % storage.len().max(1)).take(count);
+        let is_missed = async |peer: &Peer| {
+            peer.name != me.name
+                && !reach::answers(catalog.endpoint(), peer).await
+                && members.borrow().is_up(&peer.name)
+        };
+        let missed = join_all(Vec::from_iter(asked.map(is_missed))).await;
+        let missed = missed.into_iter().filter(|is_missed| *is_missed).count();
+        let lacks = lacks_storage(storage.len(), missed);
+        let is_sure = lacks && lacked;
+        found.send_if_modified(|it| std::mem::replace(&mut it.lacks_storage, is_sure) != is_sure);
+        (has_missed, lacked) = (missed > 0, lacks);
+    }
+}
+
+/// Whether some chunk may be short of the two copies that a write takes, for a node that gets no
+/// answer from `missed` of the storage nodes that are `up`.
+fn lacks_storage(up: usize, missed: usize) -> bool {
+    missed >= 2 || (missed == 1 && up <= 2)
 }
 
 #[cfg(test)]
 mod tests {
-    use catalog::Role;
     use catalog::testing::Cluster;
 
     use super::*;

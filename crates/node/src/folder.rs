@@ -30,6 +30,7 @@ const MARK: &str = "catalog-mark";
 const TOKENS: &str = "revoked-credentials.json";
 const WITHDRAWALS: &str = "withdrawals.json";
 const PLACE: &str = "place.json";
+const ADDRESSES: &str = "last-addresses.json";
 
 #[derive(Debug, Clone)]
 pub struct Folder(PathBuf);
@@ -118,6 +119,15 @@ impl Folder {
 
     pub(crate) fn save_place(&self, node: &catalog::Node) -> anyhow::Result<()> {
         self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
+    }
+
+    /// See [`catalog::Fitness::last_address`].
+    pub(crate) fn last_addresses(&self) -> anyhow::Result<BTreeMap<Name, String>> {
+        self.json_or_default(ADDRESSES)
+    }
+
+    pub(crate) fn save_last_addresses(&self, all: &BTreeMap<Name, String>) -> anyhow::Result<()> {
+        self.save_json(ADDRESSES, all)
     }
 
     /// The keys of every credential that this node has seen revoked.

@@ -11,6 +11,7 @@ mod enrol;
 mod fitness;
 mod folder;
 mod found;
+mod last_addresses;
 mod logs;
 mod publish;
 mod recover;

@@ -1,6 +1,6 @@
 //! A node's identity on one network, and its pool of connections.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,10 +26,21 @@ use crate::{
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
 /// replaced. After a partition heals, a new one works sooner than TCP's back-off would.
 const SILENCE_BEFORE_REPLACING: Duration = Duration::from_secs(2);
+/// A name server that is down can take many seconds to fail.
+const LAST_ADDRESS_AFTER: Duration = Duration::from_millis(250);
 /// For port 0 the kernel picks one that is free for TCP, which may be taken for UDP.
 const PORT_PICKS_MAX: usize = 100;
 
 type Dial = Shared<BoxFuture<'static, Result<Connection, RpcError>>>;
+
+/// Where one dial may find a node.
+struct Ways {
+    peer: Peer,
+    /// See [`Endpoint::set_whereabouts`].
+    elsewhere: Vec<Peer>,
+    /// See [`Endpoint::set_last_addresses`].
+    last: Option<Peer>,
+}
 
 #[derive(Clone)]
 pub struct Endpoint(Arc<Inner>);
@@ -44,6 +55,7 @@ struct Inner {
     network: Arc<dyn Network>,
     has_quic: bool,
     whereabouts: Mutex<BTreeSet<Peer>>,
+    last_addresses: Mutex<BTreeMap<Name, String>>,
     pool: Mutex<HashMap<(Peer, u8), Dial>>,
     closed: CancellationToken,
 }
@@ -82,6 +94,7 @@ impl Endpoint {
             network,
             has_quic,
             whereabouts: Mutex::default(),
+            last_addresses: Mutex::default(),
             pool: Mutex::default(),
             closed: CancellationToken::new(),
         })))
@@ -120,6 +133,11 @@ impl Endpoint {
     /// since whoever answers must prove its name.
     pub fn set_whereabouts(&self, peers: impl IntoIterator<Item = Peer>) {
         *self.0.whereabouts.lock() = peers.into_iter().collect();
+    }
+
+    /// Sets where to dial each node when its host name fails, or is slow.
+    pub fn set_last_addresses(&self, addresses: BTreeMap<Name, String>) {
+        *self.0.last_addresses.lock() = addresses;
     }
 
     /// Returns once a peer has refused a call because this endpoint's own key is revoked.
@@ -222,7 +240,7 @@ impl Endpoint {
                 }
                 Some((dial, None)) => dial.clone(),
                 _ => {
-                    let dial = self.dial(peer.clone(), self.0.has_quic).boxed().shared();
+                    let dial = self.dial(self.ways_to(peer), self.0.has_quic).boxed().shared();
                     // Spawned, so that a handshake outlives callers with short time limits.
                     tokio::spawn(dial.clone());
                     pool.insert(key, dial.clone());
@@ -233,27 +251,45 @@ impl Endpoint {
         dial.await
     }
 
-    /// Whether the peer's host name, if it has one, resolves here.
-    pub async fn can_find(&self, peer: &Peer) -> bool {
-        self.0.network.can_find(&peer.address).await
+    /// An address that the peer's host name resolves to here, and at which the peer answers.
+    /// With a choice, it is the `known` one.
+    pub async fn locate(&self, peer: &Peer, known: Option<&String>) -> Option<String> {
+        let found = self.0.network.look_up(&peer.address).await;
+        let answers = |address: &String| {
+            let (peer, address) =
+                (Peer { address: address.clone(), ..peer.clone() }, address.clone());
+            let dial = self.dial(Ways { peer, elsewhere: Vec::new(), last: None }, false);
+            dial.map_ok(|_| address).map_err(io::Error::other).boxed()
+        };
+        found.first()?;
+        let any = select_ok(found.iter().map(answers)).map_ok(|(address, _)| address).boxed();
+        match known.filter(|known| found.contains(known)) {
+            Some(known) => with_fallback(answers(known), Some(any)).await.ok(),
+            None => any.await.ok(),
+        }
     }
 
     /// A connection of the caller's own, outside the pool.
     pub async fn connect(&self, peer: &Peer) -> Result<Connection, RpcError> {
-        self.dial(peer.clone(), false).await
+        self.dial(self.ways_to(peer), false).await
+    }
+
+    fn ways_to(&self, peer: &Peer) -> Ways {
+        let is_elsewhere = |known: &&Peer| known.name == peer.name && *known != peer;
+        let elsewhere = self.0.whereabouts.lock().iter().filter(is_elsewhere).cloned().collect();
+        let last = self.0.last_addresses.lock().get(&peer.name).cloned();
+        let last = last.map(|address| Peer { name: peer.name.clone(), address });
+        Ways { peer: peer.clone(), elsewhere, last }
     }
 
     fn dial(
         &self,
-        peer: Peer,
+        Ways { peer, elsewhere, last }: Ways,
         with_quic: bool,
     ) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let (closed, renewed) = (self.0.closed.child_token(), self.0.tls.clone());
         let (revoked, shut_out) = (self.0.revoked.clone(), self.0.shut_out.clone());
-        let is_elsewhere = |known: &&Peer| known.name == peer.name && **known != peer;
-        let elsewhere =
-            Vec::from_iter(self.0.whereabouts.lock().iter().filter(is_elsewhere).cloned());
         async move {
             let handshake = async |peer: &Peer| {
                 if closed.is_cancelled() {
@@ -269,7 +305,8 @@ impl Endpoint {
             };
             let tries = [&peer].into_iter().chain(&elsewhere).map(|at| Box::pin(handshake(at)));
             let first = select_ok(Vec::from_iter(tries)).map_ok(|(first, _)| first);
-            match timeout(HANDSHAKE_TIME_MAX, first).await {
+            let last = last.as_ref().map(|at| Box::pin(handshake(at)));
+            match timeout(HANDSHAKE_TIME_MAX, with_fallback(first, last)).await {
                 Ok(Ok((session, meter))) => {
                     if let Some(site) = tls.authority_of(session.chain.as_deref()) {
                         let closed = closed.clone();
@@ -300,6 +337,19 @@ impl Endpoint {
         {
             pool.remove(&key);
         }
+    }
+}
+
+/// The first success. `fallback` begins once `first` has failed or is slow.
+async fn with_fallback<T>(
+    mut first: impl Future<Output = io::Result<T>> + Unpin,
+    fallback: Option<impl Future<Output = io::Result<T>> + Unpin>,
+) -> io::Result<T> {
+    let Some(fallback) = fallback else { return first.await };
+    match timeout(LAST_ADDRESS_AFTER, &mut first).await {
+        Ok(Ok(done)) => Ok(done),
+        Ok(Err(error)) => fallback.await.map_err(|_| error),
+        Err(_) => Ok(select_ok([first.left_future(), fallback.right_future()]).await?.0),
     }
 }
 

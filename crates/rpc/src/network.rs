@@ -26,9 +26,9 @@ pub trait Network: Send + Sync {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
-    /// Whether this machine can tell where the address is.
-    async fn can_find(&self, _address: &str) -> bool {
-        true
+    /// Where this machine takes a host name to be. Nowhere, if it does not resolve.
+    async fn look_up(&self, address: &str) -> Vec<String> {
+        vec![address.into()]
     }
 }
 
@@ -73,8 +73,9 @@ impl Network for Tcp {
         Ok(Box::new(bind(address).await?))
     }
 
-    async fn can_find(&self, address: &str) -> bool {
-        resolve(address).await.is_ok()
+    async fn look_up(&self, address: &str) -> Vec<String> {
+        let found = tokio::net::lookup_host(address).await;
+        found.into_iter().flatten().map(|address| address.to_string()).collect()
     }
 }
 

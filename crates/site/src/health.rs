@@ -22,7 +22,7 @@ const INSPECT_LANE: u8 = 10;
 #[serde(rename_all = "snake_case")]
 pub enum State {
     Ok,
-    /// A node is down or full, or some copies are missing. Everything can be read and written.
+    /// A node is down or full, some copies are missing, or some work is not advancing.
     Degraded,
     /// Some chunks may have one reachable copy or none.
     AtRisk,
@@ -120,6 +120,14 @@ impl NodeHealth {
 }
 
 impl Health {
+    /// Adds problems that cost no chunk a copy, and so leave `healthy` as it is.
+    pub fn degrade(&mut self, problems: impl IntoIterator<Item = String>) {
+        self.problems.extend(problems);
+        if self.state == State::Ok && !self.problems.is_empty() {
+            self.state = State::Degraded;
+        }
+    }
+
     fn count_seats(&mut self, voters: &[rpc::Peer]) {
         for voter in voters {
             if let Some(node) = self.nodes.iter_mut().find(|node| node.name == voter.name) {

@@ -5,6 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
+use catalog::{Fitness, Members};
 use futures::{StreamExt, TryStreamExt, stream};
 use link::{Class, PairedSite};
 use utoipa_axum::router::OpenApiRouter;
@@ -68,27 +69,34 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let vms = host::vm_counts(api.site.catalog()).await?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
     api.flocks.add_problems(&mut health, &lost_routes).await?;
-    add_lost_names(&mut health, &api.site.catalog().members().borrow());
+    health.degrade(unfit_nodes(&api.site.catalog().members().borrow()));
     let imports = api.flocks.open_imports().await?;
     Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
 }
 
-/// Such nodes may count as up, since an outage of DNS is best ridden out on open connections. But a
-/// node that restarts would lose them, and operators wait for `healthy` before a restart.
-fn add_lost_names(health: &mut site::Health, members: &catalog::Members) {
-    let nameless = members.nodes().filter(|it| it.name_is_gone && members.is_running(&it.name));
-    let names = Vec::from_iter(nameless.map(|node| node.name.as_str())).join(", ");
-    if names.is_empty() {
-        return;
-    }
-    health.healthy = false;
-    if health.state == site::State::Ok {
-        health.state = site::State::Degraded;
-    }
-    health.problems.push(format!(
-        "{names}: the host name does not resolve, so only open connections work; mend DNS or the \
-         hosts files before you restart any node"
-    ));
+/// What the nodes that are running say is wrong with them.
+fn unfit_nodes(members: &Members) -> Vec<String> {
+    let naming = |has: fn(&Fitness) -> bool, problem: &str| {
+        let nodes = members.nodes().filter(|it| has(&it.fitness) && members.is_running(&it.name));
+        let names = Vec::from_iter(nodes.map(|node| node.name.as_str())).join(", ");
+        (!names.is_empty()).then(|| format!("{names}: {problem}"))
+    };
+    let problems = [
+        naming(
+            |it| it.lacks_storage,
+            "cannot reach storage nodes that are up, and gets link work only if no other node can \
+             take it; check its routes and firewall",
+        ),
+        naming(
+            |it| it.port_is_shut,
+            "takes no new connections; check the firewall before you restart any node",
+        ),
+        naming(
+            |it| it.name_is_gone,
+            "reached only at the last address that the host name had; mend DNS or the hosts files",
+        ),
+    ];
+    problems.into_iter().flatten().collect()
 }
 
 /// Runs one whole collection cycle.

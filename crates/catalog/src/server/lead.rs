@@ -159,7 +159,9 @@ impl Voter {
             let is_heard = self.attend(|all| others.iter().any(|peer| all.is_up(&peer.name)))?;
             if !is_heard
                 && others.len() > roster.voters.len() / 2
-                && reach::check(&self.endpoint, &self.me, &others, &others, true).await.is_shut_out
+                && reach::ask_witnesses(&self.endpoint, &self.me, None, &others)
+                    .await
+                    .is_shut_out(&[])
             {
                 tracing::warn!("no other voter can connect to this leader, so it gives way");
                 let _ = self.raft.trigger().transfer_leader(id_of(&others[0].name)).await;

@@ -33,7 +33,7 @@ pub fn serve(wan_router: &Router, site: &Arc<Site>) {
         tokio::time::timeout(CATALOG_TIME_MAX, read).await.ok()?.ok()?;
         let members = site.catalog().members().borrow().clone();
         let names = members.with_role(Role::Link).map(|node| node.name.clone());
-        Some(names.filter(|name| !members.is_running(name)).collect())
+        Some(names.filter(|name| !members.works_as(name, Role::Link)).collect())
     });
 }
 

@@ -296,16 +296,18 @@ impl Remotes {
         self.list.lock().iter().all(is_gone)
     }
 
-    /// Whether any answers a probe now.
+    /// Whether any answers a probe now. The others are asked only if the partner is slow to.
     pub async fn is_any_heard(&self) -> bool {
         let list = self.list.lock().clone();
-        let probe = async |remote: Arc<Remote>| remote.probe().await.is_some();
-        if let Some(partner) = self.pick().filter(|partner| !partner.is_down())
-            && probe(partner).await
-        {
-            return true;
-        }
-        FuturesUnordered::from_iter(list.into_iter().map(probe)).any(std::future::ready).await
+        let partner = list.iter().position(|remote| !remote.is_down());
+        let probe = async |(index, remote): (usize, Arc<Remote>)| {
+            if partner.is_some_and(|partner| partner != index) {
+                tokio::time::sleep(TICK).await;
+            }
+            remote.probe().await.is_some()
+        };
+        let probes = FuturesUnordered::from_iter(list.into_iter().enumerate().map(probe));
+        probes.any(std::future::ready).await
     }
 
     /// Those that answer a probe now.
