@@ -10,7 +10,7 @@ import signal
 import subprocess
 import sys
 import tempfile
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from cluster import binary
@@ -169,6 +169,14 @@ class Sites:
             process.send_signal(how)
         for process in processes:
             process.wait()
+
+    def clear_memory(self, *names: str) -> None:
+        """Deletes what these stopped voters keep in their machines' memory, as a boot would."""
+        marks = [bytes(self.home.resolve() / name / "node/catalog-mark") for name in names]
+        for memo in Path(f"/dev/shm/flockshift-voters-{os.geteuid()}").glob("*"):
+            with suppress(FileNotFoundError):
+                if any(mark in memo.read_bytes() for mark in marks):
+                    memo.unlink()
 
     def signal(self, name: str, how: int) -> None:
         self.nodes[name]["process"].send_signal(how)

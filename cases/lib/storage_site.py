@@ -89,6 +89,7 @@ class StorageSites(Sites):
         for name in names:
             self.fail_disk(name, flush_log=False)
         self.stop(*names)
+        self.clear_memory(*names)
         for name in names:
             subprocess.run(["umount", self.data(name)], check=True)
             image = self.home / f"{name}.img"

@@ -114,6 +114,12 @@ impl Cluster {
         }
     }
 
+    /// Stops the node and clears what its machine's memory held.
+    pub async fn cut_power(&mut self, node: usize) {
+        self.stop(node).await;
+        crate::server::memo::forget(&self.data_dir(node).with_extension("mark")).unwrap();
+    }
+
     /// Stops the node and empties its folder.
     pub async fn wipe(&mut self, node: usize) {
         self.stop(node).await;

@@ -5,6 +5,7 @@
 //! After the start, only the pages that an update changes are read.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use redb::{
@@ -18,9 +19,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::checked::{Checked, FailedRead};
 use super::mark::Mark;
+use super::memo::Memo;
 use super::metrics::METRICS;
 use super::records::{Fates, Key, Stored};
-use super::types::{Entry, LogId, Membership, Vote};
+use super::recovery::Position;
+use super::types::{Entry, LogId, Membership, Vote, ballot_of, position_of};
+use crate::protocol::Ballot;
 
 const FORMAT: u32 = 1;
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
@@ -73,6 +77,16 @@ pub enum Update {
     /// Brings the last checkpoint forward by the rows that changed.
     Checkpoint(Head, Vec<(Key, Option<Stored>)>),
     Replace(Image),
+}
+
+/// The highest vote and the last position that these store.
+pub fn reach(updates: &[Update]) -> (Ballot, Position) {
+    updates.iter().fold(Default::default(), |(vote, log), update| match update {
+        Update::Vote(new) => (vote.max(ballot_of(new)), log),
+        Update::Append(new) => (vote, log.max(position_of(new.last().map(|it| &it.log_id)))),
+        Update::Replace(image) => (vote, log.max(position_of(image.head.applied.as_ref()))),
+        Update::TruncateFrom(_) | Update::Purge(_) | Update::Checkpoint(..) => (vote, log),
+    })
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -293,6 +307,7 @@ impl Writer {
         self,
         simulated_sync: Option<Duration>,
         mut mark: Option<Mark>,
+        memo: Arc<Memo>,
         stop: CancellationToken,
     ) -> io::Result<()> {
         let Self { mut database, mut queue } = self;
@@ -304,6 +319,7 @@ impl Writer {
             if let Some(time) = simulated_sync {
                 tokio::time::sleep(time).await;
             }
+            let ((vote, log), memo) = (reach(&updates), memo.clone());
             let result;
             (result, database, mark) = blocking(inline, move || {
                 let started = std::time::Instant::now();
@@ -311,6 +327,9 @@ impl Writer {
                 let result = write(&database, updates).map_err(io::Error::other).and_then(|()| {
                     mark.as_ref().zip(due).map_or(Ok(()), |(mark, due)| mark.write(due))
                 });
+                if result.is_ok() {
+                    memo.note_stored(vote, log);
+                }
                 let took = started.elapsed();
                 METRICS.sync_seconds.observe(took.as_secs_f64());
                 if took > SLOW_SYNC {

@@ -126,6 +126,7 @@ pub fn has_next(dir: &Path) -> bool {
 
 /// A crash leaves that file to be taken again.
 pub fn take_next(dir: &Path, mark: &Path) -> io::Result<()> {
+    super::memo::forget(mark)?;
     unless_missing(fs::remove_file(mark))?;
     for (_, awaited) in former_files(dir)? {
         unless_missing(fs::remove_file(awaited))?;

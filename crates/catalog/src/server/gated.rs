@@ -22,6 +22,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(50);
 const POLL_PAUSE_MAX: Duration = Duration::from_millis(400);
 /// Naming a live leader as absent costs an election, so the first polls wait for everyone.
 const NAME_ABSENT_AFTER: Duration = Duration::from_millis(250);
+/// A poll also brings news, as of a restore, so it is tried first.
+const RESUME_AFTER: Duration = Duration::from_secs(1);
 const WARN_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -37,7 +39,7 @@ impl Method for Poll {
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, Poll { absent }| async move {
-        voter.gate.lock().doubt(voter.id, &absent);
+        voter.change_gate(|gate| gate.doubt(voter.id, &absent));
         let (standing, peers) = voter.standing().await?;
         Some((voter.gate.lock().report(standing), peers))
     });
@@ -66,6 +68,13 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
 }
 
 impl Voter {
+    fn change_gate<T>(&self, change: impl FnOnce(&mut Gate) -> T) -> T {
+        let mut gate = self.gate.lock();
+        let result = change(&mut gate);
+        self.memo.note_gate(&gate);
+        result
+    }
+
     /// Lets Raft handle a message if the gate admits it, and answers if it still does afterwards.
     async fn gated<T, E>(
         &self,
@@ -77,7 +86,9 @@ impl Voter {
         match admit() {
             Err(Refusal::Doubted(ticket)) => {
                 if let Some((report, _)) = self.ask(from, BTreeSet::new()).await {
-                    self.gate.lock().resolve(id_of(&from.name), ticket, report.standing.vote);
+                    self.change_gate(|gate| {
+                        gate.resolve(id_of(&from.name), ticket, report.standing.vote)
+                    });
                 }
             }
             // This node's seeds may all be gone, so the sender is someone to poll.
@@ -137,6 +148,9 @@ impl Voter {
                 }
                 Verdict::Name(_) | Verdict::Wait => {}
             }
+            if started.elapsed() >= RESUME_AFTER && self.change_gate(Gate::resume) {
+                return tracing::info!("too few voters answer, but this one has forgotten nothing");
+            }
             if Instant::now() > warn_at {
                 warn_at += WARN_PERIOD;
                 let asked: Vec<Peer> = self.known.lock().values().cloned().collect();
@@ -160,7 +174,8 @@ impl Voter {
         let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
         let mut replies = FuturesUnordered::new();
         loop {
-            let verdict = self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports);
+            let verdict =
+                self.change_gate(|gate| gate.judge(self.id, &own, &seeds, &absent, &reports));
             if verdict == Verdict::Open {
                 return verdict;
             }

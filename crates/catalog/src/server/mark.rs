@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 use openraft::EntryPayload;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::disk::{Contents, Update};
+use super::disk::{Contents, Update, reach};
 use super::recovery::Position;
 use super::types::{Entry, Id, position_of};
 
@@ -61,24 +61,14 @@ impl Mark {
     pub fn due_after(&mut self, updates: &[Update]) -> Option<(Position, bool)> {
         let (before, mut must_sync) = (self.position, false);
         for update in updates {
-            let last = match update {
-                Update::Append(entries) => {
-                    must_sync |= self.follow(entries);
-                    entries.last().map(|entry| entry.log_id)
-                }
+            match update {
+                Update::Append(entries) => must_sync |= self.follow(entries),
                 // Only a follower's log is cut or replaced.
-                Update::TruncateFrom(_) => {
-                    self.is_alone = false;
-                    None
-                }
-                Update::Replace(image) => {
-                    self.is_alone = false;
-                    image.head.applied
-                }
-                Update::Vote(_) | Update::Purge(_) | Update::Checkpoint(..) => None,
-            };
-            self.position = self.position.max(position_of(last.as_ref()));
+                Update::TruncateFrom(_) | Update::Replace(_) => self.is_alone = false,
+                Update::Vote(_) | Update::Purge(_) | Update::Checkpoint(..) => {}
+            }
         }
+        self.position = self.position.max(reach(updates).1);
         (self.position > before).then_some((self.position, must_sync))
     }
 

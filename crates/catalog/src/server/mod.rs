@@ -12,6 +12,7 @@ mod listings;
 mod log;
 mod machine;
 mod mark;
+pub mod memo;
 mod metrics;
 pub mod packed;
 mod peers;
@@ -52,12 +53,13 @@ pub use self::keeper::Keeper;
 use self::log::Log;
 use self::machine::Machine;
 use self::mark::{BEHIND_THE_MARK, Mark};
+use self::memo::Memo;
 use self::peers::Network;
 use self::presence::Attendance;
 use self::recovery::Gate;
 pub(crate) use self::roster::seats;
 pub use self::survey::{Plan, Survey, SurveyError};
-use self::types::{Id, Raft, id_of, position_of};
+use self::types::{Id, Raft, ballot_of, id_of, position_of};
 use crate::Catalog;
 use crate::protocol::{Leader, Presence};
 
@@ -180,6 +182,7 @@ struct Voter {
     attendance: Mutex<Attendance>,
     presence: watch::Sender<Presence>,
     gate: Arc<Mutex<Gate>>,
+    memo: Arc<Memo>,
     seeds: Vec<Peer>,
     /// Other catalog nodes heard of during recovery.
     known: Mutex<BTreeMap<Id, Peer>>,
@@ -207,12 +210,17 @@ async fn run(
     if !contents.is_empty() && last < held && seeds.iter().all(|seed| seed.name == me.name) {
         return Err(io::Error::other(BEHIND_THE_MARK));
     }
-    let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
+    let (mut gate, vote) = (Gate::new(held), contents.vote.as_ref().map(ballot_of));
+    let memo =
+        options.mark.as_ref().map(|it| Memo::open(it, vote.unwrap_or_default(), last, &mut gate));
+    let memo = Arc::new(memo.transpose()?.unwrap_or_default());
+    gate.give_up(options.lost.clone());
+    let writing =
+        tokio::spawn(writer.run(options.simulated_sync, mark, memo.clone(), close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let id = id_of(&me.name);
-    let gate = Arc::new(Mutex::new(Gate::new(held)));
-    gate.lock().give_up(options.lost.clone());
+    let gate = Arc::new(Mutex::new(gate));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let voter = Arc::new(Voter {
@@ -232,6 +240,7 @@ async fn run(
         attendance: Mutex::default(),
         presence: watch::Sender::default(),
         gate,
+        memo,
         seeds,
         known: Mutex::default(),
         incoming: Mutex::default(),

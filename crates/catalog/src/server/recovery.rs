@@ -18,6 +18,8 @@
 //! [mark](super::mark), and any number of those is covered too: nobody opens while a majority is
 //! silent or has [lost more than the rest hold](holds_every_commit).
 //!
+//! A voter whose [memo](super::memo) proves that only its process ended can do without the poll.
+//!
 //! `site recover` names voters that will never answer. The poll then does without them, and so
 //! trusts each of the rest to know what it has forgotten.
 //!
@@ -104,12 +106,14 @@ pub enum Verdict {
     Open,
 }
 
-/// Stands between Raft and the network, in both directions. It lasts for one run of the process.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+/// Stands between Raft and the network, in both directions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gate {
     ballot_floor: Ballot,
     /// `None` until a poll succeeds.
     log_floor: Option<Position>,
+    /// That of the last run, if nothing was forgotten since.
+    last_floor: Option<Position>,
     /// Whether the best log named this node as a voter.
     voter: bool,
     doubts: BTreeMap<Id, u64>,
@@ -122,6 +126,20 @@ pub struct Gate {
 impl Gate {
     pub fn new(held: Position) -> Self {
         Self { held, ..Self::default() }
+    }
+
+    /// Keeps what the `last` run's gate promised. The disk must have all that that run stored.
+    pub fn take_over(&mut self, last: Self, log: Position) {
+        let held = if last.is_caught_up(log) { self.held } else { self.held.max(last.held) };
+        let last_floor = last.log_floor.or(last.last_floor);
+        *self = Self { log_floor: None, last_floor, held, lost: BTreeSet::new(), ..last };
+    }
+
+    /// Opens as the gate that this one took over from, if any was open. Returns whether it did.
+    pub fn resume(&mut self) -> bool {
+        let can = !self.is_open() && self.last_floor.is_some();
+        self.log_floor = self.log_floor.or(self.last_floor.take());
+        can
     }
 
     /// Has polls do without these voters, both this node's and those that it answers.
@@ -202,7 +220,7 @@ impl Gate {
             .map(|standing| standing.vote)
             .chain(floors)
             .fold(self.ballot_floor, Ballot::max);
-        self.log_floor = Some(best.log);
+        (self.log_floor, self.last_floor) = (Some(best.log), None);
         self.voter = best.voters.iter().any(|voters| voters.contains(&me));
         missing.extend(reports.values().flat_map(|report| &report.doubted));
         self.doubt(me, &missing);

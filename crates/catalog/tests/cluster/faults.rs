@@ -206,7 +206,7 @@ async fn two_of_three_voters_go_on_after_a_power_cut_once_the_third_is_given_up(
     let (catalog, lost) = (cluster.catalog(), [cluster.peer(2).name].into());
     increment(&catalog, "n").await.unwrap();
     for node in 0..3 {
-        cluster.stop(node).await;
+        cluster.cut_power(node).await;
     }
     cluster.restart(0).await;
     let survey = survey(&cluster).await;
@@ -217,6 +217,31 @@ async fn two_of_three_voters_go_on_after_a_power_cut_once_the_third_is_given_up(
     survey.give_up(&lost).await.unwrap();
     // It has the word from the other.
     cluster.restart(1).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_three_down_a_restarted_voter_goes_on_only_if_it_has_forgotten_nothing() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    let files =
+        [cluster.data_dir(1).join("catalog.redb"), cluster.data_dir(1).with_extension("mark")];
+    cluster.stop(2).await;
+    cluster.stop(1).await;
+    let old = files.each_ref().map(|file| fs::read(file).unwrap());
+    cluster.restart(1).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(1));
+
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    files.iter().zip(old).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    // Twice, since the first start writes a memo that the old disk does match.
+    for node in [1, 1, 2] {
+        cluster.restart(node).await;
+    }
+    let answer = tokio::time::timeout(Duration::from_secs(6), catalog.get::<Count>("n")).await;
+    assert!(answer.is_err(), "a majority that lacks the commit answered {answer:?}");
+    cluster.restart(0).await;
     assert_eq!(increment(&catalog, "n").await, Ok(2));
 }
 

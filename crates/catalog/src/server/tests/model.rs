@@ -22,6 +22,8 @@ enum Rule {
     AbstainUntilCaughtUp,
     /// The gate, with doubts ignored.
     PollOnly,
+    /// The gate, with a memo that says only whether it was open.
+    MemoWithoutGate,
     Gate,
 }
 
@@ -70,6 +72,9 @@ enum Step {
     Canvass(Id, Id),
     Replicate(Id, Id),
     Restart(Id),
+    /// Only the process ends, so its memo is kept.
+    Crash(Id),
+    Resume(Id),
     Wipe(Id),
     /// Back to before its last entry.
     RollBack(Id),
@@ -198,7 +203,10 @@ impl Model for Site {
                 steps.extend([Step::Wipe(id), Step::RollBack(id)]);
             }
             if state.restarts < self.restarts {
-                steps.push(Step::Restart(id));
+                steps.extend([Step::Restart(id), Step::Crash(id)]);
+            }
+            if !voter.gate.is_open() {
+                steps.push(Step::Resume(id));
             }
             match &voter.poll {
                 _ if matches!(self.rule, Rule::None | Rule::AbstainUntilCaughtUp) => {}
@@ -263,6 +271,16 @@ impl Model for Site {
                 state.restarts += 1;
                 self.restart(&mut state, id, |_| {});
             }
+            Step::Crash(id) => {
+                state.restarts += 1;
+                let voter = &state.voters[id as usize];
+                let (mut last, log) = (voter.gate.clone(), self.standing(voter).log);
+                if self.rule == Rule::MemoWithoutGate && last.is_open() {
+                    last = self.init_states()[0].voters[0].gate.clone();
+                }
+                self.restart(&mut state, id, |voter| voter.gate.take_over(last, log));
+            }
+            Step::Resume(id) => state.voters[id as usize].gate.resume().then_some(())?,
             Step::Wipe(id) | Step::RollBack(id) => {
                 state.lost = Some(id);
                 self.restart(&mut state, id, |voter| {
@@ -346,6 +364,11 @@ fn abstaining_until_any_leader_has_sent_its_log_loses_an_entry() {
 #[test]
 fn polling_three_of_four_without_doubts_loses_an_entry() {
     assert_loses_an_entry(site(Rule::PollOnly, 5));
+}
+
+#[test]
+fn resuming_without_the_last_gates_floors_loses_an_entry() {
+    assert_loses_an_entry(Site { restarts: 1, ..site(Rule::MemoWithoutGate, 3) });
 }
 
 #[test]
