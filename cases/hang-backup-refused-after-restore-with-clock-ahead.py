@@ -1,5 +1,5 @@
 """A backup that was taken after a restore with a clock far ahead can be restored, on a node that remembers that restore or not.
-A clock that is behind the backup is still refused.
+So it can with a clock that is behind the backup, and each restore outranks the last.
 
 In the control the first restore's clock was right."""
 
@@ -40,14 +40,13 @@ def trial(s, control):
         s.stop("c1")
         for file in ("restored.json", "catalog-mark") if forgets else ():
             (s.home / "c1/node" / file).unlink()
-        if "clock is behind" not in (restore("second.json", -1) or ""):
-            return False, "a clock that is behind the backup was accepted"
-        if refusal := restore("second.json", 0):
-            return False, f"with a right clock: {refusal}"
-        s.run("gc", "east")
-        revisions.append(back_up(f"{forgets}.json"))
+        for days_ahead in (-1, 0):
+            if refusal := restore("second.json", days_ahead):
+                return False, f"with a clock {days_ahead} days ahead: {refusal}"
+            s.run("gc", "east")
+            revisions.append(back_up(f"{forgets}{days_ahead}.json"))
     is_right = revisions == sorted(set(revisions)) and s.export("east:shop@one") == images
-    return is_right, f"the backup was restored twice, at the revisions {revisions}"
+    return is_right, f"the backup was restored four times, at the revisions {revisions}"
 
 
 main(trial)

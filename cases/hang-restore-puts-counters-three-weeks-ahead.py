@@ -33,7 +33,7 @@ def trial(s, control):
     start(*VOTERS)
     s.run("site", "backup", "east", "second.json")
     s.stop(*VOTERS)
-    need(lambda: not s.restore("c0", "second.json"), 60, "a restore with a right clock", 1)
+    need(lambda: s.restore("c0", "second.json"), 60, "a restore with a right clock", 1)
     start(*VOTERS)
     time.sleep(max(0, passed - time.monotonic()))
 
@@ -43,11 +43,10 @@ def trial(s, control):
     s.start("c0")
     time.sleep(3)
     serves = bool(until(lambda: s.run("ls", "east", timeout=5), 15))
-    days = (int((s.home / "s/node/restored.json").read_text()) / 1e6 - time.time()) / 86400
     is_overruled = "from before a restore" in s.log("c0").rpartition("started")[2]
     return (
         serves,
-        f"serves: {serves}; overruled: {is_overruled}; the floor is {days:.1f} days ahead",
+        f"serves: {serves}; overruled: {is_overruled}",
     )
 
 

@@ -38,7 +38,7 @@ def trial(s, control):
     restore(*VOTERS, "c3", env=clock.env)
     s.stop("c3")
     restore(*VOTERS)
-    need(lambda: all(s.voters(name) == VOTERS for name in VOTERS), 60, "three voters")
+    need(lambda: all(set(s.voters(name)) >= set(VOTERS) for name in VOTERS), 60, "three voters")
     restore("c3")
     voters.load("latecomer")
 

@@ -1,6 +1,6 @@
-"""A rack that was given up for lost, with a voter, a host and two storage nodes, confirms nothing when it returns.
+"""A rack that was given up for lost, with the voters, a host and two storage nodes, confirms nothing when it returns.
 
-The restored voter is down by then, and the other nodes have restarted. In the control the old voter stays off."""
+The restored voter is down by then, and the other nodes have restarted. In the control the old voters stay off."""
 
 from lost_rack import SURVIVORS, LostRack
 from nbd import NbdError
@@ -17,7 +17,7 @@ def trial(s, control):
             return None
 
     rack = LostRack(s, ("s4", "s5"))
-    rack.restore(removed=("s4", "s5"))
+    rack.restore(removed=("s4", "s5", *rack.voters[1:]))
     s.stop(*SURVIVORS)
     # They missed the removals, so that only their knowledge of the restore can stop the rack.
     for name in ("s2", "s3"):
@@ -25,12 +25,13 @@ def trial(s, control):
         (s.home / name / "log").unlink()
         s.start(name)
     need(lambda: "started" in s.log("s2"), 60, "a node of the restored site")
-    for name in rack.names[control:]:
-        s.start(name)
+    rack.start(name for name in rack.names if not (control and name in rack.voters))
     if rack.confirms_a_flush(30) or rack.confirms_a_change(1):
         return False, "the old catalog confirmed a flush or a change"
     s.start("s1"), s.start("h2")
-    if not control and not until(lambda: s.voters("c1") == ["c1", "s1"], 60):
+    if not control and not until(
+        lambda: "c1" in s.voters("s2") and s.voters("c1") == s.voters("s2"), 60
+    ):
         return False, "the old voter never took the restored catalog"
     return (found := until(read, 60, 1)) == "new host", f"the disk has {found!r}"
 

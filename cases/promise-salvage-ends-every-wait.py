@@ -41,7 +41,10 @@ def keep_writing(c, truth: bytearray, done: threading.Event) -> None:
     with connect(c, "west:c0") as disk:
         while not done.wait(0.01):
             # The large writes cause folds, and the small ones fall in holes.
-            for at, length in (random.randrange(MIB), MIB // 2), (random.randrange(SIZE - 999), 999):
+            for at, length in (
+                (random.randrange(MIB), MIB // 2),
+                (random.randrange(SIZE - 999), 999),
+            ):
                 truth[at : at + length] = os.urandom(length)
                 disk.write(at, truth[at : at + length])
                 assert disk.read(at, length) == truth[at : at + length]
@@ -71,7 +74,11 @@ def trial():
         snapshot = pool.submit(c.run, "snapshot", "west:c0@waited")
         time.sleep(2)
         assert not read.done() and not snapshot.done()
-        assert {it["flock"] for it in c.run("salvage", "west:c0")["incomplete"]} == {"shop", "c0", "c1"}
+        assert {it["flock"] for it in c.run("salvage", "west:c0")["incomplete"]} == {
+            "shop",
+            "c0",
+            "c1",
+        }
         assert read.result(20).startswith("error 5 "), read.result()
         snapshot.result(20)
         assert until(lambda: c.run("show", "west:c1")["state"] == "stopped", 30)

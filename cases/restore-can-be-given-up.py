@@ -1,6 +1,6 @@
-"""The steps of docs/catalog.md, "Giving a restore up", bring back what the old voter held."""
+"""The steps of docs/epochs.md, "Giving a restore up", bring back what the old voters held."""
 
-from lost_rack import SURVIVORS, LostRack
+from lost_rack import SURVIVORS, LostRack, restore_catalog_on_s1
 from partitioned_sites import get, jobs_end, put
 from sites_by_hand import main
 from verdict import need
@@ -8,25 +8,20 @@ from verdict import need
 
 def trial(s, control):  # In the control no restore comes between.
     rack = LostRack(s)
-    s.start("c1")
+    rack.start(rack.voters)
     need(lambda: rack.confirms_a_change(0), 60, "a change after the backup")
-    s.stop("c1")
+    s.stop(*rack.voters)
     if not control:
-        rack.restore(removed=())
-        s.stop("s1")
-        s.start("c1")
-        memory = s.home / "c1/node/restored.json"
-        need(memory.exists, 60, "the old voter to hear of the restore")
-        s.stop("c1")
-        memory.unlink()
+        restore_catalog_on_s1(s, lost=())
     s.stop(*SURVIVORS)
-    s.start("c1")
+    rack.start(rack.voters)
+    need(lambda: s.recover("c1", lost=("s1", "s2", "s3")), 60, "the recovery", 1)
     s.config.write_text(rack.config.read_text())
     need(lambda: s.run("site", "backup", "east", "old.json"), 60, "the old voter's backup")
     s.stop("c1")
-    s.restore("c1", "old.json")
-    for name in (*rack.names, *SURVIVORS):
-        s.start(name)
+    rack.start(("h1", *SURVIVORS))
+    need(lambda: not s.restore("c1", "old.json")["awaited"], 60, "the others to answer", 1)
+    s.start("c1")
     s.settle("east")
     jobs_end(s, "east")
     s.run("launch", "east:shop", "--disks-only")

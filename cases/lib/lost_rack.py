@@ -1,4 +1,4 @@
-"""A site that gives up the rack of its only voter, and restores its catalog on a storage node."""
+"""A site that gives up the rack of all its voters, and restores its catalog on a storage node."""
 
 import json
 
@@ -11,18 +11,22 @@ from verdict import need, until
 SURVIVORS = ("s1", "s2", "s3", "h2")
 
 
-def restore_on_s1(s: Sites, removed: tuple[str, ...]) -> None:
-    """As docs/catalog.md says. The flock then runs on h2."""
+def restore_catalog_on_s1(s: Sites, lost: tuple[str, ...]) -> None:
+
+    def are_all_up():
+        return {it["name"] for it in s.status("east")["nodes"] if it["up"]} >= set(SURVIVORS)
+
     s.stop("s1")
-    s.restore("s1", "backup.json")
+    s.restore("s1", "backup.json", lost)
     s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
     s.list_urls("east")
     s.start("s1")
-    token = need(lambda: s.token("east"), 60, "the restored catalog")
-    for name in SURVIVORS[1:]:
-        s.stop(name)
-        s.rejoin(name, token)
-        s.start(name)
+    need(are_all_up, 60, "the others to follow the restored catalog")
+
+
+def restore_on_s1(s: Sites, removed: tuple[str, ...]) -> None:
+    """As docs/catalog.md says. The flock then runs on h2."""
+    restore_catalog_on_s1(s, removed)
     for name in removed:
         s.run("node", "remove", "east", name, "--force")
     jobs_end(s, "east")
@@ -31,11 +35,15 @@ def restore_on_s1(s: Sites, removed: tuple[str, ...]) -> None:
 
 
 class LostRack:
-    def __init__(self, s: Sites, stores: tuple[str, ...] = ()) -> None:
-        """The rack has the voter c1, the host h1 of the flock `shop`, and these storage nodes."""
-        self.s, self.names, self.config = s, ("c1", "h1", *stores), s.home / "old.toml"
+    def __init__(self, s: Sites, stores: tuple[str, ...] = (), lose=None) -> None:
+        """The rack has c1 and the other voters, the host h1 of the flock `shop`, and these storage nodes.
+
+        It is killed, or else `lose` is given its nodes."""
+        self.s, self.config = s, s.home / "old.toml"
         storage = dict.fromkeys(("s1", "s2", "s3", *stores), "storage")
-        s.site("east", {"c1": "catalog,link", **storage, "h1": "host"})
+        s.site("east", {"c1": "catalog,link", **storage, "h1": "host"}, apart=True)
+        self.voters = tuple(s.voters("c1"))
+        self.names = (*self.voters, "h1", *stores)
         s.load("east", "shop", {"a": b"imported".ljust(1 << 20, b".")})
         s.run("launch", "east:shop", "--disks-only")
         put(s, "east:shop", "first")
@@ -43,7 +51,14 @@ class LostRack:
         s.settle("east")
         s.run("site", "backup", "east", "backup.json")
         self.config.write_text(s.config.read_text())
-        s.stop(*self.names)
+        (self.uri,) = uris(s.run("show", "east:shop")).values()
+        self.connection = Disk(self.uri, timeout=30)
+        need(self.confirms_on_old_connection, 0, "a flush before the rack is lost")
+        (lose or s.stop)(*self.names)
+
+    def start(self, names) -> None:
+        for name in names:
+            self.s.start(name)
 
     def restore(self, removed: tuple[str, ...]) -> None:
         """Returns once the keys of these nodes are revoked."""
@@ -58,24 +73,6 @@ class LostRack:
             "the revocations",
         )
 
-    def bring_host_over(self, program) -> None:
-        """Has h1 follow the restored catalog."""
-
-        def is_up():
-            return any(it["name"] == "h1" and it["up"] for it in self.s.status("east")["nodes"])
-
-        self.s.rejoin("h1", program=program)
-        self.s.start("h1", program)
-        need(is_up, 60, "h1 to follow the restored catalog")
-
-    def take_host_back(self, program) -> None:
-        """Starts the lost voter, and has h1 follow that."""
-        self.s.stop("h1")
-        self.s.start("c1", program)
-        token = need(lambda: self.run("node", "token", "east"), 60, "the lost catalog")["token"]
-        self.s.rejoin("h1", token, program=program)
-        self.s.start("h1", program)
-
     def run(self, *command: str):
         """At the API of the lost voter."""
         return self.s.run("--config", self.config, *command, timeout=5)
@@ -85,15 +82,19 @@ class LostRack:
             until(lambda: self.run("network", "set", "east", "lan", "--bridge", "br0"), seconds)
         )
 
-    def confirms_a_flush(self, seconds: float) -> bool:
-        def flush():
-            (uri,) = uris(self.run("show", "east:shop")).values()
-            try:
-                disk = Disk(uri, timeout=5)
-                disk.write(0, b"old host".ljust(4096, b"."))
-                disk.flush()
-            except (OSError, NbdError):
-                return False
-            return True
+    def confirms_on_old_connection(self) -> bool:
+        return is_flushed(lambda: self.connection)
 
-        return bool(until(flush, seconds, 1))
+    def confirms_a_flush(self, seconds: float) -> bool:
+        """On a new connection to the old socket, which takes no answer from any catalog."""
+        return bool(until(lambda: is_flushed(lambda: Disk(self.uri, timeout=5)), seconds, 1))
+
+
+def is_flushed(connect) -> bool:
+    try:
+        disk = connect()
+        disk.write(0, b"old host".ljust(4096, b"."))
+        disk.flush()
+    except (OSError, NbdError):
+        return False
+    return True

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 import subprocess
 
 import sites_by_hand
@@ -21,6 +22,17 @@ class PartitionedSites(Sites):
     def group(self, name: str) -> int:
         """Each node runs under a group of its own, by which the firewall knows its packets."""
         return 42000 + list(self.nodes).index(name)
+
+    def run(self, *words: object, **more):
+        """A restore or a recovery reaches only what its node does."""
+        own = os.getegid()
+        if words[:2] in (("site", "restore"), ("site", "recover")):
+            folder = self.home / words[words.index("--dir") + 1]
+            os.setegid(self.group(folder.parent.name))
+        try:
+            return super().run(*words, **more)
+        finally:
+            os.setegid(own)
 
     def ip(self, name: str) -> str:
         return self.nodes[name]["address"].split(":")[0]

@@ -115,7 +115,9 @@ def check_reads(c, flock: str, truth: bytes, missing: Ranges) -> None:
                 else:
                     raise AssertionError(f"byte {at} of {flock} is missing, but read as {got}")
     command = ["qemu-img", "map", "--output=json", "-f", "raw"]
-    for run in json.loads(subprocess.check_output([*command, *uris(c.run("show", flock)).values()])):
+    for run in json.loads(
+        subprocess.check_output([*command, *uris(c.run("show", flock)).values()])
+    ):
         rest = without(missing, run["start"], run["start"] + run["length"])
         assert not run["zero"] or rest == missing, f"{flock} calls a hole zeros: {run}"
 

@@ -1,10 +1,13 @@
 //! Whether the catalog is at full strength.
 
+use std::collections::BTreeSet;
+
 use format::Name;
 use futures::future::join_all;
 use rpc::Peer;
 
 use super::Catalog;
+use crate::epoch::roster::Vouchers;
 use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find};
 use crate::server::seats;
 use crate::{CatalogError, Node, NodeState, Role};
@@ -21,7 +24,8 @@ impl Catalog {
     }
 
     /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters
-    /// that lack something committed before this call, and spares that are due a free seat.
+    /// that lack something committed before this call, spares that are due a free seat, and storage
+    /// nodes that do not yet vouch for its epoch.
     pub async fn unready_voters(&self) -> Result<Vec<Name>, CatalogError> {
         let nodes = self.list::<Node>("").await?;
         let request = &CaughtUp(self.route.revision());
@@ -45,8 +49,12 @@ impl Catalog {
         let staying = nodes.iter().map(|(_, node)| node);
         let staying = staying.filter(|node| node.can_vote() && node.state != NodeState::Draining);
         let seats = seats(staying.map(|node| node.has(Role::Catalog)));
+        let vouchers = self.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default();
+        let is_listed = |name| vouchers.rosters().all(|roster| roster.members.contains_key(name));
+        let storage = members.up_with_role(Role::Storage).filter(|node| node.can_vote());
+        let unlisted = storage.map(|node| &node.name).filter(|&name| !is_listed(name)).cloned();
         let spares = nodes.into_iter().map(|(_, node)| node).filter(is_spare);
         let due = spares.take(seats.saturating_sub(voters.len())).map(|node| node.name);
-        Ok(lagging.chain(due).collect())
+        Ok(Vec::from_iter(BTreeSet::from_iter(lagging.chain(due).chain(unlisted))))
     }
 }
