@@ -1,9 +1,9 @@
-# A cancelled move is `done` at a destination that was promoted meanwhile
+# A cancelled move was `done` at a destination that was promoted meanwhile
 
-**Open.** Found by a tester, a model, for 5 of 24 flocks. Only the report was seen to be wrong.
+Found by a tester, a model, for 5 of 24 flocks.
 
-**Cause, by the code.** The source hears of the promotion first, so its withdrawal carries that term. `Arrival::may_have_been_taken` takes it for a hand-over.
+**Cause.** The source heard of the promotion first, so its withdrawal carried that term. The destination had no record of the move, and took the term for a hand-over.
 
-**No fix was tried.** That rule keeps a restored source from running a flock twice, so a change needs the model first.
+**Fix.** [No outcome is inferred from a term](../one-outcome.md). Each letter says whether the destination has answered for this job before.
 
-**Test.** The case of this name. It is a race, which a run can miss.
+**Test.** The case of this name, which now requires `cancelled` at both sites.

@@ -301,7 +301,7 @@ async function refreshSite() {
   const { status } = night;
   answered = { at_ms: performance.now(), time: new Date(siteNow()).toTimeString().slice(0, 8) };
   const isRecent = (job) => isOpen(job) || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
-  const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
+  const urgency = (job) => ["stalled", "failed", "unknown", "running", "queued", "done", "cancelled"].indexOf(job.state);
   const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
   sight(shownJobs = jobs);
   isAnySilent = night.silent_sites.length > 0;
