@@ -141,7 +141,12 @@ impl Cycle {
             if sent.pages > 0 && !sent.were_some_absent { Reach::Own } else { Reach::Folded };
         let folded = self.walk(&plan, &folded, reach).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
-        let missing = self.warn_of_faults(saved, "could not keep its marks");
+        let saved = self.warn_of_faults(saved, "could not keep its marks");
+        let faulty = self.nodes.iter().zip(&saved).filter_map(|(peer, saved)| {
+            saved.as_ref()?.has_read_errors.then_some(peer.name.clone())
+        });
+        let faulty = BTreeSet::from_iter(faulty);
+        let missing = Vec::from_iter(saved.into_iter().map(|saved| Some(saved?.missing)));
         let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
         let confirmed = unfound.is_empty();
         unfound.retain(|&at| layout.iter().all(|layout| plan.all_looked(layout, at, &missing)));
@@ -160,7 +165,7 @@ impl Cycle {
             self.report.warnings.push(warning.into());
         } else {
             note_holes(&site, Some(Holes::Chunks { count, sum })).await?;
-            self.report.warnings.push(describe_unfound(&site, &unfound));
+            self.report.warnings.push(describe_unfound(&site, &unfound, &faulty));
         }
         let stamp = confirmed.then_some(generation);
         let reseal = Reseal { cycle: self.number, stamp, below: bounds.seals };
@@ -262,10 +267,12 @@ impl Cycle {
     }
 }
 
-fn describe_unfound(site: &Site, prefixes: &BTreeSet<u64>) -> String {
+/// The `faulty` nodes give read errors.
+fn describe_unfound(site: &Site, prefixes: &BTreeSet<u64>, faulty: &BTreeSet<Name>) -> String {
     let partitions = BTreeSet::from_iter(prefixes.iter().map(|&at| Partition::of_prefix(at)));
     let absentees = site.absentees();
-    let unasked = Vec::from_iter(partitions.into_iter().map(|it| absentees.and_stand_ins_for(it)));
+    let unasked =
+        Vec::from_iter(partitions.into_iter().map(|it| &absentees.and_stand_ins_for(it) | faulty));
     if unasked.iter().any(BTreeSet::is_empty) {
         return "some pinned chunks were found on no node, so no map was resealed; `status` names \
                 the damaged snapshots"

@@ -109,6 +109,13 @@ pub struct Save {
     pub plan: Plan,
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    pub missing: Missing,
+    /// So the node may have some of those after all.
+    pub has_read_errors: bool,
+}
+
 /// Reseals the marked pages, unless `stamp` is `None`, and stops trusting seals under `below`.
 #[derive(Serialize, Deserialize)]
 pub struct Reseal {
@@ -131,7 +138,7 @@ rpc::method!(Ping, "collect.ping.v1" -> ());
 rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
 rpc::method!(Walk, "collect.walk.v2" -> Result<Walked, Fault>);
-rpc::method!(Save, "collect.save.v1" -> Result<Missing, Fault>);
+rpc::method!(Save, "collect.save.v1" -> Result<Saved, Fault>);
 rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
 rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);
 

@@ -7,11 +7,11 @@ use format::{Chunk, Fingerprint, Page};
 use parking_lot::Mutex;
 use rpc::Router;
 use site::{Lookup, Site, Standing, Storage};
-use store::{Freed, Marked, Marking, Missing};
+use store::{Freed, Marked, Marking};
 
 use crate::plan::Plan;
 use crate::wire::{
-    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Visit, Walk, Walked,
+    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Saved, Visit, Walk, Walked,
 };
 
 /// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
@@ -174,13 +174,14 @@ impl Worker {
         .await
     }
 
-    fn save(&self, Save { cycle, plan }: Save) -> Result<Missing, Fault> {
+    fn save(&self, Save { cycle, plan }: Save) -> Result<Saved, Fault> {
         let part = self.part(cycle)?;
         let marking = part.marking.lock().take().filter(|_| plan.is_well_formed());
         *part.frontier.lock() = Frontier::default();
         let ranges = || plan.ranges(self.site.endpoint().name());
         let marked = marking.ok_or(Fault::NotInCycle)?.finish(&ranges())?;
-        Ok(part.marked.lock().insert(marked).missing.clone())
+        let missing = part.marked.lock().insert(marked).missing.clone();
+        Ok(Saved { missing, has_read_errors: self.storage.store().has_read_errors() })
     }
 
     fn reseal(&self, Reseal { cycle, stamp, below }: Reseal) -> Result<(), Fault> {

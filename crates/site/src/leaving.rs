@@ -16,7 +16,7 @@ use crate::records::{HoldRecord, Pin};
 const PAGES_AT_ONCE: usize = 1024;
 
 /// A storage node that has left the layout, until it returns or is removed. Keyed by its name.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Departure {
     /// The holds of the transfers that were open then.
     transfers: Vec<String>,
@@ -29,6 +29,12 @@ impl Record for Departure {
 }
 
 impl Departure {
+    async fn now(tx: &Txn, is_drained: bool) -> Result<Self, CatalogError> {
+        let holds = tx.list::<HoldRecord>("").await?.into_iter();
+        let transfers = holds.filter(|(_, hold)| !hold.expires()).map(|(id, _)| id).collect();
+        Ok(Self { transfers, is_drained })
+    }
+
     /// Whether the node left before any of these holds' transfers began.
     pub fn precedes(&self, open: &[(String, HoldRecord)]) -> bool {
         !open.iter().any(|(id, _)| self.transfers.contains(id))
@@ -41,23 +47,28 @@ pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<
     }
     for member in old.members.iter().filter(|member| new.position(&member.name).is_none()) {
         if tx.get::<Node>(&member.name).await?.is_some() {
-            let holds = tx.list::<HoldRecord>("").await?.into_iter();
-            let transfers = holds.filter(|(_, hold)| !hold.expires()).map(|(id, _)| id).collect();
-            tx.put(&member.name, &Departure { transfers, is_drained: false });
+            tx.put(&member.name, &Departure::now(tx, false).await?);
         }
     }
     Ok(())
 }
 
-/// Takes a node's word that it was empty under the layout of this version, in which it has no part.
-pub(crate) async fn note_drained(tx: &Txn, node: &Name, version: u64) -> Result<(), CatalogError> {
-    let (layout, record, is_known) = futures::try_join!(
+/// Takes a node's word on whether it was empty under the layout of this version, in which it has no part.
+/// One that was may come back with another disk.
+pub(crate) async fn note_drained(
+    tx: &Txn,
+    node: &Name,
+    version: u64,
+    is_drained: bool,
+) -> Result<(), CatalogError> {
+    let (layout, record, was_drained) = futures::try_join!(
         tx.get::<Layout>(Layout::KEY),
         tx.get::<Node>(node),
-        is_drained(tx, node)
+        self::is_drained(tx, node)
     )?;
-    if !is_known && record.is_some() && layout.is_some_and(|layout| layout.version == version) {
-        tx.put(node, &Departure { transfers: Vec::new(), is_drained: true });
+    let is_current = record.is_some() && layout.is_some_and(|layout| layout.version == version);
+    if is_current && is_drained != was_drained {
+        tx.put(node, &Departure::now(tx, is_drained).await?);
     }
     Ok(())
 }

@@ -6,7 +6,7 @@
 
 pub(crate) mod absent;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use catalog::{CatalogError, Members, Mirror, Record, Txn};
@@ -78,8 +78,8 @@ pub struct Damage {
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub out_of_reach: BTreeSet<Option<Name>>,
     /// The nodes that may have those chunks.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub may_be_on: BTreeSet<Name>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub may_be_on: BTreeMap<Name, tree::Why>,
 }
 
 impl Damage {
@@ -90,6 +90,12 @@ impl Damage {
 
     pub fn is_out_of_reach(&self, snapshot: Option<&Name>) -> bool {
         self.out_of_reach.contains(&snapshot.cloned())
+    }
+
+    /// Whether every node has answered, and only read errors leave hope for what is out of reach.
+    pub fn is_unreadable(&self) -> bool {
+        !self.may_be_on.is_empty()
+            && self.may_be_on.values().all(|why| *why == tree::Why::ReadErrors)
     }
 
     /// Whether all that it lacks are boot profiles, which stay until they are proven lost.

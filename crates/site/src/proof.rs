@@ -134,6 +134,16 @@ impl Site {
         self.hear_all(ids, Asked::HasArrived).await
     }
 
+    /// The error for a chunk that a search has missed.
+    pub async fn explain_miss(&self, id: Fingerprint) -> ReadError {
+        match self.look_up(&[id]).await.map(|mut found| found.remove(0)) {
+            Ok(Lookup::Present) => ReadError::Unavailable(format!("chunk {id} is between nodes")),
+            Ok(Lookup::Absent(_)) => ReadError::Missing(id),
+            Ok(Lookup::Unknown(unheard)) => ReadError::Unfound { id, unheard },
+            Err(error) => error,
+        }
+    }
+
     async fn hear_all(&self, ids: &[Fingerprint], asked: Asked) -> Result<Vec<Lookup>, ReadError> {
         let mut found = Vec::with_capacity(ids.len());
         for ids in ids.chunks(ENTRIES_MAX) {

@@ -301,6 +301,11 @@ impl Store {
         self.disks.all.iter().any(|node| node.gaps.are_open())
     }
 
+    /// Whether it has a gap, or any copy that gave an I/O error when it was last read.
+    pub fn has_read_errors(&self) -> bool {
+        self.has_gaps() || self.disks.all.iter().any(|node| !node.unreadable.lock().is_empty())
+    }
+
     /// Gives up whatever the unread parts of the log hold.
     pub fn write_off_gaps(&self) -> Result<()> {
         self.disks.all.iter().try_for_each(|node| node.write_off_gaps())

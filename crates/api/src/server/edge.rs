@@ -22,12 +22,13 @@ pub async fn check_all(site: &Site, roots: BTreeSet<Root>) -> Result<(), Problem
         ))),
         // Either the import has ended or the site has had a loss, and the commit deals with both.
         Ok(false) | Err(ReadError::Missing(_)) => Ok(()),
-        // The same, where a node that was given up may have the chunk. The commit does not wait for it.
-        Err(ReadError::Unfound { id, unheard })
-            if !site.absentees().that_may_have(id).is_empty() =>
-        {
-            let is_denied = site.search(&[id]).await? == [None];
-            if is_denied { Ok(()) } else { Err(ReadError::Unfound { id, unheard }.into()) }
+        // The same, where a node that was given up or cannot read may have the chunk.
+        Err(error @ ReadError::Unfound { id, .. }) => {
+            if site.search(&[id]).await? == [None] {
+                Ok(())
+            } else {
+                Err(error.into())
+            }
         }
         Err(error) => Err(error.into()),
     };

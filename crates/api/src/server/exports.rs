@@ -77,7 +77,6 @@ async fn read(
 
     let ids: Vec<_> = grants.iter().map(|grant| grant.id).collect();
     let mut granted = Vec::with_capacity(ids.len());
-    let absentees = api.site.absentees();
     let found = api.site.bulk().find_packed(&ids).await;
     // With one of its nodes down, a chunk that is lost gives an error.
     if !found.as_ref().is_ok_and(|found| found.iter().all(Option::is_some)) {
@@ -85,8 +84,7 @@ async fn read(
         api.site.doubt(wire::roots(&description).filter_map(|root| Some(root.top?.page)));
     }
     for (id, packed) in ids.iter().zip(found?) {
-        let packed = packed
-            .ok_or_else(|| ReadError::missing_unless_on(*id, &absentees.that_may_have(*id)))?;
+        let Some(packed) = packed else { return Err(api.site.explain_miss(*id).await.into()) };
         let mut children = Vec::new();
         if id.is_page() {
             let page = packed.open(*id).map_err(|_| ReadError::Missing(*id))?;

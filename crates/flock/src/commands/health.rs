@@ -23,6 +23,8 @@ impl Flocks {
         damage.retain(|(_, damage)| !damage.is_of_profiles_only());
         health.damaged =
             damage.iter().flat_map(|(flock, damage)| names(flock, damage, false)).collect();
+        let unreadable = damage.iter().filter(|(_, damage)| damage.is_unreadable());
+        health.damaged.extend(unreadable.flat_map(|(flock, damage)| names(flock, damage, true)));
         let mut lost: Vec<_> =
             damage.iter().filter_map(|(flock, damage)| describe(flock, damage)).collect();
         for (names, problem) in crate::mend::stuck::list(self).await? {
@@ -187,7 +189,7 @@ fn describe_out_of_reach(flock: &str, damage: &Damage) -> Option<String> {
     Some(format!(
         "{names}: some chunks are out of reach, and may be on {}; start each or mend its disk, or \
          use `node remove --force` if it is lost for good",
-        Vec::from_iter(nodes.iter().map(Name::as_str)).join(" or ")
+        Vec::from_iter(nodes.keys().map(Name::as_str)).join(" or ")
     ))
 }
 

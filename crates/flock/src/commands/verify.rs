@@ -54,7 +54,7 @@ pub(crate) struct Broken {
     /// Each page that lacks something below it, or is lacking itself.
     pages: HashMap<Fingerprint, Finding>,
     /// The nodes that may have what is out of reach.
-    pub may_be_on: BTreeSet<Name>,
+    pub may_be_on: BTreeMap<Name, Why>,
 }
 
 impl Broken {
@@ -84,7 +84,7 @@ struct Checked {
     /// How many pages and chunks have each number of good copies.
     copies: BTreeMap<u8, u64>,
     bytes: u64,
-    may_be_on: BTreeSet<Name>,
+    may_be_on: BTreeMap<Name, Why>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,9 +152,9 @@ async fn look_into(
     site: &Site,
     missed: &[Fingerprint],
     depth: Depth,
-) -> Result<(HashMap<Fingerprint, Finding>, BTreeSet<Name>)> {
+) -> Result<(HashMap<Fingerprint, Finding>, BTreeMap<Name, Why>)> {
     let mut lacks = HashMap::from_iter(missed.iter().map(|&id| (id, Finding::OutOfReach)));
-    let mut may_be_on = BTreeSet::new();
+    let mut may_be_on = BTreeMap::new();
     match depth {
         Depth::Presumed => return Ok((lacks, may_be_on)),
         Depth::Index => {}
@@ -168,7 +168,7 @@ async fn look_into(
             Lookup::Unknown(unheard) if depth == Depth::Index && unheard.has(Why::OwnerSilent) => {
                 return Err(ReadError::Unfound { id, unheard }.into());
             }
-            Lookup::Unknown(unheard) => may_be_on.extend(unheard.0.into_keys()),
+            Lookup::Unknown(unheard) => may_be_on.extend(unheard.0),
         }
     }
     Ok((lacks, may_be_on))
@@ -272,7 +272,7 @@ impl Flocks {
             let (mut verified, broken) = self.verify_all(flock, &export).await?;
             let finding = broken.pages.values().copied().max().unwrap_or(Finding::Whole);
             if finding == Finding::OutOfReach && !self.is_known_lost(key, &export).await? {
-                verified.may_be_on = broken.may_be_on.iter().map(Name::to_string).collect();
+                verified.may_be_on = broken.may_be_on.keys().map(Name::to_string).collect();
             }
             if verified.ok || finding != Finding::Whole {
                 self.note_verified(key, &export, finding, loss).await?;

@@ -49,9 +49,10 @@ impl Service {
         // done with none until it has recorded that it is empty.
         let is_out = layout.position(&self.me).is_none();
         let is_drained = is_out && !self.store.has_gaps() && self.store.usage().chunks == 0;
-        if is_drained {
+        if is_out {
+            let (me, version) = (&self.me, layout.version);
             let note =
-                |tx| async move { leaving::note_drained(&tx, &self.me, layout.version).await };
+                |tx| async move { leaving::note_drained(&tx, me, version, is_drained).await };
             self.site.catalog().transact(note).await.map_err(|error| error.to_string())?;
         }
         let digests = self.on_disk(move |service| {

@@ -44,3 +44,21 @@ async fn a_drained_node_that_is_switched_off_holds_up_no_proof_and_no_other_drai
     assert!(site.look_up(&absent).await.unwrap()[0].proof().is_some());
     site.remove(&cluster.name(3), false, &[]).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drained_node_that_comes_back_with_an_unread_stretch_is_drained_no_more() {
+    let mut cluster = Cluster::start(4).await;
+    let (site, absent) = (cluster.site(), ids(&chunks(2, 1)));
+    site.drain(&cluster.name(3)).await.unwrap();
+    cluster.settled().await;
+    cluster.stop(3).await;
+    let gaps = cluster.dir(3).join("store/gaps");
+    std::fs::create_dir(&gaps).unwrap();
+    std::fs::write(gaps.join("1-0-4096"), "").unwrap();
+    cluster.options.store.upkeep_thread = false;
+    cluster.restart(3).await;
+    let is_unknown = async || site.look_up(&absent).await.unwrap()[0].proof().is_none();
+    eventually("it takes its word back", is_unknown).await;
+    cluster.stop(3).await;
+    assert!(site.health().await.unwrap().rebalancing);
+}
