@@ -30,10 +30,12 @@ def trial(s, control):
     if not control:
         s.restore("w1", s.home / "backup.json")
     s.start("w1")
-    if not until(lambda: s.run("launch", "west:shop", "--disks-only"), 60, 1):
-        return False, f"west does not launch it; the job: {s.run('job', 'show', job)['error']}"
-    read = get(s, "west:shop")
-    return read == "after the first round", f"west reads {read!r}"
+    home, other = ("west", "east") if control else ("east", "west")
+    if not until(lambda: s.run("launch", f"{home}:shop", "--disks-only"), 60, 1):
+        return False, f"{home} does not launch it; the job: {s.run('job', 'show', job)['error']}"
+    seen = get(s, f"{home}:shop"), s.attempt("launch", f"{other}:shop", "--disks-only")[0]
+    saw = f"what {home} reads, and whether {other} launches it: {seen}"
+    return seen == ("after the first round", False), saw
 
 
 main(trial)

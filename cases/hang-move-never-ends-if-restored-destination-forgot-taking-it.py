@@ -1,4 +1,3 @@
-# Expected to fail
 """A move that is still open ends, and its flock has a home, though its destination is restored to before the hand-over.
 
 The source has heard that the flock was taken, and its data is still crossing. In the control the backup is from after the hand-over."""
@@ -15,7 +14,8 @@ def trial(s, control):
     found_source(s)
     s.site("west", {"w1": ALL})
     s.run("site", "pair", "east", "west")
-    s.load("east", "shop", {"a": os.urandom(48 << 20)})
+    images = {"a": os.urandom(48 << 20)}
+    s.load("east", "shop", images)
     s.run("launch", "east:shop", "--disks-only")
     s.run("link", "cap", "east", "west", "16mbit")
     job = begin_move(s)
@@ -32,8 +32,12 @@ def trial(s, control):
     s.restore("w1", s.home / "backup.json")
     s.start("w1")
     need(lambda: s.run("link", "cap", "east", "west", "off"), 30, "west")
-    if until(lambda: s.run("job", "show", job)["ended"], 45):
-        return True, f"the move is {s.run('job', 'show', job)['state']}"
+    if until(lambda: s.run("job", "show", job)["ended"], 45) and until(
+        lambda: s.run("show", "east:shop")["state"] == "stopped", 30
+    ):
+        is_only_home = not s.attempt("launch", "west:shop", "--disks-only")[0]
+        saw = f"the move is {s.run('job', 'show', job)['state']}, and east has the flock as it left"
+        return is_only_home and s.export("east:shop") == images, saw
     for site in "east", "west":
         print(
             site,

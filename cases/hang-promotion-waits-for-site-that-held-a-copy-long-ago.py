@@ -9,6 +9,7 @@ from verdict import need
 
 def trial(s, control):
     chain(s, "north", "east", "west", "south")
+    s.run("site", "pair", "east", "south")
     spread(s, "east", "west", "south")
     s.run("copy", "east:shop@one", "north")
     s.run("stop", "east:shop")

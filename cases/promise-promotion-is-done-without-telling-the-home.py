@@ -3,6 +3,7 @@
 Three sites, all up: east is paired with west and with north. The control pairs west with north too.
 """
 
+from chained_sites import asks_for_pairing
 from nbd import NbdError
 from partitioned_sites import ALL, main, put
 from verdict import until
@@ -26,6 +27,8 @@ def trial(s, control):
     def promotion():
         return next(j for j in s.run("job", "ls", "north")["jobs"] if j["kind"] == "promote")
 
+    if not control and until(lambda: asks_for_pairing(s, "north", "west"), 30):
+        s.run("site", "pair", "north", "west")
     if not until(lambda: promotion()["state"] == "done", 30):
         return False, f"the job waits: {promotion()['error']}"
     writers = []

@@ -1,4 +1,4 @@
-"""A middle site passes a promotion on to the old home, also if it first hears of it with a copy of a flock that it lacks.
+"""A promotion's job finds the old home, also if the site between first hears of it with a copy of a flock that it lacks.
 
 East and north are each paired only with west, which has deleted its copies and is down while north promotes 20 flocks.
 In the control north starts no copies.
@@ -32,6 +32,11 @@ def trial(s, control):
         if not control:
             s.run("copy", f"north:{flock}@one", "west", "--detach")
     s.start("west1")
+    until(lambda: len(s.run("ls", "west")["flocks"]) == (0 if control else len(FLOCKS)), 60)
+    time.sleep(5)
+    if any(job["ended"] for job in s.run("job", "ls", "north")["jobs"] if job["kind"] == "promote"):
+        return False, "a promotion's job has ended, though east has not been told"
+    s.run("site", "pair", "north", "east")
     jobs_end(s, "north", 90)
     jobs = s.run("job", "ls", "north")["jobs"]
     states = {job["state"] for job in jobs if job["kind"] == "promote"}

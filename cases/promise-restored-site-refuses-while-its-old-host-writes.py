@@ -28,7 +28,7 @@ def trial(s, control):
     s.run("site", "backup", "west", "backup.json")
     begin_move(s, "--when", "complete")
     hand_over_and_kill_east(s)
-    jobs_end(s, "west")
+    need(lambda: not s.run("show", "west:shop")["depends_on_source"], 40, "the rest of the flock")
     time.sleep(1)
     old = connect(s, "west:shop", timeout=8)
     need(lambda: flushes(old), 1, "the first write")

@@ -17,7 +17,7 @@ def trial(sites, control):
 
     def has_east_answered():
         (job,) = (it for it in sites.run("job", "ls", "west")["jobs"] if it["kind"] == "promote")
-        return job["ended"] or "yet to tell site north" in str(job["error"])
+        return job["ended"] or "site pair west north" in str(job["error"])
 
     copy_and_back_up(sites, partner_of_north="east")
     sites.stop("e1", "e2")

@@ -1,4 +1,4 @@
-"""A flock whose hand-over reaches a restored site can be launched there, once the paired sites have answered.
+"""A flock whose hand-over is cut short by its destination's restore can be launched at its source, once the paired sites have answered.
 
 In the control the hand-over is refused, and it is the source that is restored."""
 
@@ -11,7 +11,8 @@ from verdict import until
 
 
 def trial(s, control):
-    home, node, other = ("east", "e1", "west") if control else ("west", "w1", "east")
+    home, other = "east", "west"
+    restored, node = ("east", "e1") if control else ("west", "w1")
     found(s)
     begin_move(s)
     s.run("site", "backup", "west", "west.json")
@@ -21,7 +22,7 @@ def trial(s, control):
     s.run("site", "backup", "east", "east.json")
     s.stop(node)
     s.signal("w1", signal.SIGCONT)
-    s.restart_restored(node, s.home / f"{home}.json")
+    s.restart_restored(node, s.home / f"{restored}.json")
     for site in other, home:
         jobs_end(s, site, 90)
     if not until(lambda: s.run("launch", f"{home}:shop", "--disks-only"), 30, 1):

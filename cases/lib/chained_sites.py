@@ -1,6 +1,6 @@
-"""Sites of one node each, of which only neighbours are paired."""
+"""Sites of one node each, of which all or only neighbours are paired."""
 
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from partitioned_sites import ALL, jobs_end
 from verdict import until
@@ -12,6 +12,19 @@ def chain(sites, *names: str) -> None:
         sites.site(name, {f"{name}1": ALL})
     for pair in pairwise(names):
         sites.run("site", "pair", *pair)
+
+
+def mesh(sites, *names: str) -> None:
+    """As `chain`, with every two paired."""
+    chain(sites, *names)
+    for pair in sorted(set(combinations(names, 2)) - set(pairwise(names))):
+        sites.run("site", "pair", *pair)
+
+
+def asks_for_pairing(sites, site: str, other: str) -> bool:
+    """Whether an open job at `site` gives the command that pairs it with `other`."""
+    jobs = sites.run("job", "ls", site)["jobs"]
+    return any(f"site pair {site} {other}" in str(it["error"]) for it in jobs if not it["ended"])
 
 
 def spread(sites, *names: str) -> None:

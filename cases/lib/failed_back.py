@@ -1,12 +1,14 @@
 """A flock that has failed over and come back since east's backup. North has heard only of the promotion."""
 
-from chained_sites import chain, spread
+from itertools import pairwise
+
+from chained_sites import mesh, spread
 from partitioned_sites import jobs_end
 from verdict import need, until
 
 
 def fail_over_and_back(s) -> None:
-    chain(s, "north", "east", "west")
+    mesh(s, "north", "east", "west")
     spread(s, "east", "west")
     s.run("site", "backup", "east", "backup.json")
     s.run("promote", "west:shop", "--force")
@@ -27,13 +29,17 @@ def runs_after_restore(s) -> tuple[bool, str]:
 
 
 def runs_after_promotion_back(s, control: bool, *route: str) -> tuple[bool, str]:
-    """It was promoted at the end of `route` from east. In the control north hears of both promotions."""
+    """It was promoted at the first site of `route`, and moved along it.
+
+    In the control north hears of both promotions."""
     away = route[-1]
-    chain(s, "north", "east", *route)
-    spread(s, "east", *route)
+    mesh(s, "north", "east", *route)
+    spread(s, "east", *reversed(route))
     s.run("site", "backup", "east", "backup.json")
-    s.run("promote", f"{away}:shop", "--force")
-    jobs_end(s, away)
+    s.run("promote", f"{route[0]}:shop", "--force")
+    jobs_end(s, route[0])
+    for source, to in pairwise(route):
+        s.run("job", "wait", s.run("move", f"{source}:shop", to, "--disks-only")["job"])
     if not control:
         s.stop("north1")
     s.run("promote", "east:shop", "--force")

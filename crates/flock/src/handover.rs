@@ -22,17 +22,24 @@ pub struct Term {
 }
 
 impl Term {
+    /// For a letter that has no say. No name sorts earlier, so this is news to no site.
+    pub fn none() -> Self {
+        Self { promotions: 0, moves: 0, home: Name::new("0").expect("a valid name") }
+    }
+
     /// Whether a site must remember this term even with no flock to go with it. If it did not, late
     /// letters of a move that the promotion overruled could still hand it the flock.
     pub fn must_be_remembered(&self) -> bool {
         self.promotions > 0
     }
 
-    pub fn is_promotion(&self) -> bool {
-        self.promotions > 0 && self.moves == 0
+    /// A site must not [learn](Standing::learn) such a term of its own from a letter. Then its knowing
+    /// the term shows that it took the flock.
+    pub fn is_hand_over_to(&self, site: &Name) -> bool {
+        self.home == *site && self.moves > 0
     }
 
-    fn moved_to(&self, home: &Name) -> Self {
+    pub(crate) fn moved_to(&self, home: &Name) -> Self {
         Self { promotions: self.promotions, moves: self.moves + 1, home: home.clone() }
     }
 }
@@ -57,12 +64,6 @@ impl Standing {
         Self { term, live: false }
     }
 
-    /// Whether the flock lives elsewhere, and may have an earlier home that is not paired with that
-    /// site. If the earlier one is restored from a backup, only this site can tell it.
-    pub fn has_moved_on(&self) -> bool {
-        !self.live && self.term.moves > 1
-    }
-
     /// Takes in a term that came with any message. Returns true if this site must stop writing.
     #[must_use]
     pub fn learn(&mut self, term: &Term) -> bool {
@@ -82,32 +83,6 @@ impl Standing {
     pub fn promote_above(&mut self, me: &Name, floor: u64) {
         let promotions = floor.max(self.term.promotions + 1);
         (self.term, self.live) = (Term { promotions, moves: 0, home: me.clone() }, true);
-    }
-
-    /// Whether a standing from a backup need not [learn](Self::learn) this term, because it is one of
-    /// this site's own that the backup lacks. The site must still not write while another may
-    /// take the flock back, as after a hand-over to here that has had no answer.
-    pub fn is_own_past(&self, term: &Term) -> bool {
-        self.live && term.home == self.term.home
-    }
-
-    /// Whether a standing from a backup must not [learn](Self::learn) this term from site `teller` until
-    /// every paired site has answered. Only its home knows that the flock has not come back since.
-    pub fn is_hearsay(&self, term: &Term, teller: &Name) -> bool {
-        self.live && term.home != *teller
-    }
-
-    /// Whether such a term replaces the latest so far, which is the one to learn in the end. A promotion
-    /// here never does: it may be a confirmation that was made without a forgotten site's word.
-    pub fn is_later_hearsay(&self, term: &Term, latest: Option<&Term>) -> bool {
-        term > latest.unwrap_or(&self.term) && !(self.is_own_past(term) && term.is_promotion())
-    }
-
-    /// Whether site `me`, unless it has been restored from a backup, must not [learn](Self::learn)
-    /// this term, because it is of a hand-over to here that has not been taken. The source takes such
-    /// a flock back, and if it is then restored, the term would fence it in favour of nobody.
-    pub fn is_untaken(&self, term: &Term, me: &Name) -> bool {
-        !self.live && term.home == *me && term.moves > 0
     }
 }
 
@@ -223,20 +198,6 @@ pub enum Arrival {
 }
 
 impl Arrival {
-    /// Whether site `me`, which has no record of a move, must report it as taken and not refuse it.
-    /// Only a source that was restored from a backup asks about a move that it has settled. `term`
-    /// is the letter's, and `is_pruned` says that the record may have been pruned.
-    pub fn may_have_been_taken(
-        ask: &Ask,
-        term: &Term,
-        standing: &Standing,
-        me: &Name,
-        is_pruned: bool,
-    ) -> bool {
-        let is_given = matches!(ask, Ask::Take(_) | Ask::Withdraw) && term.home == *me;
-        is_given && (is_pruned || (standing.live && standing.term == *term))
-    }
-
     /// The record to store, and only then report, in answer to `ask`.
     ///
     /// `able` is false if anything else at the destination rules the move out. A move that is first

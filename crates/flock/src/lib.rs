@@ -4,13 +4,14 @@
 //! that transaction. Any other records a job, which some link node then runs and any other can take
 //! over. [`handover`] holds the rules by which at most one site writes a flock's disks.
 
-pub mod canvass;
+pub mod census;
 mod commands;
 mod description;
 mod error;
 mod flocks;
 pub mod handover;
 mod holes;
+mod inquiry;
 mod memory;
 mod mend;
 mod network;
@@ -29,6 +30,7 @@ mod runner;
 #[cfg(test)]
 mod samples;
 mod sparing;
+mod take_back;
 mod tally;
 mod tidy;
 mod transfer;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use catalog::{Epoch, Record, Restored, Txn};
 use format::Name;
-use rpc::{Call, Router};
+use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Severed;
@@ -117,6 +117,22 @@ pub(crate) async fn meet(flocks: &Flocks, site: &Name) -> Result<Epochs> {
         flocks.ask(site, &Greet(Some((there.epoch, here.own))), TIMEOUT).await?;
     }
     Ok(Epochs { from: here.own, to: here.epoch })
+}
+
+/// Makes a call that gets no answer unless it names the epochs on record, meeting `site` if need be.
+pub(crate) async fn call<T, M: Method<Reply = Result<Option<T>>>>(
+    flocks: &Flocks,
+    site: &Name,
+    message: impl Fn(Epochs) -> M,
+    timeout: Duration,
+) -> Result<T> {
+    if let Some(epochs) = flocks.transact(|tx| async move { address(&tx, site).await }).await?
+        && let Some(answer) = flocks.ask(site, &message(epochs), timeout).await?
+    {
+        return Ok(answer);
+    }
+    let epochs = Box::pin(meet(flocks, site)).await?;
+    flocks.ask(site, &message(epochs), timeout).await?.ok_or_else(|| other_epoch(site))
 }
 
 pub(crate) fn serve(flocks: &Flocks, wan: &Router) {

@@ -1,27 +1,27 @@
 //! Flocks in a catalog that has been restored from a backup.
 //!
 //! A flock may have moved away since the backup, so the restored record alone does not make this
-//! site its writer. Each flock that lived here is stopped, and stays unusable until every paired
-//! site has said that it knows of no later term, or an operator promotes it.
+//! site its writer. Each flock that lived here is stopped, and stays unusable until a
+//! [census](crate::census) has found that it has no other home, or an operator takes it by force.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
-use crate::canvass::Succession;
+use crate::census::{Claim, Recovery, Verdict};
 use crate::commands::lease::Lease;
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
-use crate::protect::notice::relay;
-use crate::records::{
-    Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id,
-};
+use crate::inquiry::Inquiry;
+use crate::partner::Partner;
+use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
-use crate::{Error, Result, sparing, vms};
+use crate::take_back::{self, HandedOver};
+use crate::{Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +60,24 @@ impl Elders {
     fn are_silent(&self, witnesses: &[(String, Witness)]) -> bool {
         !witnesses.iter().any(|(node, witness)| witness.heard && self.nodes.contains(node))
     }
+}
+
+/// The partners' epochs when this site was last sure to be the home of the flocks that it now doubts.
+#[derive(Default, Serialize, Deserialize)]
+struct LastKnown {
+    epochs: BTreeMap<Name, Epoch>,
+}
+
+impl Record for LastKnown {
+    const TABLE: &str = "restore_epochs";
+}
+
+impl LastKnown {
+    const KEY: &str = "site";
+}
+
+pub async fn epochs_in_backup(catalog: &Catalog) -> Result<BTreeMap<Name, Epoch>> {
+    Ok(catalog.get::<LastKnown>(LastKnown::KEY).await?.unwrap_or_default().epochs)
 }
 
 /// How a flock came to be confirmed, keyed by its path. A node that speaks up late can undo that.
@@ -175,65 +193,32 @@ fn doubt(flock: &mut Flock) -> Job {
     job
 }
 
-/// The latest [hearsay](Standing::is_hearsay) about a flock that awaits confirmation.
-pub async fn hearsay(tx: &Txn, flock: &Flock) -> Result<Option<Term>> {
-    if !(flock.unconfirmed && flock.standing.live) {
-        return Ok(None);
-    }
-    let latest = tx.get(&flock.lineage).await?.map(|Remnant(term)| term);
-    Ok(latest.filter(|term| *term > flock.standing.term))
-}
-
-/// As [`hearsay`], if that puts the flock at another site.
-pub async fn said_to_be_away(tx: &Txn, flock: &Flock) -> Result<Option<Term>> {
-    Ok(hearsay(tx, flock).await?.filter(|term| !flock.standing.is_own_past(term)))
-}
-
 /// No node has this name, so the first link node to come up takes the job over.
 fn unassigned() -> Run {
     let runner = Name::new(format!("nobody-{}", &random_id()[..16])).expect("a valid name");
     Run { runner, fence: 0, queue: None }
 }
 
-async fn require_witnesses(catalog: &Catalog) -> Result<()> {
+/// How far the site's nodes have reported, if it is in `epoch`.
+pub async fn recovery(catalog: &Catalog, epoch: Epoch) -> Result<Recovery> {
+    if epoch == Epoch::default() {
+        return Ok(Recovery::Done);
+    }
+    if !awaited_nodes(catalog).await?.is_empty() {
+        return Ok(Recovery::Waiting);
+    }
+    let (witnesses, elders) = catalog.snapshot2::<Witness, Elders>().await?;
+    let is_unknown = elders.iter().any(|(_, elders)| elders.are_silent(&witnesses));
+    Ok(if is_unknown { Recovery::PartnersUnknown } else { Recovery::Done })
+}
+
+pub async fn awaited_nodes(catalog: &Catalog) -> Result<Vec<String>> {
     let (witnesses, nodes) = catalog.snapshot2::<Witness, Node>().await?;
     let (nodes, elders) = (BTreeMap::from_iter(nodes), catalog.get::<Elders>(Elders::KEY).await?);
     let is_elder =
         |node: &Node| elders.as_ref().is_none_or(|it| it.nodes.contains(node.name.as_str()));
     let witnesses = witnesses.iter().filter_map(|(name, one)| Some((nodes.get(name)?, one.heard)));
-    let awaited =
-        Vec::from_iter(awaited(witnesses, is_elder).into_iter().map(|node| node.name.as_str()));
-    if awaited.is_empty() {
-        return Ok(());
-    }
-    Err(Error::Unavailable(format!(
-        "too few nodes have said which sites this one was paired with after the backup, and fenced \
-         the hosts of that time; start {}, or `node remove --force` those that are lost",
-        awaited.join(", ")
-    )))
-}
-
-/// Fails unless the paired sites include all that the lost catalog may have moved `flock` to.
-async fn require_partners_known(
-    tx: &Txn,
-    witnesses: &[(String, Witness)],
-    flock: &Key,
-) -> Result<()> {
-    for (site, _) in tx.list::<ForgottenSite>("").await? {
-        if tx.get::<PairedSite>(&site).await?.is_none() {
-            return Err(Error::Unavailable(format!(
-                "site {site} has yet to be asked; `site pair` it with the restored site again, or \
-                 `promote` {flock} if {site} is gone"
-            )));
-        }
-    }
-    if tx.get::<Elders>(Elders::KEY).await?.is_some_and(|elders| elders.are_silent(witnesses)) {
-        return Err(Error::Unavailable(format!(
-            "no node is left that knows which sites this one was paired with after the \
-             backup; `site pair` any such site again, and `promote` {flock} if it did not move there"
-        )));
-    }
-    Ok(())
+    Ok(awaited(witnesses, is_elder).into_iter().map(|node| node.name.to_string()).collect())
 }
 
 /// The silent nodes, if they are too many. A host from before the restore can go on writing to any
@@ -291,11 +276,10 @@ pub fn after_restore(
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
-    for (lineage, mut succession) in dump.list::<Succession>()? {
-        // The site may have been the only one to hear that the flock was promoted after that.
-        if succession.ended.take().is_some() {
-            dump.put(&lineage, &succession);
-        }
+    if !is_waiting {
+        let partners = dump.list::<Partner>()?.into_iter();
+        let epochs = partners.filter_map(|(site, it)| Some((Name::new(site).ok()?, it.epoch)));
+        dump.put(LastKnown::KEY, &LastKnown { epochs: epochs.collect() });
     }
     for (path, mut flock) in dump.list::<Flock>()? {
         if flock.standing.live {
@@ -321,11 +305,11 @@ pub fn after_restore(
     Ok(())
 }
 
-pub fn unsettled(id: &str) -> Error {
-    Error::Unavailable(format!("a paired site has yet to settle move {id}"))
-}
-
 pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
+    let (flocks, key, lineage) = (&runner.flocks, &job.flock, &*job.lineage);
+    if let Some(given) = flocks.catalog().get::<HandedOver>(&job.id).await? {
+        return Box::pin(take_back::run(runner, job, &given)).await;
+    }
     if job.locked {
         // The site may be full, or a root of the backup's collected. The flock then keeps its mode, so
         // that nothing takes its roots for all of it, until a `stop` works or it is restored.
@@ -353,58 +337,29 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     let doubtful = |tx: Txn, job: Job| async move {
         Ok(job.find_flock(&tx).await?.filter(|flock| flock.unconfirmed && flock.standing.live))
     };
-    let mut spent = None;
-    if let Some(flock) = runner.update(doubtful).await? {
-        require_witnesses(runner.flocks.catalog()).await?;
-        let answers = tell_all(runner, job, &flock.standing.term).await?;
-        let own = answers.iter().flat_map(|answer| &answer.senders_term);
-        let own = own.filter(|term| !term.is_promotion()).max();
-        let judge = |tx: Txn, job: Job| async move {
-            let Some(flock) = doubtful(tx.clone(), job).await? else { return Ok(None) };
-            let latest = hearsay(&tx, &flock).await?;
-            if let Some(term) =
-                own.filter(|it| flock.standing.is_later_hearsay(it, latest.as_ref()))
-            {
-                tx.put(&flock.lineage, &Remnant(term.clone()));
-            }
-            said_to_be_away(&tx, &flock).await
-        };
-        if let Some(term) = runner.update(judge).await? {
-            let (flocks, standing) = (&runner.flocks, &flock.standing);
-            let may_be_back = answers.iter().any(|answer| {
-                let told = answer.term.as_ref().or(answer.senders_term.as_ref());
-                told.is_some_and(|told| *told > term && standing.is_own_past(told))
-            });
-            if !(may_be_back
-                && Box::pin(relay::is_spent(flocks, job, &standing.term, &term)).await?)
-            {
-                return flocks.learn(&job.flock, &job.lineage, &term).await.map(drop);
-            }
-            spent = Some(term);
+    let finding = &match runner.update(doubtful).await? {
+        Some(flock) => {
+            // The answers bring back any schedule that was set after the backup.
+            let told = tell_all(flocks, job, &flock.standing.term).await;
+            let finding = Inquiry { flocks, key, lineage }.judge(&Claim::Restored).await?;
+            told.map(|()| Some(finding))?
         }
-        let mut moves = answers.iter().flat_map(|answer| &answer.moving);
-        if let Some(id) = moves.find(|id| flock.moving.as_ref() != Some(id)) {
-            return Err(unsettled(id));
-        }
-    }
-    // Outside the transaction, which each late report would otherwise start over.
-    let witnesses = &runner.flocks.catalog().list("").await?;
-    let spent = spent.as_ref();
+        None => None,
+    };
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
-        if let Some(flock) = &mut flock {
-            let away = said_to_be_away(&tx, flock).await?;
-            if let Some(Term { home, .. }) = away.filter(|term| Some(term) != spent) {
-                return Err(Error::Unavailable(format!("the flock may live at site {home}")));
+        if let (Some(flock), Some(finding)) = (&mut flock, finding) {
+            match finding.verdict(&tx, key, lineage).await? {
+                Verdict::GiveWay(term) => flocks.give_way(&tx, flock, term).await?,
+                Verdict::Take(latest) => {
+                    let (before, schedule) =
+                        (flock.standing.term.clone(), Schedule::find(&tx, flock).await?);
+                    flocks.raise_term(&tx, flock, latest, None).await?;
+                    let (lineage, after) = (flock.lineage.clone(), flock.standing.term.clone());
+                    tx.put(&flock.key.path(), &Confirmed { lineage, before, after, schedule });
+                    job.snapshot = salvage(&tx, flock).await?;
+                }
             }
-            require_partners_known(&tx, witnesses, &flock.key).await?;
-            // A new term outranks any hand-over that the lost catalog had begun.
-            let (before, schedule) =
-                (flock.standing.term.clone(), Schedule::find(&tx, flock).await?);
-            runner.flocks.raise_term(&tx, flock, None).await?;
-            let (lineage, after) = (flock.lineage.clone(), flock.standing.term.clone());
-            tx.put(&flock.key.path(), &Confirmed { lineage, before, after, schedule });
-            job.snapshot = salvage(&tx, flock).await?;
         }
         job.finish(&tx, flock, Outcome::Done);
         Ok(())

@@ -180,14 +180,15 @@ pub struct EstimateRequest {
     pub timeout_s: Option<f64>,
 }
 
-/// Makes a complete copy the live flock, when its home site is lost.
+/// Makes a complete copy the live flock, when its home site is lost or no longer has it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PromoteRequest {
     /// By default, the newest complete one.
     #[serde(default)]
     pub snapshot: Option<String>,
-    /// Must be set: the home site may still be writing.
+    /// Takes the flock though its home may still be writing. Otherwise the other sites must first
+    /// say that it has no home.
     #[serde(default)]
     pub force: bool,
     #[serde(default)]

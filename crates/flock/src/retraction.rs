@@ -7,7 +7,6 @@ use catalog::{Record, Txn};
 use serde::{Deserialize, Serialize};
 
 use crate::handover::{Promotion, Term};
-use crate::protect::notice::relay;
 use crate::records::{Flock, Job, Outcome, Outgoing, Run, is_scheduled};
 use crate::{Flocks, Result};
 
@@ -39,8 +38,6 @@ pub async fn retract(tx: &Txn, flock: &mut Flock) -> Result<()> {
         if let Some(mut job) = tx.get::<Job>(&untold.job).await?.filter(|it| it.outcome.is_none()) {
             job.finish(tx, None, Outcome::Cancelled);
         }
-        let term = &untold.promotion.term;
-        relay::update(tx, &flock.lineage, |it| _ = it.unsettled.remove(term)).await?;
         tx.put(&flock.lineage, &Untold { is_retracted: true, ..untold });
     }
     Ok(())

@@ -9,7 +9,6 @@ use jiff::{SignedDuration, Timestamp};
 use tokio::time::Instant;
 
 use crate::commands::lease::{self, Lease, Purpose};
-use crate::commands::promote::PartnersTold;
 use crate::flocks::heir;
 use crate::protect::deletion::LastPlan;
 use crate::records::{
@@ -108,6 +107,5 @@ async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     tx.delete::<Progress>(&job.id);
     tx.delete::<Placed>(&job.id);
     tx.delete::<LastPlan>(&job.id);
-    tx.delete::<PartnersTold>(&job.id);
     Ok(())
 }

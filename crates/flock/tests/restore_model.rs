@@ -1,384 +1,789 @@
-//! An exhaustive search of the hand-over when east's catalog is restored from a backup.
+//! An exhaustive search of restores, moves and promotions among three sites, driving the rules that ship.
 //!
-//! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
-//! answer may be lost, and west may act on an answer at any later time. It may also repeat a notice
-//! under a term that has since ended, and any of its offers and hand-overs may come again after a
-//! restore. Other late letters are left to `handover_model.rs`.
-//! Before the restore east may move the flock on to north, which only a confirmation or a refusal asks.
+//! Each search has a bag of commands, which are given in any order and at any moment. A letter about a
+//! move stays in the network for good, so it may come at any later time, any number of times, or never.
+//! A source may act on an answer late. A census asks one site at a time, and any may be silent. A
+//! restored site's old hosts go on writing until its nodes have reported.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::Epoch;
+use flock::census::{Census, Claim, Recovery, Reply, Role, Trace, Verdict};
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
+use flock::partner::{Epochs, Partner};
 use format::Name;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-const EAST: usize = 0;
-const WEST: usize = 1;
-const MOVES_MAX: usize = 3;
-const ONE_WRITER: &str = "one writer";
-const STAYS_AWAY: &str = "east does not write a flock that it has moved to north";
-const NOT_TAKEN_BACK: &str = "west does not write a flock that east has moved to north";
-const COMES_BACK: &str = "a flock that was at east in the backup and at its loss runs there again";
+use Command::*;
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const SITES: [usize; 3] = [A, B, C];
+
+const ONE_WRITER: &str = "two sites write only while the job of a `promote --force` is not done";
+const SURE: &str = "among paired sites, a census misses no writer that was there when it began";
+const COMES_BACK: &str = "a flock that was at home in the backup and at its loss is not fenced";
+const SETTLES: &str =
+    "once all are paired and answer, every job ends and the flock can have a home";
+const CLAIMS: &str = "a census ends well after the last command";
 
 /// A guard to leave out, to show that the search notices.
-#[derive(Clone, Copy, PartialEq)]
-enum Break {
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Without {
     Nothing,
-    /// A destination refuses a move that it took and has pruned, and a source on 0.6.0 trusts that.
-    RefusePruned,
-    /// East is fenced by its own later terms.
-    HeedOwnTerms,
-    /// East is confirmed while west still waits to hear who has the flock.
-    IgnoreUnsettledMoves,
-    /// A destination keeps the term of a hand-over that it has refused.
-    LearnUntakenTerms,
-    /// East is fenced by a letter that may be a repeat.
-    HeedRepeatedLetters,
-    /// East writes as soon as a move in its backup makes it the home.
-    TrustRestoredMoves,
-    /// East refuses a hand-over that it may have taken, without asking north.
-    RefuseUnasked,
-    /// East acts on an offer without asking whether west still holds the flock.
-    TrustLateOffers,
-    /// East is fenced by the term of an offer that west no longer makes.
-    HeedLateOffers,
+    SendersEpoch,
+    ReceiversEpoch,
+    /// A site goes on with a move whose other end was restored.
+    SeveringPartnersMoves,
+    /// A restored site goes on with the moves in its backup.
+    SeveringOwnMoves,
+    SecondRound,
+    /// A second round does not void the census of the site that it reaches.
+    Voiding,
+    /// Nor does it leave its site's name there.
+    NamingClaimants,
+    /// A site forgets the homes whose terms were overruled.
+    Rivals,
+    /// A restored site is trusted to know where the flock went.
+    RestoredSitesPartners,
+    /// So is a former home that knows nothing of the flock.
+    BlankSitesPartners,
+    /// A restored site asks only the partners in its backup.
+    ForgottenPairings,
+    WaitingForMoves,
+    WaitingForFences,
+    WaitingForNodes,
+    /// A restored home gives way to any later term that it hears.
+    PassingNewsOver,
+    /// A restored home decides on the replies that it has.
+    WaitingForPartners,
 }
 
-/// One site's records. A move's departure is at one site and its arrival at the other.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Records {
-    standing: Standing,
-    is_unconfirmed: bool,
-    departures: [Option<Departure>; MOVES_MAX],
-    arrivals: [Option<Arrival>; MOVES_MAX],
-    pruned: [bool; MOVES_MAX],
-    /// The moves that are from a backup, and have not been offered since.
-    restored: [bool; MOVES_MAX],
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct State {
-    sites: [Records; 2],
-    moves: usize,
-    /// An answer that west has yet to act on: the move, its arrival and east's term.
-    late: Option<(usize, Arrival, Term)>,
-    /// The term in which west last gave the flock away.
-    ended: Option<Term>,
-    /// The terms of the offer and the hand-over of each of west's moves.
-    sent: [[Option<Term>; 2]; MOVES_MAX],
-    north: Option<Term>,
-    backup: Option<Records>,
-    restores: u64,
-    /// The flock was at east in the backup, and with no move under way when the catalog was lost.
-    is_owed: bool,
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Command {
+    Move(usize, usize),
+    /// Any letter, with its term.
+    Tell(usize, usize),
+    Pair(usize, usize),
+    Delete(usize),
+    /// As release 0.7.0 deleted a flock, leaving no term.
+    Forget(usize),
+    BackUp(usize),
+    /// From the backup, or else to the first state.
+    Restore(usize),
+    Promote(usize),
+    Force(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Begin(usize),
-    Give(usize, usize),
+    Run(usize),
+    Give(usize),
+    Deliver(usize),
     Refuse(usize, usize),
-    Talk { from: usize, id: usize, is_answered: bool },
-    HearLate,
-    LateOffer(usize),
-    LateTake(usize),
-    Prune(usize, usize),
-    MoveOn,
-    BackUp,
-    Restore,
-    Confirm,
-    Notice,
-    RepeatNotice,
+    Hear(usize),
+    Meet(usize, usize),
+    Report(usize),
+    Fence(usize),
+    Begin(usize),
+    Ask(usize, usize),
+    Judge(usize),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Catalog {
+    /// Without `holds`, only a term is left.
+    standing: Option<Standing>,
+    holds: bool,
+    trace: Trace,
+    paired: [bool; 3],
+    forgotten: [bool; 3],
+    partners: [Partner; 3],
+    /// The move's id, its destination and how far it has got.
+    departure: Option<(usize, usize, Departure)>,
+    /// By source, with the move's id.
+    arrivals: [Option<(usize, Arrival)>; 3],
+    claim: Option<Claim>,
+    epochs: BTreeMap<Name, Epoch>,
+    /// The term of a `promote --force` whose job is not done.
+    forced: Option<Term>,
+    /// The term under which disks still confirm writes.
+    fencing: Option<Term>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Site {
+    catalog: Catalog,
+    backup: Option<Box<Catalog>>,
+    epoch: Epoch,
+    /// The pairings that its nodes have yet to report.
+    unreported: Option<[bool; 3]>,
+    /// The term under which the hosts of a lost catalog write.
+    old_hosts: Option<Term>,
+    answer: Option<(Arrival, Term)>,
+    asking: Option<Box<Asking>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Asking {
+    /// `None` for the job of a `promote --force`.
+    claim: Option<Claim>,
+    first: Option<Census>,
+    round: Census,
+    trace: Trace,
+    is_forced_since: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Letter {
+    id: usize,
+    from: usize,
+    to: usize,
+    epochs: Epochs,
+    term: Term,
+    ask: Ask,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    sites: [Site; 3],
+    letters: Vec<Letter>,
+    /// A bit for each command that has been given.
+    given: u16,
+    /// Those of `promote --force` whose jobs are not done, or were lost.
+    forced: BTreeSet<Term>,
+    /// The site to which [`COMES_BACK`] applies.
+    owed: Option<usize>,
+    has_missed_a_writer: bool,
+    has_ended_well: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Search {
+    /// A and C are not paired at first.
+    is_chain: bool,
+    /// The first is the home.
+    holders: &'static [usize],
+    commands: &'static [Command],
+    without: Without,
 }
 
 fn name(site: usize) -> Name {
-    thread_local!(static NAMES: [Name; 2] = ["east", "west"].map(|name| Name::new(name).unwrap()));
+    thread_local!(static NAMES: [Name; 3] = ["a", "b", "c"].map(|name| Name::new(name).unwrap()));
     NAMES.with(|names| names[site].clone())
 }
 
-impl Records {
-    fn new(standing: Standing) -> Self {
-        let (departures, arrivals, pruned, restored) = Default::default();
-        Self { standing, is_unconfirmed: false, departures, arrivals, pruned, restored }
-    }
-
-    fn writes(&self) -> bool {
-        self.standing.live && !self.is_unconfirmed
-    }
-
-    fn is_giving(&self) -> bool {
-        self.departures.iter().any(|one| matches!(one, Some(Departure::Given(_))))
-    }
+fn links() -> impl Iterator<Item = (usize, usize)> {
+    SITES.into_iter().flat_map(|one| SITES.map(|other| (one, other))).filter(|(a, b)| a != b)
 }
 
-impl Break {
-    fn learn(self, state: &mut State, site: usize, term: &Term) {
-        let (records, is_restored) = (&mut state.sites[site], site == EAST && state.restores > 0);
-        let may_pass_over = !is_restored && self != Self::LearnUntakenTerms;
-        if may_pass_over && records.standing.is_untaken(term, &name(site)) {
-            return;
-        }
-        let is_doubtful = records.is_unconfirmed && self != Self::HeedOwnTerms;
-        if !(is_doubtful && records.standing.is_own_past(term)) && records.standing.learn(term) {
-            records.is_unconfirmed = false;
+impl Catalog {
+    fn term(&self) -> Option<Term> {
+        Some(self.standing.as_ref()?.term.clone())
+    }
+
+    fn is_live(&self) -> bool {
+        self.standing.as_ref().is_some_and(|it| it.live)
+    }
+
+    fn is_moving(&self) -> bool {
+        let is_expected = self.arrivals.iter().flatten().any(|(_, it)| *it == Arrival::Expected);
+        is_expected || self.departure.is_some() || matches!(self.claim, Some(Claim::Given { .. }))
+    }
+
+    fn role(&self) -> Role {
+        let is_restored = self.claim == Some(Claim::Restored);
+        Role::of(self.is_live(), is_restored, self.fencing.is_some(), self.is_moving())
+    }
+
+    fn give_way(&mut self, term: &Term) {
+        let was = self.term();
+        self.trace.note_terms(was.as_ref(), term);
+        if self.standing.get_or_insert(Standing::heard_of(term.clone())).learn(term) {
+            self.fencing = was.filter(|_| self.claim.is_none());
+            self.claim = None;
         }
     }
 
-    fn read_repeatable(self, state: &mut State, site: usize, term: &Term) {
-        if !state.sites[site].is_unconfirmed || self == Self::HeedRepeatedLetters {
-            self.learn(state, site, term);
-        }
+    fn raise_term(&mut self, me: usize, above: &Term) {
+        let mut standing = Standing::heard_of(above.clone());
+        standing.promote_above(&name(me), self.trace.promotions() + 1);
+        let was = self.term();
+        self.trace.note_terms(was.as_ref(), &standing.term);
+        (self.standing, self.claim, self.epochs) = (Some(standing), None, BTreeMap::new());
     }
 
-    fn trade_terms(self, state: &mut State, from: usize) {
-        let terms = state.sites.clone().map(|records| records.standing.term);
-        self.learn(state, 1 - from, &terms[from]);
-        self.learn(state, from, &terms[1 - from]);
-    }
-
-    fn receive(self, state: &mut State, from: usize, id: usize, ask: Ask, term: &Term) -> Arrival {
-        let to = &mut state.sites[1 - from];
-        let was_taken = to.arrivals[id].is_none()
-            && self != Self::RefusePruned
-            && Arrival::may_have_been_taken(
-                &ask,
-                term,
-                &to.standing,
-                &name(1 - from),
-                to.pruned[id],
-            );
-        let was_live = to.standing.live;
-        let is_given = matches!(ask, Ask::Take(_));
-        to.restored[id] |= is_given && from == WEST && to.arrivals[id].is_none();
-        let arrival = match was_taken {
-            true => Arrival::Taken,
-            false => Arrival::answer(to.arrivals[id], &ask, &mut to.standing, !to.pruned[id]),
-        };
-        to.arrivals[id] = Some(arrival);
-        to.restored[id] &= ask != Ask::Offer;
-        to.is_unconfirmed |= to.restored[id] && to.standing.live && !was_live;
-        match ask {
-            Ask::Offer | Ask::Take(_) => self.learn(state, 1 - from, term),
-            Ask::Withdraw | Ask::Watch => self.read_repeatable(state, 1 - from, term),
-        }
-        let is_traced = is_given
-            && from == WEST
-            && state.sites[EAST].restored[id]
-            && self != Self::RefuseUnasked;
-        if let Some(north) =
-            state.north.clone().filter(|_| is_traced && arrival == Arrival::Refused)
+    /// The record of a severed move is pruned at once, which is the worst time.
+    fn sever(&mut self, partner: usize) {
+        self.arrivals[partner] = None;
+        if let Some((.., Departure::Given(term))) = self.departure.take_if(|it| it.1 == partner)
+            && self.term() == Some(term.clone())
         {
-            [EAST, WEST].into_iter().for_each(|site| self.learn(state, site, &north));
+            self.claim = Some(Claim::Given { term, was_taken: false });
         }
-        arrival
-    }
-
-    fn talk(self, state: &mut State, from: usize, id: usize, is_answered: bool) -> Option<()> {
-        let source = state.sites[from].clone();
-        let ask = source.departures[id].as_ref()?.ask(Some(&source.standing));
-        let arrival = self.receive(state, from, id, ask, &source.standing.term);
-        let answer = (id, arrival, state.sites[1 - from].standing.term.clone());
-        // A runner gives up on one answer before it asks for the next.
-        state.late.take_if(|late| from == WEST && late.0 == id);
-        if is_answered {
-            self.hear(state, from, answer)?;
-        } else if from == WEST && state.sites[WEST].is_giving() {
-            state.late = Some(answer);
-        }
-        Some(())
-    }
-
-    fn hear(self, state: &mut State, site: usize, answer: (usize, Arrival, Term)) -> Option<()> {
-        let (id, arrival, term) = answer;
-        self.learn(state, site, &term);
-        let Records { standing, departures, .. } = &mut state.sites[site];
-        if departures[id].as_mut()?.hear(arrival, Some(standing), &name(site)) {
-            state.sites[site].is_unconfirmed = state.sites[site].restored[id];
-        }
-        Some(())
     }
 }
 
-impl Model for Break {
+impl Site {
+    fn writes(&self) -> Option<Term> {
+        let own = self.catalog.term().filter(|_| self.catalog.role() == Role::Home);
+        own.into_iter().chain(self.catalog.fencing.clone()).chain(self.old_hosts.clone()).min()
+    }
+}
+
+impl Search {
+    fn first_catalog(&self, at: usize) -> Catalog {
+        let (home, holds) = (self.holders[0], self.holders.contains(&at));
+        let standing = Standing { live: at == home, ..Standing::founded(&name(home)) };
+        let paired = SITES.map(|it| it != at && (!self.is_chain || it == B || at == B));
+        Catalog { standing: holds.then_some(standing), holds, paired, ..Catalog::default() }
+    }
+
+    fn learn(&self, state: &mut State, at: usize, term: &Term) {
+        let catalog = &mut state.sites[at].catalog;
+        if catalog.role() == Role::Restored && self.without != Without::PassingNewsOver {
+            catalog.trace.note_passed_over(term);
+        } else if !term.is_hand_over_to(&name(at)) {
+            catalog.give_way(term);
+        }
+    }
+
+    fn meet(&self, state: &mut State, at: usize, other: usize) {
+        let (epoch, site) = (state.sites[other].epoch, &mut state.sites[at]);
+        let partner = &mut site.catalog.partners[other];
+        let before = partner.epoch;
+        partner.own = site.epoch;
+        partner.succeed(before, epoch);
+        if before != epoch && self.without != Without::SeveringPartnersMoves {
+            site.catalog.sever(other);
+            site.answer.take_if(|_| site.catalog.departure.is_none());
+        }
+    }
+
+    fn reach(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
+        (state.sites[from].catalog.paired[to] && state.sites[to].catalog.paired[from]).then(|| {
+            self.meet(state, from, to);
+            self.meet(state, to, from);
+        })
+    }
+
+    fn tell(&self, state: &mut State, from: usize, to: usize, term: &Term) -> Option<()> {
+        self.reach(state, from, to)?;
+        self.learn(state, to, term);
+        let answer = state.sites[to].catalog.term().filter(|answer| answer > term);
+        answer.iter().for_each(|answer| self.learn(state, from, answer));
+        Some(())
+    }
+
+    /// Sends what the source of a move now has to say, and returns the letter's place.
+    fn post(&self, state: &mut State, from: usize) -> Option<usize> {
+        let Site { catalog, epoch, .. } = &state.sites[from];
+        let (id, to, departure) = catalog.departure.clone()?;
+        let epochs = Epochs { from: *epoch, to: catalog.partners[to].epoch };
+        let (term, ask) = (catalog.term()?, departure.ask(catalog.standing.as_ref()));
+        let letter = Letter { id, from, to, epochs, term, ask };
+        if !state.letters.contains(&letter) {
+            state.letters.push(letter.clone());
+        }
+        state.letters.iter().position(|it| *it == letter)
+    }
+
+    fn deliver(&self, state: &mut State, place: usize) -> Option<Arrival> {
+        let Letter { id, from, to, mut epochs, term, ask } = state.letters[place].clone();
+        let Site { catalog, epoch, .. } = &mut state.sites[to];
+        match self.without {
+            Without::SendersEpoch => epochs.from = catalog.partners[from].epoch,
+            Without::ReceiversEpoch => epochs.to = *epoch,
+            _ => {}
+        }
+        (catalog.paired[from] && catalog.partners[from].admits(*epoch, epochs)).then_some(())?;
+        let record = catalog.arrivals[from].filter(|it| it.0 == id).map(|it| it.1);
+        (record.is_some() || ask != Ask::Offer || catalog.role() == Role::Away).then_some(())?;
+        let mut standing = catalog.standing.clone().unwrap_or(Standing::heard_of(term.clone()));
+        let arrival = Arrival::answer(record, &ask, &mut standing, catalog.fencing.is_none());
+        catalog.arrivals[from] = Some((id, arrival));
+        if record != Some(arrival) && arrival != Arrival::Refused {
+            (catalog.standing, catalog.holds) = (Some(standing), true);
+        }
+        self.learn(state, to, &term);
+        let (answer, source) = (state.sites[to].catalog.term(), &mut state.sites[from]);
+        if matches!(source.catalog.departure, Some((open, _, Departure::Given(_))) if open == id)
+            && ask != Ask::Offer
+        {
+            source.answer = Some((arrival, answer.unwrap_or(term)));
+        }
+        Some(arrival)
+    }
+
+    fn reply(&self, state: &State, at: usize) -> Reply {
+        let Site { catalog, epoch, unreported, .. } = &state.sites[at];
+        let mut trace = catalog.trace.clone();
+        trace.rivals.retain(|_, _| self.without != Without::Rivals);
+        let is_partner = |&it: &usize| {
+            catalog.paired[it]
+                || (catalog.forgotten[it] && self.without != Without::ForgottenPairings)
+        };
+        let role = match (catalog.role(), self.without) {
+            (Role::Moving, Without::WaitingForMoves) => Role::Away,
+            (Role::Fencing, Without::WaitingForFences) => Role::Away,
+            (role, _) => role,
+        };
+        let partners = SITES.into_iter().filter(is_partner).map(name).collect();
+        let mut reply = Reply::new(*epoch, role, catalog.term(), &trace, partners);
+        reply.is_blank &= self.without != Without::BlankSitesPartners;
+        if unreported.is_some() && self.without != Without::WaitingForNodes {
+            reply.recovery = Recovery::Waiting;
+        }
+        reply
+    }
+
+    fn new_round(&self, state: &State, at: usize) -> Census {
+        let replies = [(name(at), self.reply(state, at))].into();
+        let epochs = state.sites[at].catalog.epochs.clone();
+        Census { me: name(at), replies, epochs, gone: BTreeSet::new() }
+    }
+
+    fn begin(&self, state: &mut State, at: usize, claim: Option<Claim>) -> Option<()> {
+        let (round, site) = (self.new_round(state, at), &mut state.sites[at]);
+        let trace = site.catalog.trace.clone();
+        let asking = Asking { claim, first: None, round, trace, is_forced_since: false };
+        site.asking.replace(Box::new(asking)).is_none().then_some(())
+    }
+
+    fn ask(&self, state: &mut State, at: usize, other: usize) -> Option<()> {
+        let mut asking = state.sites[at].asking.take()?;
+        (!asking.round.replies.contains_key(&name(other))).then_some(())?;
+        self.reach(state, at, other)?;
+        let told = match &asking.claim {
+            None => state.sites[at].catalog.forced.clone(),
+            Some(claim) => state.sites[at].catalog.term().filter(|_| *claim == Claim::Restored),
+        };
+        if asking.first.is_some() {
+            let site = &mut state.sites[other];
+            if !matches!(self.without, Without::Voiding | Without::NamingClaimants) {
+                site.catalog.trace.note_claim(&name(at));
+            }
+            // A count would make the search endless, so the census that it would void ends now.
+            site.catalog.trace.claims = 0;
+            site.asking.take_if(|_| self.without != Without::Voiding);
+        } else if let Some(term) = told {
+            self.tell(state, at, other, &term)?;
+        }
+        let reply = self.reply(state, other);
+        let is_trusted = self.without == Without::RestoredSitesPartners;
+        let partners = if is_trusted { BTreeSet::new() } else { reply.partners.clone() };
+        asking.round.hear(name(other), Reply { partners, ..reply });
+        state.sites[at].asking = Some(asking);
+        Some(())
+    }
+
+    fn judge(&self, state: &mut State, at: usize) -> Option<()> {
+        let mut asking = state.sites[at].asking.take()?;
+        let (fresh, catalog) = (self.new_round(state, at), &mut state.sites[at].catalog);
+        if fresh.replies[&name(at)] != asking.round.replies[&name(at)]
+            || catalog.trace != asking.trace
+        {
+            return Some(());
+        }
+        let mut census = asking.round.clone();
+        if self.without == Without::WaitingForPartners {
+            census.gone = SITES.map(name).into();
+        }
+        let latest = match asking.claim.as_ref().map(|claim| census.judge(claim)) {
+            Some(Ok(Verdict::Take(latest))) => Some(latest),
+            Some(Ok(Verdict::GiveWay(term))) => {
+                catalog.give_way(&term);
+                (catalog.claim, catalog.epochs) = Default::default();
+                return Some(());
+            }
+            None if census.require_fenced(catalog.forced.as_ref()?).is_ok() => None,
+            _ => return Some(()),
+        };
+        if asking.first.is_none() && self.without != Without::SecondRound {
+            asking.first = Some(std::mem::replace(&mut asking.round, fresh));
+            state.sites[at].asking = Some(asking);
+            return Some(());
+        }
+        if asking.first.is_some_and(|first| first != asking.round) {
+            return Some(());
+        }
+        let promoted = catalog.forced.take_if(|_| latest.is_none());
+        latest.iter().for_each(|latest| catalog.raise_term(at, latest));
+        promoted.iter().for_each(|term| _ = state.forced.remove(term));
+        let mut writers =
+            SITES.iter().filter(|it| **it != at).flat_map(|it| state.sites[*it].writes());
+        let has_missed = writers.any(|term| promoted.as_ref().is_none_or(|it| term < *it));
+        state.has_missed_a_writer |= has_missed && !asking.is_forced_since && !self.is_chain;
+        state.owed.take_if(|owed| *owed == at);
+        state.has_ended_well = self.is_through(state);
+        Some(())
+    }
+
+    fn restore(&self, state: &mut State, at: usize) {
+        // A source that still awaits its answer has a later state than the backup, and takes it back.
+        let is_calm =
+            state.sites.iter().all(|it| it.epoch == Epoch::default() && !it.catalog.is_moving());
+        let site = &mut state.sites[at];
+        let mut catalog = site.backup.take().map_or_else(|| self.first_catalog(at), |it| *it);
+        let is_owed = site.catalog.role() == Role::Home && catalog.is_live();
+        state.owed = (is_owed && is_calm && state.forced.is_empty()).then_some(at);
+        if catalog.role() == Role::Home {
+            let others = SITES.into_iter().filter(|it| *it != at);
+            catalog.epochs = others.map(|it| (name(it), catalog.partners[it].epoch)).collect();
+            catalog.claim = Some(Claim::Restored);
+        }
+        catalog.fencing = None;
+        if self.without != Without::SeveringOwnMoves {
+            SITES.into_iter().for_each(|partner| catalog.sever(partner));
+        }
+        let known = |it: usize| {
+            let Catalog { paired, forgotten, .. } = &site.catalog;
+            paired[it] || forgotten[it] || site.unreported.is_some_and(|seen| seen[it])
+        };
+        let (unreported, old_hosts) = (Some(SITES.map(known)), site.writes());
+        let epoch = Epoch(site.epoch.0 + 1);
+        *site = Site { catalog, epoch, unreported, old_hosts, ..Site::default() };
+    }
+
+    fn run(&self, state: &mut State, id: usize) -> Option<()> {
+        match self.commands[id] {
+            Move(from, to) => {
+                self.reach(state, from, to)?;
+                let source = &mut state.sites[from].catalog;
+                (source.role() == Role::Home && !source.is_moving()).then_some(())?;
+                source.departure = Some((id, to, Departure::Holding));
+                let offer = self.post(state, from)?;
+                (self.deliver(state, offer)? == Arrival::Expected).then_some(())?;
+            }
+            Tell(from, to) => self.tell(state, from, to, &state.sites[from].catalog.term()?)?,
+            Pair(one, other) => {
+                self.reach(&mut state.clone(), one, other).is_none().then_some(())?;
+                state.sites[one].catalog.paired[other] = true;
+                state.sites[other].catalog.paired[one] = true;
+            }
+            command @ (Delete(at) | Forget(at)) => {
+                let catalog = &mut state.sites[at].catalog;
+                (catalog.holds && !catalog.is_moving() && catalog.fencing.is_none())
+                    .then_some(())?;
+                let is_kept =
+                    |it: &Term| command == Delete(at) || it.promotions > 0 || it.moves > 1;
+                catalog.standing = catalog.term().filter(is_kept).map(Standing::heard_of);
+                (catalog.holds, catalog.claim) = (false, None);
+            }
+            BackUp(at) => {
+                let is_due =
+                    |(id, it): (usize, _)| it == &Restore(at) && state.given & (1 << id) == 0;
+                self.commands.iter().enumerate().any(is_due).then_some(())?;
+                state.sites[at].backup = Some(Box::new(state.sites[at].catalog.clone()));
+            }
+            Restore(at) => self.restore(state, at),
+            Promote(at) => {
+                let catalog = &state.sites[at].catalog;
+                (catalog.holds && catalog.role() == Role::Away).then_some(())?;
+                self.begin(state, at, Some(Claim::Operator))?;
+            }
+            Force(at) => {
+                let Site { catalog, answer, asking, .. } = &mut state.sites[at];
+                let may = !matches!(catalog.role(), Role::Home | Role::Fencing);
+                (catalog.holds && may).then_some(())?;
+                let expected = catalog.arrivals.iter_mut().flatten();
+                expected
+                    .filter(|it| it.1 == Arrival::Expected)
+                    .for_each(|it| it.1 = Arrival::Refused);
+                catalog.raise_term(at, &catalog.term()?);
+                (catalog.departure, catalog.forced, *answer, *asking) =
+                    (None, catalog.term(), None, None);
+                state.forced.extend(catalog.term());
+                state.owed = None;
+                let all = state.sites.iter_mut().flat_map(|site| &mut site.asking);
+                all.for_each(|asking| asking.is_forced_since = true);
+            }
+        }
+        state.given |= 1 << id;
+        Some(())
+    }
+
+    fn act(&self, state: &mut State, action: Action) -> Option<()> {
+        match action {
+            Action::Run(id) => self.run(state, id)?,
+            Action::Give(at) => {
+                let catalog = &mut state.sites[at].catalog;
+                (catalog.role() != Role::Restored).then_some(())?;
+                let (_, to, departure) = catalog.departure.as_mut()?;
+                if !departure.give(catalog.standing.as_mut()?, &name(*to)) && departure.keep() {
+                    catalog.departure = None;
+                }
+                self.post(state, at);
+            }
+            Action::Deliver(place) => _ = self.deliver(state, place)?,
+            Action::Refuse(at, from) => {
+                let (_, arrival) = state.sites[at].catalog.arrivals[from].as_mut()?;
+                (*arrival == Arrival::Expected).then(|| *arrival = Arrival::Refused)?;
+            }
+            Action::Hear(at) => {
+                let (arrival, term) = state.sites[at].answer.take()?;
+                self.learn(state, at, &term);
+                let Catalog { departure, standing, .. } = &mut state.sites[at].catalog;
+                _ = departure.take()?.2.hear(arrival, standing.as_mut(), &name(at));
+            }
+            Action::Meet(at, other) => self.meet(state, at, other),
+            Action::Report(at) => {
+                let site = &mut state.sites[at];
+                (site.catalog.forgotten, site.old_hosts) = (site.unreported.take()?, None);
+            }
+            Action::Fence(at) => drop(state.sites[at].catalog.fencing.take()?),
+            Action::Begin(at) => {
+                let Catalog { claim, forced, .. } = &state.sites[at].catalog;
+                (claim.is_some() || forced.is_some()).then_some(())?;
+                self.begin(state, at, claim.clone())?;
+            }
+            Action::Ask(at, other) => self.ask(state, at, other)?,
+            Action::Judge(at) => self.judge(state, at)?,
+        }
+        Some(())
+    }
+
+    fn is_through(&self, state: &State) -> bool {
+        state.given.count_ones() as usize == self.commands.len()
+    }
+
+    fn try_to(&self, state: &mut State, actions: impl IntoIterator<Item = Action>) {
+        for action in actions {
+            if self.is_possible(state, action)
+                && let Some(next) = self.next_state(state, action)
+            {
+                *state = next;
+            }
+        }
+    }
+
+    fn settles(&self, state: &State) -> bool {
+        let census = |at: usize| {
+            let round =
+                [Action::Ask(at, (at + 1) % 3), Action::Ask(at, (at + 2) % 3), Action::Judge(at)];
+            round.into_iter().chain(round)
+        };
+        let is_idle = |site: &Site| {
+            let Catalog { claim, forced, fencing, .. } = &site.catalog;
+            let has_job = claim.is_some() || forced.is_some() || fencing.is_some();
+            !has_job && !site.catalog.is_moving()
+        };
+        let state = &mut state.clone();
+        links().for_each(|(at, other)| state.sites[at].catalog.paired[other] = true);
+        self.try_to(state, SITES.map(Action::Report));
+        for _ in 0..4 {
+            for (from, to) in links() {
+                let term = state.sites[from].catalog.term();
+                term.and_then(|term| self.tell(state, from, to, &term));
+            }
+            for at in SITES {
+                self.try_to(state, [Action::Give(at)]);
+                self.post(state, at).and_then(|letter| self.deliver(state, letter));
+                self.try_to(state, SITES.map(|from| Action::Refuse(at, from)));
+                self.try_to(state, [Action::Hear(at), Action::Fence(at), Action::Begin(at)]);
+                self.try_to(state, census(at));
+            }
+            if state.sites.iter().all(is_idle) {
+                let Some(at) = state.sites.iter().position(|site| site.catalog.holds) else {
+                    return true;
+                };
+                if state.sites.iter().all(|site| site.writes().is_none()) {
+                    self.begin(state, at, Some(Claim::Operator));
+                    self.try_to(state, census(at));
+                }
+                return state.sites.iter().flat_map(Site::writes).count() == 1;
+            }
+        }
+        false
+    }
+
+    /// Saves copying the state for most actions that would do nothing.
+    fn is_possible(&self, state: &State, action: Action) -> bool {
+        let (site, catalog) = (|at: usize| &state.sites[at], |at: usize| &state.sites[at].catalog);
+        match action {
+            Action::Run(id) => state.given & (1 << id) == 0,
+            Action::Give(at) => catalog(at).departure.is_some(),
+            Action::Deliver(_) => true,
+            Action::Refuse(at, from) => {
+                matches!(catalog(at).arrivals[from], Some((_, Arrival::Expected)))
+            }
+            Action::Hear(at) => site(at).answer.is_some(),
+            // Any call meets both ways. One site meeting alone matters only to a move's letters.
+            Action::Meet(at, other) => {
+                let Partner { own, epoch, .. } = catalog(at).partners[other];
+                let is_between =
+                    |it: &Letter| [(at, other), (other, at)].contains(&(it.from, it.to));
+                (own, epoch) != (site(at).epoch, site(other).epoch)
+                    && state.letters.iter().any(is_between)
+            }
+            Action::Report(at) => site(at).unreported.is_some(),
+            Action::Fence(at) => catalog(at).fencing.is_some(),
+            Action::Begin(at) => {
+                site(at).asking.is_none()
+                    && (catalog(at).claim.is_some() || catalog(at).forced.is_some())
+            }
+            Action::Ask(at, _) | Action::Judge(at) => site(at).asking.is_some(),
+        }
+    }
+}
+
+impl Model for Search {
     type State = State;
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let founded = Standing::founded(&name(EAST));
-        let sites = [founded.clone(), Standing::heard_of(founded.term)].map(Records::new);
-        vec![State {
-            sites,
-            moves: 0,
-            late: None,
-            ended: None,
-            sent: Default::default(),
-            north: None,
-            backup: None,
-            restores: 0,
-            is_owed: false,
-        }]
+        let sites = SITES.map(|at| Site { catalog: self.first_catalog(at), ..Site::default() });
+        vec![State { sites, ..State::default() }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
-        actions.extend([Action::HearLate, Action::RepeatNotice, Action::MoveOn]);
-        if state.restores > 0 && !matches!(self, Self::TrustRestoredMoves | Self::RefusePruned) {
-            let late = |id| [Action::LateOffer(id), Action::LateTake(id)];
-            actions.extend((0..state.moves).flat_map(late));
-        }
-        for site in [EAST, WEST] {
-            actions.push(Action::Begin(site));
-            for id in 0..state.moves {
-                actions
-                    .extend([Action::Give, Action::Refuse, Action::Prune].map(|to| to(site, id)));
-                let talk = |is_answered| Action::Talk { from: site, id, is_answered };
-                actions.extend([true, false].map(talk));
-            }
-        }
+        use Action::*;
+        actions.extend((0..self.commands.len()).map(Run));
+        actions.extend((0..state.letters.len()).map(Deliver));
+        actions
+            .extend([Give, Hear, Report, Fence, Begin, Judge].iter().flat_map(|at| SITES.map(at)));
+        actions.extend(links().flat_map(|(at, other)| [Refuse, Meet, Ask].map(|it| it(at, other))));
+        actions.retain(|action| self.is_possible(state, *action));
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = before.clone();
-        let is_open =
-            |one: &Option<Departure>| matches!(one, Some(Departure::Holding | Departure::Given(_)));
-        match action {
-            Action::Begin(site) => {
-                let records = &mut state.sites[site];
-                let is_free = records.writes() && !records.departures.iter().any(is_open);
-                (is_free && before.restores == 0).then_some(())?;
-                *records.departures.get_mut(state.moves)? = Some(Departure::Holding);
-                state.sent[state.moves][0] = (site == WEST).then(|| records.standing.term.clone());
-                state.moves += 1;
-            }
-            Action::Give(site, id) => {
-                let is_expected = before.sites[1 - site].arrivals[id] == Some(Arrival::Expected);
-                (is_expected && before.sites[site].writes()).then_some(())?;
-                let Records { standing, departures, .. } = &mut state.sites[site];
-                departures[id].as_mut()?.give(standing, &name(1 - site)).then_some(())?;
-                state.is_owed = false;
-                if site == WEST {
-                    state.ended = Some(before.sites[WEST].standing.term.clone());
-                    state.sent[id][1] = Some(state.sites[WEST].standing.term.clone());
-                }
-            }
-            Action::Refuse(site, id) => {
-                let arrival = state.sites[site].arrivals[id].as_mut();
-                *arrival.filter(|arrival| **arrival == Arrival::Expected)? = Arrival::Refused;
-            }
-            Action::Talk { from, id, is_answered } => {
-                is_open(&before.sites[from].departures[id]).then_some(())?;
-                self.talk(&mut state, from, id, is_answered)?;
-            }
-            Action::HearLate => {
-                let answer = state.late.take()?;
-                self.hear(&mut state, WEST, answer)?;
-            }
-            Action::LateOffer(id) => {
-                let (term, west) = (before.sent[id][0].as_ref()?, &before.sites[WEST]);
-                let is_held = is_open(&west.departures[id]) && west.standing.term == *term;
-                if is_held || *self == Self::TrustLateOffers {
-                    self.receive(&mut state, WEST, id, Ask::Offer, term);
-                } else if *self == Self::HeedLateOffers {
-                    self.learn(&mut state, EAST, term);
-                } else {
-                    self.read_repeatable(&mut state, EAST, term);
-                }
-            }
-            Action::LateTake(id) => {
-                let term = before.sent[id][1].as_ref()?;
-                self.receive(&mut state, WEST, id, Ask::Take(term.clone()), term);
-            }
-            Action::Prune(site, id) => {
-                let has_parted = before.sites[1 - site].departures[id].is_some()
-                    && !is_open(&before.sites[1 - site].departures[id]);
-                state.sites[site].arrivals[id].take_if(|_| has_parted)?;
-                state.sites[site].pruned[id] = true;
-            }
-            Action::MoveOn => {
-                let east = &mut state.sites[EAST];
-                (before.restores == 0 && !east.departures.iter().any(is_open)).then_some(())?;
-                Departure::Holding
-                    .give(&mut east.standing, &Name::new("north").ok()?)
-                    .then_some(())?;
-                state.north = Some(east.standing.term.clone());
-            }
-            Action::BackUp => drop(state.backup.get_or_insert(before.sites[EAST].clone())),
-            Action::Restore => {
-                let backup = state.backup.clone().filter(|_| before.restores < 2)?;
-                let [east, west] = &before.sites;
-                let is_home = east.standing.live && !west.standing.live && !west.is_giving();
-                (state.restores, state.is_owed) =
-                    (state.restores + 1, is_home && backup.standing.live && before.north.is_none());
-                let is_unconfirmed = backup.standing.live;
-                let is_trusted = matches!(self, Self::TrustRestoredMoves | Self::RefusePruned);
-                let restored = [!is_unconfirmed && !is_trusted; MOVES_MAX];
-                state.sites[EAST] = Records { is_unconfirmed, restored, ..backup };
-            }
-            Action::Confirm => {
-                self.trade_terms(&mut state, EAST);
-                before.north.iter().for_each(|term| self.learn(&mut state, EAST, term));
-                let may = !state.sites[WEST].is_giving() || *self == Self::IgnoreUnsettledMoves;
-                let east = &mut state.sites[EAST];
-                if may && std::mem::take(&mut east.is_unconfirmed) {
-                    east.standing.promote_above(&name(EAST), 100 * before.restores);
-                }
-            }
-            Action::RepeatNotice => self.read_repeatable(&mut state, EAST, before.ended.as_ref()?),
-            Action::Notice => self.trade_terms(&mut state, EAST),
-        }
-        (state != *before).then_some(state)
+        self.act(&mut state, action).map(|()| state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_WRITER, |_, state: &State| {
-                !state.sites.iter().all(Records::writes)
+                state.sites.iter().flat_map(Site::writes).count() <= 1 + state.forced.len()
             }),
-            Property::always(STAYS_AWAY, |_, state: &State| {
-                state.north.is_none() || !state.sites[EAST].writes()
-            }),
-            Property::always(NOT_TAKEN_BACK, |_, state: &State| {
-                state.north.is_none() || !state.sites[WEST].writes()
-            }),
+            Property::always(SURE, |_, state: &State| !state.has_missed_a_writer),
             Property::always(COMES_BACK, |_, state: &State| {
-                !state.is_owed || state.sites[EAST].standing.live
+                state.owed.is_none_or(|at| state.sites[at].catalog.is_live())
             }),
-            Property::sometimes("a flock that had been away is confirmed", |_, state: &State| {
-                let was_taken = state.sites[WEST].departures.contains(&Some(Departure::Taken));
-                was_taken && state.restores == 2 && state.sites[EAST].writes()
+            Property::always(SETTLES, |search: &Self, state: &State| {
+                let is_asking = state.sites.iter().any(|site| site.asking.is_some());
+                is_asking || !search.is_through(state) || search.settles(state)
             }),
+            Property::sometimes(CLAIMS, |_, state: &State| state.has_ended_well),
         ]
     }
 }
 
-#[test]
-fn a_restore_leaves_one_writer() {
-    let checker = Break::Nothing.checker().spawn_bfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+const fn paired(holders: &'static [usize], commands: &'static [Command]) -> Search {
+    Search { is_chain: false, holders, commands, without: Without::Nothing }
 }
 
-/// As release 0.6.0 does. With no late letters, only a third site can then become a second writer.
-#[test]
-fn so_does_one_that_trusts_its_moves() {
-    let checker = Break::TrustRestoredMoves.checker().spawn_bfs().join();
-    checker.assert_no_discovery(ONE_WRITER);
-    checker.assert_no_discovery(COMES_BACK);
-    checker.assert_any_discovery(STAYS_AWAY);
+const fn chain(holders: &'static [usize], commands: &'static [Command]) -> Search {
+    Search { is_chain: true, ..paired(holders, commands) }
 }
 
-#[test]
-fn each_guard_is_needed() {
-    for (broken, property) in [
-        (Break::RefusePruned, ONE_WRITER),
-        (Break::IgnoreUnsettledMoves, ONE_WRITER),
-        (Break::RefuseUnasked, NOT_TAKEN_BACK),
-        (Break::TrustLateOffers, ONE_WRITER),
-        (Break::TrustLateOffers, STAYS_AWAY),
-        (Break::HeedLateOffers, COMES_BACK),
-        (Break::HeedOwnTerms, COMES_BACK),
-        (Break::LearnUntakenTerms, COMES_BACK),
-        (Break::HeedRepeatedLetters, COMES_BACK),
-    ] {
-        let found = HasDiscoveries::AnyOf([property].into());
-        broken.checker().finish_when(found).spawn_bfs().join().assert_any_discovery(property);
+impl Search {
+    /// Also checks that each of these guards is needed for the property beside it.
+    fn holds(self, guards: &[(Without, &'static str)]) {
+        let checker = self.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        println!("{} states", checker.unique_state_count());
+        for property in [ONE_WRITER, SURE, COMES_BACK, SETTLES] {
+            assert_eq!(
+                checker.discovery(property).map(|path| path.into_actions()),
+                None,
+                "{property}"
+            );
+        }
+        checker.assert_properties();
+        for &(without, property) in guards {
+            let found = HasDiscoveries::AnyOf([property].into());
+            let checker = Self { without, ..self }.checker().finish_when(found).spawn_bfs().join();
+            assert!(checker.discovery(property).is_some(), "{without:?} is not needed");
+        }
     }
+}
+
+#[test]
+fn both_sites_of_a_move_are_restored() {
+    paired(&[A], &[Move(A, B), BackUp(A), BackUp(B), Restore(A), Restore(B)]).holds(&[
+        (Without::SendersEpoch, ONE_WRITER),
+        (Without::ReceiversEpoch, ONE_WRITER),
+        (Without::WaitingForNodes, ONE_WRITER),
+    ]);
+}
+
+#[test]
+fn both_are_restored_after_the_flock_has_moved_on() {
+    paired(&[A], &[Move(A, B), Move(B, C), BackUp(B), Restore(A), Restore(B)]).holds(&[
+        (Without::SeveringPartnersMoves, ONE_WRITER),
+        (Without::WaitingForMoves, ONE_WRITER),
+        (Without::SecondRound, ONE_WRITER),
+    ]);
+}
+
+#[test]
+fn a_source_is_restored_into_an_earlier_move() {
+    paired(&[A], &[Move(A, B), Move(A, C), Tell(A, C), BackUp(A), Restore(A)])
+        .holds(&[(Without::SeveringOwnMoves, ONE_WRITER)]);
+}
+
+#[test]
+fn two_sites_of_a_chain_are_restored() {
+    chain(&[A], &[Move(A, B), Move(B, C), Delete(B), Restore(A), Restore(B), Pair(A, C)])
+        .holds(&[(Without::RestoredSitesPartners, ONE_WRITER)]);
+}
+
+#[test]
+fn the_backup_lacks_a_pairing() {
+    chain(&[A], &[Pair(A, C), Move(A, C), Restore(A), Restore(A), Pair(A, C)])
+        .holds(&[(Without::ForgottenPairings, ONE_WRITER)]);
+}
+
+#[test]
+fn a_flock_goes_round_and_its_home_is_restored() {
+    paired(&[A], &[Move(A, B), Move(B, C), Move(C, A), Delete(C), Restore(A)])
+        .holds(&[(Without::WaitingForPartners, COMES_BACK)]);
+}
+
+#[test]
+fn a_flock_fails_over_and_moves_back_and_its_home_is_restored() {
+    paired(&[A, B], &[Force(B), Move(B, A), Restore(A)])
+        .holds(&[(Without::PassingNewsOver, COMES_BACK)]);
+}
+
+#[test]
+fn the_old_home_is_restored_during_a_promotion() {
+    paired(&[A, B], &[Force(B), Move(A, C), Restore(A)])
+        .holds(&[(Without::WaitingForFences, ONE_WRITER)]);
+}
+
+#[test]
+fn a_site_that_a_promotion_has_told_is_restored_and_handed_the_flock() {
+    paired(&[A, B], &[Force(B), Move(A, C), Restore(C)]).holds(&[(Without::SecondRound, SURE)]);
+}
+
+#[test]
+fn the_promoted_site_is_restored_too() {
+    paired(&[A, B], &[Force(B), BackUp(B), Restore(A), Restore(B)]).holds(&[]);
+}
+
+#[test]
+fn a_flock_is_promoted_away_and_back_and_restored() {
+    paired(&[A, B], &[Force(B), Force(A), Restore(A)]).holds(&[]);
+}
+
+#[test]
+fn the_ends_of_a_chain_are_promoted() {
+    chain(&[B, A, C], &[Force(A), Force(C), Pair(A, C)]).holds(&[]);
+    chain(&[B, A], &[Force(A), Move(B, C), Delete(B), Pair(A, C)])
+        .holds(&[(Without::Rivals, ONE_WRITER)]);
+}
+
+#[test]
+fn a_former_home_has_forgotten_the_flock() {
+    chain(&[B, A], &[Move(B, C), Forget(B), Promote(A), Force(A), Pair(A, C)])
+        .holds(&[(Without::BlankSitesPartners, ONE_WRITER)]);
+}
+
+#[test]
+fn two_operators_promote_a_flock_that_has_no_home() {
+    const COMMANDS: &[Command] = &[Delete(B), Promote(A), Promote(C), Restore(B)];
+    paired(&[B, A, C], COMMANDS).holds(&[(Without::Voiding, ONE_WRITER)]);
+    chain(&[B, A, C], COMMANDS).holds(&[(Without::NamingClaimants, ONE_WRITER)]);
 }

@@ -50,14 +50,14 @@ impl Restore {
     }
 }
 
-/// Make a complete copy the live flock, when its home site is lost
+/// Make a complete copy the live flock, when its home site is lost or no longer has it
 #[derive(clap::Args)]
 pub struct Promote {
     /// By default, the newest complete snapshot
     #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
     target: Target,
-    /// Accept that the home site may still be running the flock until it hears of this
-    #[arg(long, required = true)]
+    /// Accept that the home site may still be running the flock until it hears of this. Without it, the other sites must first say that the flock has no home
+    #[arg(long)]
     force: bool,
 }
 

@@ -8,7 +8,6 @@ use format::Name;
 use site::Hold;
 
 use super::health::{describe_silence, partner};
-use super::promote::PartnersTold;
 use crate::handover::{Arrival, Departure};
 use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
@@ -26,8 +25,6 @@ const ARRIVED: &str = "it has all arrived, and only its source can say how it en
 /// For a promotion's job, `cancelled` would say that the promotion was taken back.
 const GIVEN_UP: &str = "the job was given up before every site had been told, but the promotion \
     stands: the flock's earlier home is still fenced when it next copies or moves the flock here";
-const LEFT_TO_PARTNERS: &str = "the job was given up before every site had answered, but the promotion \
-    stands: the paired sites know of it, and go on trying to tell the others";
 
 impl Flocks {
     /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
@@ -115,11 +112,6 @@ impl Flocks {
                 },
                 (None, Task::Announce(_)) if has_ended_here(&tx, &job, &self.name).await? => {
                     job.finish(&tx, None, Outcome::Failed(Error::Conflict(GIVEN_UP.into())));
-                    return Ok(None);
-                }
-                (None, Task::Announce(_)) if tx.get::<PartnersTold>(id).await?.is_some() => {
-                    let failure = Error::Conflict(LEFT_TO_PARTNERS.into());
-                    job.finish(&tx, None, Outcome::Failed(failure));
                     return Ok(None);
                 }
                 (None, Task::Fence | Task::Announce(_) | Task::Confirm) => {

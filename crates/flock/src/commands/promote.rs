@@ -1,52 +1,41 @@
 //! `promote`, and the fencing of the site that was home before.
 
-use catalog::{Record, Txn};
+use catalog::Txn;
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
-use serde::{Deserialize, Serialize};
-use site::{Damage, Reprieve};
+use site::Damage;
 
 use super::unfolded::Unfoldable;
+use crate::census::{Claim, Role, Trace, Verdict};
 use crate::flocks::{Once, optional_name};
-use crate::handover::{Ask, Standing, Term};
+use crate::handover::{Standing, Term};
+use crate::inquiry::{self, Finding, Inquiry, update_trace};
 use crate::protect::deletion;
-use crate::protect::notice::relay;
 use crate::records::{
     Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
 };
 use crate::runner::{Runner, interrupt};
-use crate::transfer::wire::{Answer, Body, Letter};
+use crate::transfer::wire::{Body, Letter};
 use crate::transfer::{incoming, outgoing};
-use crate::{
-    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, recover,
-    retraction, vms,
-};
-
-/// Keyed by a promotion's job that has told every paired site. Those pass the term on without it.
-#[derive(Serialize, Deserialize)]
-pub struct PartnersTold {}
-
-impl Record for PartnersTold {
-    const TABLE: &str = "job_partners_told";
-}
+use crate::{Description, Error, Flocks, PromoteRequest, Restored, Result, retraction, vms};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
+    /// Without `force`, they must first all say that it has no home.
     pub async fn promote(
         &self,
         project: &Name,
         flock: &Name,
         request: PromoteRequest,
     ) -> Result<Restored> {
-        if !request.force {
-            return Err(Error::Invalid(
-                "the flock's home site may still be running it; make sure that site is lost, then add --force".into(),
-            ));
-        }
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once =
             Once::new("promote", key, &request, request.request_id.as_ref())?.despite_quota();
+        let homeless = &match request.force {
+            true => None,
+            false => Box::pin(self.require_homeless(key, &once)).await?,
+        };
         let unfoldable = &match self.catalog().get::<Flock>(&key.path()).await? {
             Some(flock) if flock.live().is_err() && flock.arriving().is_none() => {
                 self.fold_stranded(key).await?
@@ -55,11 +44,16 @@ impl Flocks {
         };
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
+            let latest = match homeless {
+                Some(finding) => finding.verdict(&tx, key, &flock.lineage).await?.term().clone(),
+                None if request.force => flock.standing.term.clone(),
+                None => {
+                    return Err(Error::Unavailable("the request's receipt has just expired".into()));
+                }
+            };
             // A flock that was still arriving when its source was lost has no other way forward.
             if flock.own_disks().is_ok() && flock.arriving().is_none() {
-                return Err(Error::Conflict(format!(
-                    "{key} already lives at this site; `restore` it instead"
-                )));
+                return Err(lives_here(key));
             }
             let name = match name {
                 Some(name) => Some(name.clone()),
@@ -96,15 +90,13 @@ impl Flocks {
             let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
             flock.set_disks(&tx, &description, None).await?;
             flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
-            let away = recover::said_to_be_away(&tx, &flock).await?;
-            let before = away.unwrap_or(flock.standing.term.clone());
-            let job = self.raise_term(&tx, &mut flock, Some(&name)).await?;
-            retraction::allow(&tx, &flock, before, job);
+            let job = self.raise_term(&tx, &mut flock, &latest, Some(&name)).await?;
+            retraction::allow(&tx, &flock, latest, job);
             // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
             Flock { snapshots: Vec::new(), ..flock.clone() }.save(&tx);
             Box::pin(self.enforce_quota(&tx)).await?;
             flock.save(&tx);
-            aside.iter().for_each(|aside| aside.save(&tx));
+            aside.iter().for_each(|aside| aside.save_aside(&tx));
             Ok(Restored {
                 flock: key.to_string(),
                 snapshot: name.to_string(),
@@ -114,6 +106,28 @@ impl Flocks {
             })
         })
         .await
+    }
+
+    /// Returns nothing for a request that has been answered before.
+    async fn require_homeless(&self, key: &Key, once: &Once) -> Result<Option<Finding<Verdict>>> {
+        if !self.rehearse(once, |_| async { Ok(()) }).await? {
+            return Ok(None);
+        }
+        let flock = self.flock(key).await?;
+        let cause = match inquiry::role(&flock) {
+            Role::Away => {
+                let inquiry = Inquiry { flocks: self, key, lineage: &flock.lineage };
+                match inquiry.judge(&Claim::Operator).await {
+                    Ok(finding) => return Ok(Some(finding)),
+                    Err(cause) => cause.to_string(),
+                }
+            }
+            Role::Home if flock.arriving().is_none() => return Err(lives_here(key)),
+            _ => format!("a job is bringing {key} here, or settling where it lives; see `job ls`"),
+        };
+        Err(Error::Conflict(format!(
+            "{cause}. Add --force to take the flock even though another site may be running it"
+        )))
     }
 
     /// Stops a flock that is running on data that has not all arrived, and makes its disks a flock
@@ -142,124 +156,76 @@ impl Flocks {
         Ok(Some(aside))
     }
 
-    /// Makes this site the flock's home, and returns a job to tell the others. The caller saves the flock.
-    /// With no `snapshot`, the paired sites have confirmed that it was the home already.
+    /// Makes this site the flock's home under a term above `latest`, and returns a job to tell the
+    /// others. `snapshot` is the one that an operator has promoted. The caller saves the flock.
     pub(crate) async fn raise_term(
         &self,
         tx: &Txn,
         flock: &mut Flock,
+        latest: &Term,
         snapshot: Option<&Name>,
     ) -> Result<String> {
-        if let Some(term) = recover::said_to_be_away(tx, flock).await? {
-            flock.standing = Standing::heard_of(term);
-        } else if let Some(term) = recover::hearsay(tx, flock).await? {
-            flock.standing.term = term;
-        }
-        flock.unconfirmed &= snapshot.is_some();
-        let was = sure_standing(flock);
-        flock.standing.promote_above(&self.name, tx.next_number(0).await?);
-        relay::update(tx, &flock.lineage, |it| it.promote(was, &flock.standing.term)).await?;
+        let heard = tx.get::<Trace>(&flock.lineage).await?.unwrap_or_default().promotions();
+        let was = std::mem::replace(&mut flock.standing, Standing::heard_of(latest.clone()));
+        flock.standing.promote_above(&self.name, tx.next_number(heard).await?);
         flock.unconfirmed = false;
-        let job = Job::new(&self.name, flock, Task::Announce(flock.standing.term.clone()));
+        let term = flock.standing.term.clone();
+        update_trace(tx, &flock.lineage, |trace| trace.note_terms(Some(&was.term), &term)).await?;
+        let job = Job::new(&self.name, flock, Task::Announce(term));
         Schedule::take_over(tx, flock).await?;
         Ok(self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None))
     }
 
-    /// As [`Self::learn`]. A letter may be repeated for long under the term that it was first due in,
-    /// and a restored flock may have been away under that term and come back. So unless it is being
-    /// sent the flock or told of a promotion, a restored site goes by the answers to its own letters.
-    pub(crate) async fn learn_from(&self, letter: &Letter) -> Result<Option<Flock>> {
-        let Letter { flock: key, lineage, term, body, .. } = letter;
-        let must_heed = match body {
-            // It is heeded once its sender has said that it still holds the flock.
-            Body::Job(job) if job.is_move && job.ask == Ask::Offer => false,
-            Body::Job(job) => matches!(job.ask, Ask::Offer | Ask::Take(_)),
-            // Its sender takes the answer to mean that this site has given way.
-            Body::Notice => term.is_promotion(),
-            _ => false,
-        };
-        self.take_in(key, lineage, term, must_heed.then_some(&letter.from)).await
-    }
-
-    /// Takes in a term from another site, and returns the flock if this site has it. If the term
-    /// ends this site's tenure, the same transaction starts a job that fences the disks.
+    /// Takes in a term that came with a letter or its answer, and returns the flock if this site has it.
     pub(crate) async fn learn(
         &self,
         key: &Key,
         lineage: &str,
         term: &Term,
     ) -> Result<Option<Flock>> {
-        self.take_in(key, lineage, term, Some(&term.home)).await
-    }
-
-    /// As [`Self::learn`], on the word of site `teller`. A flock from a backup only notes
-    /// [hearsay](Standing::is_hearsay), and passes over a term with no teller.
-    pub(crate) async fn take_in(
-        &self,
-        key: &Key,
-        lineage: &str,
-        term: &Term,
-        teller: Option<&Name>,
-    ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
-            let mut away = None;
-            if let Some(held) = flock.as_ref().filter(|it| it.unconfirmed && it.standing.live) {
-                let Some(teller) = teller.filter(|_| held.standing.term < *term) else {
-                    return Ok(flock);
-                };
-                if self.put_off(&tx, held, term, teller).await? {
-                    return Ok(flock);
+            match &mut flock {
+                Some(flock) if inquiry::role(flock) == Role::Restored => {
+                    update_trace(&tx, lineage, |trace| trace.note_passed_over(term)).await?
                 }
-                away = recover::said_to_be_away(&tx, held).await?.filter(|away| away > term);
-            }
-            let term = away.as_ref().unwrap_or(term);
-            let is_news = |flock: &&mut Flock| flock.standing.term < *term;
-            if let Some(flock) = flock.as_mut().filter(is_news)
-                && (!flock.standing.is_untaken(term, &self.name) || Reprieve::holds(&tx).await?)
-            {
-                let was = Some(sure_standing(flock));
-                if flock.standing.learn(term) {
-                    let mut job = Job::new(&self.name, flock, Task::Fence);
-                    job.seize(flock);
-                    self.enqueue(&tx, &job, None);
+                _ if term.is_hand_over_to(&self.name) => {}
+                Some(flock) if flock.standing.term != *term => {
+                    let is_news = flock.standing.term < *term;
+                    self.give_way(&tx, flock, term).await?;
+                    if is_news {
+                        flock.save(&tx);
+                    }
                 }
-                flock.save(&tx);
-                relay::pass_on(&tx, &self.name, key, lineage, term, was).await?;
-            }
-            if flock.is_none()
-                && term.must_be_remembered()
-                && let was = tx.get(lineage).await?.map(|Remnant(term)| Standing::heard_of(term))
-                && was.as_ref().is_none_or(|was| was.term < *term)
-            {
-                tx.put(lineage, &Remnant(term.clone()));
-                relay::pass_on(&tx, &self.name, key, lineage, term, was).await?;
+                None if term.must_be_remembered() => {
+                    tx.put(lineage, &Remnant(latest_term(&tx, lineage, term).await?))
+                }
+                _ => {}
             }
             Ok(flock)
         })
         .await
     }
 
-    /// Returns false if a flock that awaits confirmation must give way to this later term now.
-    async fn put_off(&self, tx: &Txn, flock: &Flock, term: &Term, teller: &Name) -> Result<bool> {
-        let Flock { key, lineage, standing, .. } = flock;
-        // A link node of release 0.6.0 would confirm the flock whatever had been noted.
-        if !standing.is_hearsay(term, teller) {
-            return Ok(standing.is_own_past(term));
+    /// Keeps the later of the flock's term and this one. If that ends this site's tenure, a job fences
+    /// the disks. The caller saves the flock.
+    pub(crate) async fn give_way(&self, tx: &Txn, flock: &mut Flock, term: &Term) -> Result<()> {
+        let was = Some(&flock.standing.term);
+        update_trace(tx, &flock.lineage, |trace| trace.note_terms(was, term)).await?;
+        if flock.standing.learn(term) {
+            let mut job = Job::new(&self.name, flock, Task::Fence);
+            job.seize(flock);
+            self.enqueue(tx, &job, None);
         }
-        let latest = recover::hearsay(tx, flock).await?;
-        if standing.is_later_hearsay(term, latest.as_ref()) {
-            tx.put(lineage, &Remnant(term.clone()));
-            let was = Standing::heard_of(latest.unwrap_or(standing.term.clone()));
-            relay::pass_on(tx, &self.name, key, lineage, term, Some(was)).await?;
-        }
-        Ok(true)
+        Ok(())
     }
 }
 
-/// A flock from a backup may have moved away since.
-fn sure_standing(flock: &Flock) -> Standing {
-    Standing { live: flock.standing.live && !flock.unconfirmed, ..flock.standing.clone() }
+/// For a term of a flock that this site does not hold. The caller stores the one that this returns.
+pub async fn latest_term(tx: &Txn, lineage: &str, term: &Term) -> Result<Term> {
+    let was = tx.get(lineage).await?.map(|Remnant(term)| term);
+    update_trace(tx, lineage, |trace| trace.note_terms(was.as_ref(), term)).await?;
+    Ok(was.into_iter().fold(term.clone(), Ord::max))
 }
 
 /// Ends a move to or from this site, unless it has handed the flock over from here.
@@ -278,6 +244,10 @@ async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
     Ok(names.rfind(|name| !damage.snapshots.contains(name)).cloned())
 }
 
+fn lives_here(key: &Key) -> Error {
+    Error::Conflict(format!("{key} already lives at this site; `restore` it instead"))
+}
+
 fn no_copy(key: &Key) -> Error {
     Error::Conflict(format!(
         "this site has no complete copy of {key}; `show` lists its snapshots, so name one of those"
@@ -294,70 +264,36 @@ async fn save_present(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<(Label
     contents(tx, flock, name).await
 }
 
-/// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and
-/// returns their answers.
-pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Answer>> {
-    tell_all_but(runner, job, term, None).await
-}
-
-async fn tell_all_but(
-    runner: &Runner,
-    job: &Job,
-    term: &Term,
-    but: Option<Name>,
-) -> Result<Vec<Answer>> {
-    let flocks = &runner.flocks;
+/// Trades terms and schedules with every paired site.
+pub async fn tell_all(flocks: &Flocks, job: &Job, term: &Term) -> Result<()> {
     let plan = flocks.plan(&job.flock, &job.lineage).await?;
     let letter =
-        &Letter { plan, ..Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice) };
-    let tell = |site: Name| async move {
-        let answer = letter.send(flocks, &site).await?;
-        match answer.fencing {
-            true => {
-                Err(Error::Unavailable(format!("site {site} is still saving its later writes")))
-            }
-            false => Ok(answer),
-        }
-    };
-    let (paired, forgotten) = flocks.catalog().snapshot2::<PairedSite, ForgottenSite>().await?;
-    let sites = paired.iter().map(|(_, site)| site.name.clone());
-    let sites = Vec::from_iter(sites.filter(|site| Some(site) != but.as_ref()));
-    let told = join_all(sites.into_iter().map(tell)).await;
-    let answers = told.into_iter().collect::<Result<Vec<_>>>()?;
-    match forgotten.iter().find(|(name, _)| paired.iter().all(|(other, _)| other != name)) {
-        None => Ok(answers),
-        Some((site, _)) => Err(Error::Unavailable(format!(
-            "this site was paired with {site}, which the restored backup does not know and which may \
-             have the flock; `site pair` them again, or `promote` the flock if {site} is gone"
-        ))),
-    }
+        Letter { plan, ..Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice) };
+    let paired = flocks.catalog().list::<PairedSite>("").await?;
+    let telling = Vec::from_iter(paired.iter().map(|(_, site)| letter.send(flocks, &site.name)));
+    join_all(telling).await.into_iter().try_for_each(|told| told.map(drop))
 }
 
 pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
-    let read = |tx: Txn, job: Job| async move {
-        Ok(match job.find_flock(&tx).await? {
-            Some(flock) => Some(flock.standing.term),
-            None => tx.get::<Remnant>(&job.lineage).await?.map(|last| last.0),
-        })
+    let (flocks, key, lineage) = (&runner.flocks, &job.flock, &*job.lineage);
+    // The term of a confirmation that has been undone would fence the site that it had left out.
+    let is_undone = |tx: Txn, job: Job| async move {
+        Ok(job.find_flock(&tx).await?.is_some_and(|flock| flock.standing.term < *term))
     };
-    // A later home knows of this term, and after a restore would take it for news.
-    let later = runner.update(read).await?.filter(|present| present > term);
-    tell_all_but(runner, job, term, later.clone().map(|term| term.home)).await?;
-    if let Some(site) = Box::pin(relay::canvass(&runner.flocks, job, term, later)).await? {
-        let note = |tx: Txn, job: Job| async move {
-            if tx.get::<PartnersTold>(&job.id).await?.is_none() {
-                tx.put(&job.id, &PartnersTold {});
-            }
-            Ok(())
-        };
-        runner.update(note).await?;
-        return Err(Error::Unavailable(format!(
-            "a paired site has yet to tell site {site}, or to hear that it has given way; upgrade that \
-             site if it runs 0.6.0, and if it is lost for good, cancel this job"
-        )));
+    let mut fenced = None;
+    if !runner.update(is_undone).await? {
+        let told = tell_all(flocks, job, term).await;
+        // Otherwise a census has just found no home to fence.
+        if job.snapshot.is_some() {
+            fenced = Some(Inquiry { flocks, key, lineage }.require_fenced(term).await?);
+        }
+        told?;
     }
+    let fenced = &fenced;
     let finish = |tx: Txn, mut job: Job| async move {
-        relay::update(&tx, &job.lineage, |it| it.settle(term)).await?;
+        if let Some(finding) = fenced {
+            finding.settle(&tx, key, lineage).await?;
+        }
         job.finish(&tx, None, Outcome::Done);
         Ok(())
     };
@@ -407,43 +343,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_restored_flock_is_fenced_by_an_answer_and_not_by_a_repeated_letter() {
+    async fn a_restored_flock_is_fenced_by_no_letter_but_a_promotion_here_outranks_them() {
         let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
-        let away = Term { promotions: 0, moves: 1, home: name("east") };
-        for body in [Body::Recheck { id: "the move back".into() }, Body::Notice] {
-            let letter = Letter::new(&west.flocks, &key, &lineage, &away, body);
-            assert!(west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
+        for (promotions, moves) in [(0, 1), (7, 0), (7, 2)] {
+            let away = Term { promotions, moves, home: name("yonder") };
+            let shop = west.flocks.learn(&key, &lineage, &away).await.unwrap().unwrap();
+            assert_eq!(inquiry::role(&shop), Role::Restored);
         }
-        assert!(!west.flocks.learn(&key, &lineage, &away).await.unwrap().unwrap().standing.live);
-    }
-
-    #[tokio::test]
-    async fn a_restored_flock_gives_way_to_a_promotion_that_it_is_told_of() {
-        let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
-        let promoted = Term { promotions: 1, moves: 0, home: name("east") };
-        let letter = Letter::new(&west.flocks, &key, &lineage, &promoted, Body::Notice);
-        let letter = Letter { from: name("east"), ..letter };
-        assert!(!west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
-    }
-
-    #[tokio::test]
-    async fn only_a_later_hand_over_to_here_outweighs_a_third_sites_news() {
-        let term = |promotions, moves, home| Term { promotions, moves, home: name(home) };
-        let away = term(1, 0, "north");
-        for (own, is_back) in
-            [(term(1, 1, "west"), true), (term(0, 2, "west"), false), (term(2, 0, "west"), false)]
-        {
-            for told in [[&away, &own], [&own, &away]] {
-                let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
-                for term in told {
-                    west.flocks.take_in(&key, &lineage, term, Some(&name("east"))).await.unwrap();
-                }
-                let shop = &west.shop().await;
-                assert!(shop.standing.live && shop.unconfirmed);
-                let read = |tx| async move { recover::said_to_be_away(&tx, shop).await };
-                assert_eq!(west.flocks.transact(read).await.unwrap().is_none(), is_back);
-            }
-        }
+        west.promote().await;
+        assert_eq!(west.shop().await.standing.term.promotions, 8);
     }
 
     #[tokio::test]

@@ -10,10 +10,10 @@ use crate::commands::lease::Lease;
 use crate::commands::unfolded::is_stranded;
 use crate::flocks::{Once, optional_name};
 use crate::protect::{deletion, notice};
-use crate::records::{Entry, Flock, Key, Schedule};
+use crate::records::{Entry, Flock, Key, Remnant, Schedule};
 use crate::retention::Keep;
 use crate::transfer::incoming;
-use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, recover, retraction};
+use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, retraction};
 
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -56,15 +56,11 @@ impl Flocks {
                     flock.require_idle()?;
                 }
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
-                if let Some(term) = recover::said_to_be_away(&tx, &flock).await? {
-                    _ = flock.standing.learn(&term);
-                }
                 flock.remove_disks(&tx).await?;
                 Lease::end_all(&tx, key).await?;
             }
-            let holders =
-                BTreeSet::from_iter(flock.snapshots.iter().flat_map(|it| it.shared.clone()));
-            let may_be_elsewhere = flock.deleted_order.is_some() || !holders.is_empty();
+            let may_be_elsewhere = flock.deleted_order.is_some()
+                || flock.snapshots.iter().any(|it| !it.shared.is_empty());
             let before = flock.clone();
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
@@ -78,7 +74,8 @@ impl Flocks {
             if ends_at_home && flock.standing.live {
                 deletion::announce(&tx, &before, copies).await?;
                 if may_be_elsewhere {
-                    notice::relay::note_end(&tx, &flock, holders).await?;
+                    // It shows a census that the flock went no further.
+                    tx.put(&flock.lineage, &Remnant(flock.standing.term.clone()));
                 }
             }
             flock.save(&tx);

@@ -3,8 +3,6 @@
 //!
 //! A notice is recorded with the change, outlives the flock, and is sent until it is answered.
 
-pub mod relay;
-
 use std::collections::BTreeSet;
 use std::time::Duration;
 

@@ -260,12 +260,12 @@ async fn a_schedule_that_is_set_only_after_a_restore_spares_the_earlier_snapshot
 }
 
 #[tokio::test]
-async fn only_a_restored_site_believes_a_hand_over_that_it_has_no_record_of_taking() {
+async fn no_site_believes_a_hand_over_that_it_has_no_record_of_taking() {
     let (west, shop) = (West::start().await, flock("shop"));
     west.put_copy(term(0, "east"), &[shop.label(None, "snap")]).await;
     let given = Term { moves: 1, ..term(0, "west") };
     let learn = async || west.flocks.learn(&shop.key, &shop.lineage, &given).await.unwrap();
     assert_eq!(learn().await.unwrap().standing.term, term(0, "east"));
     west.flocks.catalog().put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
-    assert_eq!(learn().await.unwrap().standing, Standing::heard_of(given.clone()));
+    assert_eq!(learn().await.unwrap().standing, Standing::heard_of(term(0, "east")));
 }

@@ -91,8 +91,8 @@ impl Record for Flock {
     const TABLE: &str = "flock";
 }
 
-/// The latest term of a flock that this site does not hold, and that was promoted or has moved on.
-/// Keyed by its lineage. For a flock from a backup, it is the latest [hearsay](crate::recover::hearsay).
+/// The latest term of a flock that this site does not hold, and that another may ask about. Keyed by
+/// its lineage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Remnant(pub Term);
@@ -312,7 +312,7 @@ impl Flock {
         if self.disks.is_none() && self.snapshots.is_empty() && self.moving.is_none() {
             tx.delete::<Self>(&self.key.path());
             tx.delete::<Schedule>(&self.key.path());
-            if self.standing.term.must_be_remembered() || self.standing.has_moved_on() {
+            if self.standing.term.must_be_remembered() || self.standing.term.moves > 0 {
                 tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
             }
         } else {
@@ -339,7 +339,7 @@ impl Flock {
         if self.unconfirmed && self.standing.live {
             return Err(Error::Conflict(format!(
                 "this site's catalog was restored from a backup, and {} may have moved away since; \
-                 wait until the paired sites have been reached, or `promote` it if they are lost",
+                 `job ls` says what its `confirm` job waits for",
                 self.key
             )));
         }
@@ -348,7 +348,7 @@ impl Flock {
                 Some(job) => format!("{} is being handed over between sites; wait for job {job}", self.key),
                 None => format!(
                     "{} lives at site {}, and this site holds only its snapshots; \
-                     use it there, start a clone with `launch --as`, or `promote` it if that site is lost",
+                     use it there, start a clone with `launch --as`, or `promote` it if that site is lost or no longer has it",
                     self.key, self.standing.term.home
                 ),
             })

@@ -11,12 +11,11 @@ use super::incoming::abandon;
 use super::wire::{JobLetter, Letter, Report, Want};
 use super::{live, recheck, word};
 use crate::commands::launch::choose_mode;
+use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
-use crate::protect::notice::relay;
 use crate::protect::scheduler;
 use crate::records::{
-    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
-    is_scheduled,
+    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
@@ -149,13 +148,7 @@ async fn apply(
     let mut flock = match existing.filter(|_| !is_foreign) {
         Some(flock) => flock,
         None => {
-            let known = tx.get::<Remnant>(&letter.lineage).await?.map(|known| known.0);
-            if known.as_ref() < Some(&letter.term) {
-                let was = known.clone().map(Standing::heard_of);
-                relay::pass_on(tx, &flocks.name, &letter.flock, &letter.lineage, &letter.term, was)
-                    .await?;
-            }
-            let term = known.into_iter().fold(letter.term.clone(), Ord::max);
+            let term = latest_term(tx, &letter.lineage, &letter.term).await?;
             Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(term))
         }
     };

@@ -18,7 +18,6 @@ impl West {
             epochs: None,
             plan: None,
             holds: None,
-            route: None,
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,

@@ -26,7 +26,7 @@ use crate::records::{
     Step,
 };
 use crate::runner::Runner;
-use crate::{Description, Error, Result, When, memory, relief, vms};
+use crate::{Description, Error, Result, When, memory, relief, take_back, vms};
 
 /// How long a cut is tried again for a snapshot that the job cannot do without.
 const CUT_PATIENCE: Duration = Duration::from_secs(20);
@@ -50,6 +50,9 @@ pub async fn step(runner: &Runner, whole: &Job, job: &Outgoing) -> Result<()> {
     if let Some(why) = whole.severed.as_ref().filter(|_| !is_winding_up) {
         if whole.outcome.is_none() {
             let end = |tx: Txn, job: Sent| async move {
+                if *why != Severed::Unpaired {
+                    take_back::begin(&runner.flocks, &tx, &job).await?;
+                }
                 abandon(&tx, &job.id, Outcome::Unknown(why.clone())).await.map(drop)
             };
             return runner.update(end).await;

@@ -18,7 +18,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate, live, recheck, room, word};
-use crate::canvass::Testimony;
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
@@ -62,9 +61,6 @@ pub struct Letter {
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
-    /// For a [`Body::Notice`] that asks for a [`Testimony`]: the sites that it has yet to be forwarded to.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub route: Option<Vec<Name>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -153,16 +149,8 @@ impl Want {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
-    /// `None` if the site does not have the flock, and knows of no third site that does.
+    /// `None` if the site does not have the flock.
     pub term: Option<Term>,
-    /// For [`Body::Notice`], from a site that no longer has the flock and last knew it to live at the sender.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub senders_term: Option<Term>,
-    /// The site is no longer home, but has not finished fencing its disks.
-    pub fencing: bool,
-    /// The flock's move whose hand-over the site has yet to settle.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub moving: Option<String>,
     pub error: Option<Error>,
     pub report: Option<Report>,
     pub estimate: Option<Estimated>,
@@ -181,12 +169,6 @@ pub struct Answer {
     /// The site has a later term, which it will tell only in answer to a new [`Body::Notice`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_notice: bool,
-    /// From the site at the end of a letter's [route](Letter::route).
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub testimony: Option<Box<Testimony>>,
-    /// From any other on it: the answer of the next.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub forwarded: Option<Box<Answer>>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -223,15 +205,12 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
-            route: None,
         }
     }
 
     /// A letter that has no say in where the flock lives.
     pub fn with_no_term(flocks: &Flocks, flock: &Key, lineage: &str, body: Body) -> Self {
-        // No name sorts earlier, so this is news to no site.
-        let home = Name::new("0").expect("a valid name");
-        Self::new(flocks, flock, lineage, &Term { promotions: 0, moves: 0, home }, body)
+        Self::new(flocks, flock, lineage, &Term::none(), body)
     }
 
     /// Sends the letter once, and takes in the term that its answer carries.
@@ -253,35 +232,30 @@ impl Letter {
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Admit(_) => ADMIT_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
-            Body::Notice => CALL_TIMEOUT * self.route.iter().flatten().count() as u32,
-            Body::Recheck { .. } | Body::Outcome { .. } | Body::Measure(_) => Duration::ZERO,
+            Body::Notice | Body::Recheck { .. } | Body::Outcome { .. } | Body::Measure(_) => {
+                Duration::ZERO
+            }
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
-        let deliver = async |epochs| flocks.ask(to, &Post(epochs, bytes.clone()), timeout).await;
-        let mut reply = None;
-        let epochs = match self.body {
-            Body::Job(_) => self.epochs,
-            _ => flocks.transact(|tx| async move { partner::address(&tx, to).await }).await?,
+        let post = |epochs| Post(epochs, bytes.clone());
+        let reply = match (&self.body, self.epochs) {
+            (Body::Job(_), Some(epochs)) => flocks.ask(to, &post(epochs), timeout).await?,
+            (Body::Job(_), None) => None,
+            _ => Some(partner::call(flocks, to, post, timeout).await?),
         };
-        if let Some(epochs) = epochs {
-            reply = deliver(epochs).await?;
-        }
-        if reply.is_none() {
-            let epochs = Box::pin(partner::meet(flocks, to)).await?;
-            // The meeting may have severed a job, which must then say no more.
-            if !matches!(self.body, Body::Job(_)) {
-                reply = deliver(epochs).await?;
-            }
-        }
-        let mut answer: Answer = decode(&reply.ok_or_else(|| partner::other_epoch(to))?)?;
+        let Some(reply) = reply else {
+            // The meeting may sever the job, whose letter must then not be sent again.
+            return Box::pin(partner::meet(flocks, to)).await.and(Err(partner::other_epoch(to)));
+        };
+        let mut answer: Answer = decode(&reply)?;
         // That site may be unable to dial this one.
         if answer.awaits_notice && self.body != Body::Notice {
             let notice = Self::new(flocks, &self.flock, &self.lineage, &self.term, Body::Notice);
             Box::pin(notice.post(flocks, to)).await?;
         }
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
-            flocks.take_in(&self.flock, &self.lineage, term, Some(to)).await?;
+            flocks.learn(&self.flock, &self.lineage, term).await?;
         }
         if let (Some(term), Some(plan)) = (&answer.term, &answer.plan) {
             flocks.adopt(&self.flock, &self.lineage, term, plan).await?;
@@ -307,6 +281,7 @@ pub fn not_paired(site: &Name) -> Error {
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     partner::serve(flocks, wan);
+    crate::inquiry::serve(flocks, wan);
     wan.handle_with(flocks, open);
 }
 
@@ -332,9 +307,6 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
 }
 
 async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
-    if let Some([next, rest @ ..]) = letter.route.as_deref() {
-        return Box::pin(notice::relay::forward(flocks, letter, next, rest)).await;
-    }
     let mut answer = Answer::default();
     let handled = match &letter.body {
         Body::Notice => notice::hear(flocks, letter).await.map(|plan| answer.plan = plan),
@@ -364,8 +336,7 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
-    if let Some(flock) = flocks.learn_from(letter).await? {
-        answer.fencing = flock.disks.is_some() && !flock.standing.live;
+    if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
         // Such a letter may have been waiting here since before the link was lost.
         if matches!(letter.body, Body::Job(_))
@@ -377,13 +348,7 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         }
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
-        (answer.term, answer.moving) = (stand_in.or(Some(term.clone())), flock.moving.clone());
-        if flock.unconfirmed && letter.body == Body::Notice {
-            notice::relay::add_hearsay(&mut answer, flocks, &flock).await?;
-        }
-    }
-    if letter.body == Body::Notice {
-        notice::relay::add_to(&mut answer, flocks, letter).await?;
+        answer.term = stand_in.or(Some(term.clone()));
     }
     Ok(answer)
 }

@@ -1,0 +1,292 @@
+//! Asking the other sites where a flock lives: the rules alone, with no I/O and no clock.
+//!
+//! A site that was not handed a flock becomes its home in one of two ways. `promote --force` takes it
+//! first, and its job is done once a census shows that every earlier home has given way. Any other
+//! [`Claim`] needs a census that shows no home at all.
+//!
+//! Sites answer at different times, so a flock could move behind the questions. A census therefore
+//! counts only if a second round gets the same replies, which shows that all were true at one instant.
+//! From then on only another claim can make a home. The second round [voids](Trace::note_claim) the
+//! census of each site that it reaches, so of two claims at most one goes through.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::Epoch;
+use format::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::handover::Term;
+
+/// What a site remembers of a flock besides its latest term. It outlasts the flock.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Trace {
+    /// Sites that may write under another term than that, each with its [`Term::promotions`].
+    pub rivals: BTreeMap<Name, u64>,
+    /// The site knew nothing of the flock when it heard of a promotion.
+    pub was_blank: bool,
+    /// How many second rounds have reached this site.
+    pub claims: u64,
+}
+
+impl Trace {
+    /// For a site that knew of the term `was`, and keeps only the later of that and `term`. If that
+    /// comes of a promotion, the other's home may never have given the flock up.
+    pub fn note_terms(&mut self, was: Option<&Term>, term: &Term) {
+        match was {
+            None => self.was_blank |= term.promotions > 0,
+            Some(was)
+                if was != term
+                    && *was.min(term) != Term::none()
+                    && was.max(term).promotions > 0 =>
+            {
+                self.note_rival(was.min(term))
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// For a term that a [restored](Role::Restored) home hears outside its census. It may be long out of
+    /// date, and so decides nothing. But a new promotion voids the census, which would overrule it.
+    pub fn note_passed_over(&mut self, term: &Term) {
+        if term.promotions > 0 {
+            self.note_rival(term);
+        }
+    }
+
+    /// The most promotions that the site has heard of in terms which it did not keep.
+    pub fn promotions(&self) -> u64 {
+        self.rivals.values().copied().max().unwrap_or(0)
+    }
+
+    fn note_rival(&mut self, term: &Term) {
+        let promotions = self.rivals.entry(term.home.clone()).or_default();
+        *promotions = term.promotions.max(*promotions);
+    }
+
+    /// For the second round of a census by `site`. A census is void once its own site's trace changes.
+    pub fn note_claim(&mut self, site: &Name) {
+        self.rivals.entry(site.clone()).or_default();
+        self.claims += 1;
+    }
+}
+
+/// What a site has to do with a flock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// It has at most a copy.
+    Away,
+    Home,
+    /// It was the home in the backup that it was restored from, and has yet to ask.
+    Restored,
+    /// A hand-over, or the refusal of one, may yet make it the home.
+    Moving,
+    /// It has given way, but its disks may still confirm writes.
+    Fencing,
+}
+
+impl Role {
+    pub fn of(is_live: bool, is_restored: bool, has_disks: bool, is_moving: bool) -> Self {
+        match is_live {
+            true if is_restored => Self::Restored,
+            true => Self::Home,
+            false if has_disks => Self::Fencing,
+            false if is_moving => Self::Moving,
+            false => Self::Away,
+        }
+    }
+}
+
+/// How far a restored site's own nodes have made up for what its backup lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Recovery {
+    Done,
+    /// Hosts of the lost catalog may still write, and more partners may come to light.
+    Waiting,
+    /// No node is left that could name the sites which were paired after the backup.
+    PartnersUnknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Reply {
+    pub epoch: Epoch,
+    pub recovery: Recovery,
+    pub role: Role,
+    pub term: Option<Term>,
+    /// The [`Trace::rivals`], and in the same form the home under that term.
+    pub homes: BTreeMap<Name, u64>,
+    /// If the flock was here before any promotion, the site cannot say where it went.
+    pub is_blank: bool,
+    /// A promotion here is not done, and began before sites kept a [`Trace`].
+    pub is_untraced: bool,
+    /// Those that it is or was paired with, unless they are gone for good.
+    pub partners: BTreeSet<Name>,
+}
+
+impl Reply {
+    pub fn new(
+        epoch: Epoch,
+        role: Role,
+        term: Option<Term>,
+        trace: &Trace,
+        partners: BTreeSet<Name>,
+    ) -> Self {
+        let mut homes = trace.rivals.clone();
+        homes.extend(term.iter().map(|term| (term.home.clone(), term.promotions)));
+        let (recovery, is_blank) = (Recovery::Done, term.is_none() || trace.was_blank);
+        Self { epoch, recovery, role, term, homes, is_blank, is_untraced: false, partners }
+    }
+}
+
+/// Why a site would become a flock's home without `--force`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Claim {
+    /// It was the home in its backup.
+    Restored,
+    /// It had handed the flock over when a restore at either site severed the move.
+    Given { term: Term, was_taken: bool },
+    /// A plain `promote`.
+    Operator,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// There is no home. The new term must be above this one.
+    Take(Term),
+    /// Another site has the flock, or a better claim to it, under this term.
+    GiveWay(Term),
+}
+
+impl Verdict {
+    pub fn term(&self) -> &Term {
+        let (Self::Take(term) | Self::GiveWay(term)) = self;
+        term
+    }
+}
+
+/// Why a census settles nothing yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    Unheard(Name),
+    Recovering(Name, Recovery),
+    Has(Name, Role),
+    /// Another census is needed, and may well do.
+    Changed,
+}
+
+/// One round of replies.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Census {
+    pub me: Name,
+    /// With this site's own.
+    pub replies: BTreeMap<Name, Reply>,
+    /// The other sites' epochs when this one was last sure to be the home. A site that is still in
+    /// that one, or in its first, has forgotten nothing that matters.
+    pub epochs: BTreeMap<Name, Epoch>,
+    /// By the operator's word.
+    pub gone: BTreeSet<Name>,
+}
+
+impl Census {
+    pub fn hear(&mut self, site: Name, mut reply: Reply) {
+        // The second round adds it.
+        reply.homes.remove(&self.me);
+        self.replies.insert(site, reply);
+    }
+
+    pub fn judge(&self, claim: &Claim) -> Result<Verdict, Obstacle> {
+        let terms = || self.replies.values().flat_map(|reply| &reply.term);
+        let (own, latest) = self.own().term.as_ref().zip(terms().max()).ok_or(Obstacle::Changed)?;
+        match claim {
+            Claim::Restored => {
+                // Any one partner's news may be out of date, and another know that the flock came back.
+                self.require_heard(&self.own().partners)?;
+                let last = terms().filter(|term| !self.was_refused(term)).max().unwrap_or(own);
+                if last.home != self.me {
+                    return Ok(Verdict::GiveWay(last.clone()));
+                }
+            }
+            Claim::Given { term, was_taken } => {
+                let keeps_it = |to: &Reply| {
+                    to.term.as_ref() == Some(term) || (*was_taken && to.role == Role::Restored)
+                };
+                if latest > term || self.replies.get(&term.home).is_some_and(keeps_it) {
+                    return Ok(Verdict::GiveWay(latest.clone()));
+                }
+            }
+            // That site may have a later state than any copy, and takes the flock by itself.
+            Claim::Operator => self.require_none(&[Role::Home, Role::Restored])?,
+        }
+        self.require_all_heard()?;
+        self.require_recovered(Recovery::Waiting, |_, _| true)?;
+        self.require_recovered(Recovery::PartnersUnknown, |site, it| self.is_restored(site, it))?;
+        self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
+        Ok(Verdict::Take(latest.clone()))
+    }
+
+    /// Succeeds if no site can write under an earlier term than `promoted`, of which all have been told.
+    pub fn require_fenced(&self, promoted: &Term) -> Result<(), Obstacle> {
+        self.require_all_heard()?;
+        self.require_recovered(Recovery::Waiting, |site, _| *site != self.me)?;
+        // Also this site, whose promotion may have lost to another.
+        if let Some((site, _)) = self.replies.iter().find(|(_, it)| it.role == Role::Fencing) {
+            return Err(Obstacle::Has(site.clone(), Role::Fencing));
+        }
+        let knows = |it: &Reply| it.term.as_ref() >= Some(promoted) || it.role == Role::Restored;
+        self.others().all(|(_, reply)| knows(reply)).then_some(()).ok_or(Obstacle::Changed)
+    }
+
+    fn own(&self) -> &Reply {
+        &self.replies[&self.me]
+    }
+
+    fn others(&self) -> impl Iterator<Item = (&Name, &Reply)> {
+        self.replies.iter().filter(|(site, _)| **site != self.me)
+    }
+
+    fn is_restored(&self, site: &Name, reply: &Reply) -> bool {
+        reply.epoch != self.epochs.get(site).copied().unwrap_or_default()
+    }
+
+    /// Whether the site that `term` names would remember it, and does not.
+    fn was_refused(&self, term: &Term) -> bool {
+        self.replies.get(&term.home).is_some_and(|reply| {
+            let is_behind = reply.term.as_ref().is_some_and(|known| known < term);
+            is_behind && !self.is_restored(&term.home, reply)
+        })
+    }
+
+    /// The flock can only be at a site that some reply names as a home, or that is paired with one
+    /// which may have forgotten passing it on.
+    fn require_all_heard(&self) -> Result<(), Obstacle> {
+        let homes = || self.replies.values().flat_map(|reply| &reply.homes);
+        let is_untraced = self.replies.values().any(|reply| reply.is_untraced);
+        let may_have_forgotten = |&(site, reply): &(&Name, &Reply)| {
+            is_untraced
+                || self.is_restored(site, reply)
+                || (reply.is_blank && homes().any(|home| home == (site, &0)))
+        };
+        let further = self.others().filter(may_have_forgotten).flat_map(|(_, it)| &it.partners);
+        self.require_heard(self.own().partners.iter().chain(homes().map(|it| it.0)).chain(further))
+    }
+
+    fn require_heard<'a>(&self, sites: impl IntoIterator<Item = &'a Name>) -> Result<(), Obstacle> {
+        let is_owed =
+            |site: &&Name| !self.replies.contains_key(*site) && !self.gone.contains(*site);
+        sites.into_iter().find(is_owed).map_or(Ok(()), |site| Err(Obstacle::Unheard(site.clone())))
+    }
+
+    fn require_recovered(
+        &self,
+        state: Recovery,
+        matters: impl Fn(&Name, &Reply) -> bool,
+    ) -> Result<(), Obstacle> {
+        let found =
+            self.replies.iter().find(|(site, it)| it.recovery == state && matters(site, it));
+        found.map_or(Ok(()), |(site, _)| Err(Obstacle::Recovering(site.clone(), state)))
+    }
+
+    fn require_none(&self, roles: &[Role]) -> Result<(), Obstacle> {
+        let found = self.others().find(|(_, reply)| roles.contains(&reply.role));
+        found.map_or(Ok(()), |(site, reply)| Err(Obstacle::Has(site.clone(), reply.role)))
+    }
+}

@@ -1,0 +1,276 @@
+//! Taking a [census](crate::census), and answering another site's.
+//!
+//! A question carries no term, so it fences nobody. Only paired sites are asked: no site speaks for another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catalog::{Epoch, Record, Txn};
+use format::Name;
+use futures::future::join_all;
+use link::PairedSite;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::census::{Census, Claim, Obstacle, Recovery, Reply, Role, Trace, Verdict};
+use crate::handover::Term;
+use crate::partner::{self, Epochs};
+use crate::records::{Flock, Key, Remnant};
+use crate::unpair::GoneSite;
+use crate::{Error, Flocks, ForgottenSite, Result, recover, retraction};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// How many censuses in a row may find that something changed under them.
+const TRIES_MAX: usize = 4;
+
+/// Keyed by the flock's lineage.
+impl Record for Trace {
+    const TABLE: &str = "flock_trace";
+}
+
+/// What release 0.7.0 kept in place of a [`Trace`], under the same key.
+#[derive(Serialize, Deserialize)]
+struct Succession {
+    /// The promotions here whose jobs were not done.
+    unsettled: Vec<Term>,
+}
+
+impl Record for Succession {
+    const TABLE: &str = "flock_succession";
+}
+
+/// It gets no reply if either epoch is not the one on record there.
+#[derive(Serialize, Deserialize)]
+struct Question {
+    epochs: Epochs,
+    flock: Key,
+    lineage: String,
+    is_second: bool,
+}
+
+rpc::method!(Question, "flock.census.v1" -> Result<Option<Reply>>);
+
+pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trace)) -> Result<()> {
+    let before: Trace = tx.get(lineage).await?.unwrap_or_default();
+    let mut after = before.clone();
+    change(&mut after);
+    if after != before {
+        tx.put(lineage, &after);
+    }
+    Ok(())
+}
+
+/// All that a census reads of one site's catalog.
+#[derive(PartialEq)]
+struct View {
+    reply: Reply,
+    trace: Trace,
+    paired: BTreeSet<Name>,
+    gone: BTreeSet<Name>,
+}
+
+impl View {
+    async fn read(tx: &Txn, key: &Key, lineage: &str) -> Result<Self> {
+        let (flock, epoch, paired, forgotten, gone) = tokio::try_join!(
+            Flock::find_of(tx, key, lineage),
+            partner::own_epoch(tx),
+            sites::<PairedSite>(tx),
+            sites::<ForgottenSite>(tx),
+            sites::<GoneSite>(tx),
+        )?;
+        let (remnant, trace, succession) = tokio::try_join!(
+            tx.get::<Remnant>(lineage),
+            tx.get::<Trace>(lineage),
+            tx.get::<Succession>(lineage),
+        )?;
+        let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
+        let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));
+        let mut reply = Reply::new(epoch, role, term, &trace, &(&paired | &forgotten) - &gone);
+        reply.homes.retain(|site, _| !gone.contains(site));
+        reply.is_untraced = succession.is_some_and(|it| !it.unsettled.is_empty());
+        Ok(Self { reply, trace, paired, gone })
+    }
+}
+
+pub fn role(flock: &Flock) -> Role {
+    Role::of(flock.standing.live, flock.unconfirmed, flock.disks.is_some(), flock.moving.is_some())
+}
+
+async fn sites<R: Record>(tx: &Txn) -> Result<BTreeSet<Name>> {
+    Ok(tx.list::<R>("").await?.iter().map(|(site, _)| Name::new(site)).collect::<Result<_, _>>()?)
+}
+
+/// What a census has shown. It holds only while this site's own records are as they were.
+pub struct Finding<T> {
+    verdict: T,
+    own: View,
+}
+
+impl<T> Finding<T> {
+    /// Call it in the transaction that acts on the verdict, before that changes anything.
+    pub async fn verdict(&self, tx: &Txn, key: &Key, lineage: &str) -> Result<&T> {
+        let is_current = View::read(tx, key, lineage).await? == self.own;
+        is_current.then_some(&self.verdict).ok_or_else(|| changed(key))
+    }
+}
+
+impl Finding<()> {
+    /// Records that a promotion has fenced every earlier home.
+    pub async fn settle(&self, tx: &Txn, key: &Key, lineage: &str) -> Result<()> {
+        self.verdict(tx, key, lineage).await.map(|()| tx.delete::<Succession>(lineage))
+    }
+}
+
+fn changed(key: &Key) -> Error {
+    Error::Unavailable(format!("another site is settling where {key} lives"))
+}
+
+pub struct Inquiry<'a> {
+    pub flocks: &'a Flocks,
+    pub key: &'a Key,
+    pub lineage: &'a str,
+}
+
+impl Inquiry<'_> {
+    pub async fn judge(&self, claim: &Claim) -> Result<Finding<Verdict>> {
+        let epochs = match claim {
+            Claim::Restored => recover::epochs_in_backup(self.flocks.catalog()).await?,
+            Claim::Given { .. } | Claim::Operator => BTreeMap::new(),
+        };
+        let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
+        Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await
+    }
+
+    pub async fn require_fenced(&self, promoted: &Term) -> Result<Finding<()>> {
+        Box::pin(self.take(BTreeMap::new(), |census| census.require_fenced(promoted), |()| false))
+            .await
+    }
+
+    async fn take<T>(
+        &self,
+        epochs: BTreeMap<Name, Epoch>,
+        judge: impl Fn(&Census) -> Result<T, Obstacle>,
+        needs_one_round: fn(&T) -> bool,
+    ) -> Result<Finding<T>> {
+        let Self { flocks, key, lineage } = *self;
+        for _ in 0..TRIES_MAX {
+            let own =
+                flocks.transact(|tx| async move { View::read(&tx, key, lineage).await }).await?;
+            let mut reply = own.reply.clone();
+            reply.recovery = recover::recovery(flocks.catalog(), reply.epoch).await?;
+            // A site that has forgotten nothing knows whether a former partner had the flock.
+            if reply.epoch == Epoch::default() {
+                reply.partners.clone_from(&own.paired);
+            }
+            let (me, epochs, gone) = (flocks.name.clone(), epochs.clone(), own.gone.clone());
+            let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs, gone };
+            let mut second = first.clone();
+            let silent = self.ask_all(&mut first, &own.paired, false).await;
+            let verdict = match judge(&first) {
+                Ok(verdict) => verdict,
+                Err(obstacle) => return Err(self.explain(obstacle, silent).await),
+            };
+            if !needs_one_round(&verdict) {
+                self.ask_all(&mut second, &own.paired, true).await;
+            }
+            if needs_one_round(&verdict) || second == first {
+                return Ok(Finding { verdict, own });
+            }
+        }
+        Err(changed(key))
+    }
+
+    /// Returns why each site that has not replied did not.
+    async fn ask_all(
+        &self,
+        census: &mut Census,
+        sites: &BTreeSet<Name>,
+        is_second: bool,
+    ) -> BTreeMap<Name, Error> {
+        let replies =
+            join_all(Vec::from_iter(sites.iter().map(|it| self.ask(it, is_second)))).await;
+        let mut silent = BTreeMap::new();
+        for (site, reply) in sites.iter().cloned().zip(replies) {
+            match reply {
+                Ok(reply) => census.hear(site, reply),
+                Err(error) => drop(silent.insert(site, error)),
+            }
+        }
+        silent
+    }
+
+    async fn ask(&self, site: &Name, is_second: bool) -> Result<Reply> {
+        let Self { flocks, key, lineage } = *self;
+        let question =
+            |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), is_second };
+        partner::call(flocks, site, question, TIMEOUT).await
+    }
+
+    async fn explain(&self, obstacle: Obstacle, mut silent: BTreeMap<Name, Error>) -> Error {
+        let (me, key) = (&self.flocks.name, self.key);
+        Error::Unavailable(match obstacle {
+            Obstacle::Unheard(site) => {
+                let cause = silent.remove(&site).map(|error| error.to_string()).unwrap_or(format!(
+                    "site {site} may have {key}, and is not paired with this one; `site pair {me} {site}`"
+                ));
+                format!("{cause}. If it is gone for good, `site unpair {me} {site} --force`")
+            }
+            Obstacle::Recovering(site, Recovery::PartnersUnknown) => format!(
+                "no node of site {site} is left that knows which sites it was paired with after its \
+                 backup; `site pair` any such site again, and `promote --force` {key} if it did not \
+                 move there"
+            ),
+            Obstacle::Recovering(site, _) => {
+                let own = recover::awaited_nodes(self.flocks.catalog())
+                    .await
+                    .ok()
+                    .filter(|_| site == *me);
+                format!(
+                    "too few nodes of site {site} have said which sites it was paired with after its \
+                     backup, and fenced the hosts of that time; start {}, or `node remove --force` \
+                     those that are lost",
+                    own.map_or("the rest".into(), |nodes| nodes.join(", "))
+                )
+            }
+            Obstacle::Has(site, Role::Fencing) => {
+                format!("site {site} is still saving its later writes")
+            }
+            Obstacle::Has(site, Role::Moving) => {
+                format!("site {site} has yet to settle a move of {key}")
+            }
+            Obstacle::Has(site, Role::Restored) => {
+                format!(
+                    "site {site} was restored from a backup in which {key} lives there; see its `job ls`"
+                )
+            }
+            Obstacle::Has(site, _) => format!("{key} lives at site {site}"),
+            Obstacle::Changed => return changed(key),
+        })
+    }
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, answer);
+}
+
+async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option<Reply>> {
+    let (from, Question { epochs, flock, lineage, is_second }) =
+        (&flocks.caller(&call).await?, &question);
+    // First, so that the reply names every partner that the nodes have reported.
+    let recovery = recover::recovery(flocks.catalog(), epochs.to).await?;
+    let read = |tx: Txn| async move {
+        let (is_admitted, view) =
+            tokio::try_join!(partner::admits(&tx, from, *epochs), View::read(&tx, flock, lineage))?;
+        if is_admitted && *is_second {
+            update_trace(&tx, lineage, |trace| trace.note_claim(from)).await?;
+        }
+        Ok(is_admitted.then_some(Reply { recovery, ..view.reply }))
+    };
+    let reply = flocks.transact(read).await?;
+    if let Some(Reply { term: Some(term), .. }) = &reply
+        && retraction::finalise(&flocks, lineage, term).await?.is_some()
+    {
+        return Err(changed(flock));
+    }
+    Ok(reply)
+}
