@@ -8,6 +8,7 @@ import time
 
 from partitioned_sites import ALL, get, jobs_end, put
 from sites_by_hand import main
+from verdict import until
 
 FLOCKS = [f"shop{n}" for n in range(20)]
 

@@ -33,12 +33,6 @@ impl Term {
         self.promotions > 0
     }
 
-    /// A site must not [learn](Standing::learn) such a term of its own from a letter. Then its knowing
-    /// the term shows that it took the flock.
-    pub fn is_hand_over_to(&self, site: &Name) -> bool {
-        self.home == *site && self.moves > 0
-    }
-
     pub(crate) fn moved_to(&self, home: &Name) -> Self {
         Self { promotions: self.promotions, moves: self.moves + 1, home: home.clone() }
     }
@@ -83,6 +77,12 @@ impl Standing {
     pub fn promote_above(&mut self, me: &Name, floor: u64) {
         let promotions = floor.max(self.term.promotions + 1);
         (self.term, self.live) = (Term { promotions, moves: 0, home: me.clone() }, true);
+    }
+
+    /// Whether site `me` must not [learn](Self::learn) this term from a letter, because it is of a
+    /// hand-over to here that has not been taken. A site that knows such a term has then had the flock.
+    pub fn is_untaken(&self, term: &Term, me: &Name) -> bool {
+        !self.live && term.home == *me && term.moves > 0
     }
 }
 

@@ -162,7 +162,7 @@ impl State {
             self.standings[site].get_or_insert(Standing::heard_of(term.clone()));
         }
         if let (Some(standing), Some(term)) = (&mut self.standings[site], term)
-            && !term.is_hand_over_to(&name(site))
+            && !standing.is_untaken(term, &name(site))
             && standing.learn(term)
         {
             self.seen.insert("fenced");

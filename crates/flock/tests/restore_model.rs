@@ -242,9 +242,10 @@ impl Search {
 
     fn learn(&self, state: &mut State, at: usize, term: &Term) {
         let catalog = &mut state.sites[at].catalog;
+        let standing = catalog.standing.clone().unwrap_or(Standing::heard_of(Term::none()));
         if catalog.role() == Role::Restored && self.without != Without::PassingNewsOver {
             catalog.trace.note_passed_over(term);
-        } else if !term.is_hand_over_to(&name(at)) {
+        } else if !standing.is_untaken(term, &name(at)) {
             catalog.give_way(term);
         }
     }

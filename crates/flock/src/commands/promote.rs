@@ -48,7 +48,9 @@ impl Flocks {
                 Some(finding) => finding.verdict(&tx, key, &flock.lineage).await?.term().clone(),
                 None if request.force => flock.standing.term.clone(),
                 None => {
-                    return Err(Error::Unavailable("the request's receipt has just expired".into()));
+                    return Err(Error::Unavailable(
+                        "the request's receipt has just expired".into(),
+                    ));
                 }
             };
             // A flock that was still arriving when its source was lost has no other way forward.
@@ -185,11 +187,13 @@ impl Flocks {
     ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
+            let standing =
+                flock.as_ref().map_or(Standing::heard_of(Term::none()), |it| it.standing.clone());
             match &mut flock {
                 Some(flock) if inquiry::role(flock) == Role::Restored => {
                     update_trace(&tx, lineage, |trace| trace.note_passed_over(term)).await?
                 }
-                _ if term.is_hand_over_to(&self.name) => {}
+                _ if standing.is_untaken(term, &self.name) => {}
                 Some(flock) if flock.standing.term != *term => {
                     let is_news = flock.standing.term < *term;
                     self.give_way(&tx, flock, term).await?;
