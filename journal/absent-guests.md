@@ -1,5 +1,7 @@
 # Waiting for a guest that has not dialled again
 
+This is the design of 0.7.0. [A guest is off only on proof](guest-is-off-on-proof.md) has replaced its guesses.
+
 An agent that restarts hangs up on every hypervisor, and an idle one dials again only at its guest's next request. So after
 the stop hook, an empty socket may mean that the guest is off, or that it is slow and has yet to write. Stopping too soon
 loses the guest's cache. Waiting in vain fails the `stop`. The agent errs towards the second, and goes by the first row that fits:

@@ -1,5 +1,7 @@
 # What a fence leaves of a hooked launch
 
+This is the design of 0.7.0. [A guest is off only on proof](guest-is-off-on-proof.md) has replaced its guesses.
+
 A forced move fences the disks of a host that is away. If the move comes to nothing, the agent
 [serves the launch again](bugs/wrong-guest-of-fenced-host-stays-starting.md), but cannot end another hypervisor.
 So the launch's folder stays, unless the assignment is gone, and its [tickets](who-may-dial-again.md) are sorted:

@@ -1,5 +1,7 @@
 # Who may dial again
 
+This is the design of 0.7.0. [A guest is off only on proof](guest-is-off-on-proof.md) has replaced its guesses.
+
 A socket may lead to a VM's next launch only if no hypervisor of the last one can still dial it. Up to 0.6.0 a client
 that had hung up counted as off. But a hypervisor that loses its connection hangs up too, and an idle QEMU dials again
 only at its next request, which may be hours later.

@@ -1,6 +1,6 @@
 # A second client can pass for a guest whose hypervisor is not known
 
-**Open.** Found by a model while it fixed [the same loss after a read](loss-stop-fences-absent-guest-after-a-probe.md). After an agent's restart, another
+Found by a model while it fixed [the same loss after a read](loss-stop-fences-absent-guest-after-a-probe.md). After an agent's restart, another
 client writes to the disk of a guest that has yet to dial. A plain `stop` then fences that guest after 18 s, or at once if it is from 0.6.0, and what it
 had not yet written is lost. By the code, a client that flushes, or is connected as the stop hook begins does the same.
 
@@ -8,6 +8,6 @@ It takes a hypervisor whose process the agent does not know: one behind a relay,
 
 **Cause.** The agent sees just the same when the guest itself dials through a new relay, writes and powers off.
 
-**Why it stays.** Taking no such client for the guest would leave `--force` as the only way to stop these guests after a restart. [The design](../absent-guests.md) has the other options.
+**Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-second-client-passes-for-unknown-hypervisor.py`, expected to fail.
+**Test.** `cases/loss-second-client-passes-for-unknown-hypervisor.py`.

@@ -253,7 +253,8 @@ impl Hosts {
         let began = Instant::now();
         for wave in start_order(vms).iter().rev() {
             let left = timeout.saturating_sub(began.elapsed());
-            let Err(error) = self.ask(wave, |vms| wire::ShutDown { vms, timeout: left }).await
+            let Err(error) =
+                self.ask(wave, |vms| wire::ShutDown { vms, timeout: left, is_forced: false }).await
             else {
                 continue;
             };
@@ -286,7 +287,7 @@ impl Hosts {
     }
 
     /// Asks a host that is up until it answers or the step ends, and returns whether it has heard.
-    /// The host goes on asking until `end`, since it would boot a guest that obeyed after it gave up.
+    /// The host goes on asking until `end`, which gives a slow guest the later steps' time too.
     async fn urge(
         &self,
         host: &Name,
@@ -298,7 +299,7 @@ impl Hosts {
         let asking = async {
             loop {
                 let timeout = end.saturating_duration_since(Instant::now());
-                let request = self.ask(vms, |vms| wire::ShutDown { vms, timeout });
+                let request = self.ask(vms, |vms| wire::ShutDown { vms, timeout, is_forced: true });
                 // It takes the same connection, and is answered at once.
                 let ping = async { has_heard |= self.answers(host).await };
                 match tokio::join!(request, ping).0 {

@@ -5,8 +5,10 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
-/// QEMU's programs that use a disk themselves. Its servers dial for clients that may outlive them.
-const END_USERS: [&str; 4] = ["qemu-system", "qemu-kvm", "qemu-img", "qemu-io"];
+/// Programs that use a disk themselves, as do those named `qemu-system-…`. Any other, such as one of
+/// QEMU's servers, may dial for a client that outlives it.
+const END_USERS: [&str; 7] =
+    ["qemu-kvm", "qemu-img", "qemu-io", "nbdcopy", "nbdinfo", "fio", "flockshift"];
 
 /// Names one process among all since the machine booted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +17,8 @@ pub struct Process {
     /// In clock ticks since boot.
     started: u64,
     /// It is one of [`END_USERS`], so whatever used the disk ends with it.
-    pub is_qemu: bool,
+    #[serde(rename = "is_qemu")]
+    pub is_end_user: bool,
     /// It is any of QEMU's programs, all of which take a disk for whole sectors.
     #[serde(default)]
     pub counts_sectors: bool,
@@ -32,8 +35,8 @@ impl Process {
 
     pub fn numbered(pid: i32) -> Option<Self> {
         let Stat { comm, starttime: started, .. } = stat(pid).ok()?;
-        let is_qemu = END_USERS.iter().any(|name| comm.starts_with(name));
-        Some(Self { pid, started, is_qemu, counts_sectors: comm.starts_with("qemu") })
+        let is_end_user = comm.starts_with("qemu-system") || END_USERS.contains(&comm.as_str());
+        Some(Self { pid, started, is_end_user, counts_sectors: comm.starts_with("qemu") })
     }
 
     /// Kills the group that it leads, unless it has ended.

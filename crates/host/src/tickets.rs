@@ -1,9 +1,9 @@
 //! The clients of a launch's writable socket that are not known to have finished.
 //!
 //! Each connection takes a ticket, which is kept in a file for the next agent. A client hands it in
-//! by asking to disconnect, and it is void once its QEMU has ended. Nothing else ends it: a client
-//! that hangs up may dial again, and one that has ended may have been a relay for a guest. A process
-//! that dials again for the same disk takes its ticket up again.
+//! by asking to disconnect, and it is void once an [end user](Process::is_end_user) has ended. Nothing
+//! else ends it: a client that hangs up may dial again, and one that has ended may have been a relay
+//! for a guest. A process that dials again for the same disk takes its ticket up again.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -42,8 +42,10 @@ impl Ticket {
     fn doubt(&self) -> Option<Doubt> {
         match self.holder.as_ref().map(|(process, _)| *process) {
             _ if self.is_connected => Some(Doubt::Connected),
-            // It dials again at its guest's next request.
-            Some(process) if process.is_qemu => (!process.has_ended()).then_some(Doubt::Connected),
+            // QEMU dials again at its guest's next request.
+            Some(process) if process.is_end_user => {
+                (!process.has_ended()).then_some(Doubt::Connected)
+            }
             Some(process) if !process.has_ended() => Some(Doubt::HungUp(process.pid)),
             _ => Some(Doubt::Untraceable),
         }

@@ -87,6 +87,8 @@ rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<Report>, Hos
 pub struct ShutDown {
     pub vms: Vec<VmId>,
     pub timeout: Duration,
+    /// The launches will be ended whatever comes of it, so no guest that obeys is booted again.
+    pub is_forced: bool,
 }
 
 rpc::method!(ShutDown, "host.shut_down.v1" -> Result<Vec<()>, HostError>);

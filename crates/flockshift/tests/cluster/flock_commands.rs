@@ -29,8 +29,12 @@ async fn snapshots_clones_and_restores_keep_their_own_bytes() -> Result<()> {
     run(lab, "stop east:flock1").await?;
     refused(lab, "launch east:flock1@s1 --disks-only", "--as").await?;
     let saved = field(&run(lab, "restore east:flock1@s1").await?, "saved_as");
-    assert_eq!(served(lab, "launch east:flock1@s1 --disks-only").await?, uris);
-    one.check(&uris).await?;
+    let relaunched = served(lab, "launch east:flock1@s1 --disks-only").await?;
+    one.check(&relaunched).await?;
+    for old in &uris {
+        let refusal = nbd::Client::connect(old).await.err().map(|error| error.to_string());
+        assert!(refusal.is_some_and(|it| it.contains("`show` gives the present URI")));
+    }
     check_snapshot(lab, "east", &saved, &three).await?;
     refused(lab, "restore east:nothing@s1", "no flock named nothing").await
 }

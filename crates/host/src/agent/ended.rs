@@ -120,7 +120,7 @@ impl nbd::Exports for Caller {
     /// A QEMU that is starting gives the refusal as its error. One that has lost its connection
     /// would dial for ever, and its guest hang, so at its second attempt it gets I/O errors.
     fn open(&self, _: &str) -> Result<Broken, String> {
-        let qemu = self.process.filter(|it| it.is_qemu).ok_or(REFUSAL)?;
+        let qemu = self.process.filter(|it| it.counts_sectors).ok_or(REFUSAL)?;
         let mut refused = self.refused.lock();
         if refused.contains(&qemu) {
             return Ok(Broken);

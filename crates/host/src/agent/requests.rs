@@ -44,9 +44,9 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let vms = agent.open(&ids).await?.into_iter();
         all(vms.map(|vm| async move { vm.check_shut_down().await.map(|()| vm.report()) })).await
     });
-    router.handle_with(agent, |agent, _, wire::ShutDown { vms, timeout }| async move {
+    router.handle_with(agent, |agent, _, wire::ShutDown { vms, timeout, is_forced }| async move {
         let vms = agent.open(&vms).await?.into_iter();
-        all(vms.map(|vm| async move { vm.shut_down(timeout).await })).await
+        all(vms.map(|vm| async move { vm.shut_down(timeout, is_forced).await })).await
     });
     router.handle_with(agent, |agent, _, wire::GetPower(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();

@@ -144,8 +144,9 @@ async fn hooks_run_in_order_and_a_failure_restarts_the_rest() {
     };
     let stubborn_once = "if [ \"$2\" = db ] && mkdir refused; then echo not now >&2; exit 1; fi";
     let config = Config {
-        start_hook: hook("start", ""),
-        stop_hook: hook("stop", stubborn_once),
+        start_hook: hook("start", "touch $2.on"),
+        stop_hook: hook("stop", &format!("{stubborn_once}; rm $2.on")),
+        status_hook: hook("status", "[ -e $2.on ] && echo on || echo off; exit"),
         ..Config::default()
     };
     let cluster = Cluster::start(3, config).await;

@@ -26,7 +26,12 @@ impl Vm {
         self.await_no(look, Instant::now() + GRACE).await.map_err(|doubt| self.in_use(doubt))
     }
 
-    pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+    /// If it fails, a guest that obeys all the same is booted again, unless force is to follow.
+    pub async fn shut_down(
+        self: &Arc<Self>,
+        limit: Duration,
+        is_forced: bool,
+    ) -> Result<(), HostError> {
         let limit = self.await_inherited(limit).await?;
         let shut_down = async {
             let unnoted = |error: std::io::Error| HostError::Unavailable(error.to_string());
@@ -41,7 +46,10 @@ impl Vm {
             self.hypervisor.stop_asking().await;
             self.set_put_off(was_put_off && gone.is_err() && self.dir.has(Mark::Unbegun));
             let may_obey = seen != Seen::Off && self.hypervisor.abilities().stops;
-            gone.inspect_err(|_| self.reprieve(may_obey || was_late))?;
+            if gone.is_err() && !is_forced {
+                self.reprieve(may_obey || was_late);
+            }
+            gone?;
             self.dir.set(Mark::Off, true);
             self.dir.set(Mark::Started, false);
             Ok(())
