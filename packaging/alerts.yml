@@ -11,6 +11,38 @@ groups:
           summary: No link node of {{ $labels.site }} answers, or its catalog is down.
           description: Check the link and catalog nodes. The other alerts are silent meanwhile.
 
+      - alert: FlockshiftDisksStalled
+        expr: max by (site, project, flock) (flockshift_status_flock_stalled) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Reads or writes of {{ $labels.flock }} are waiting.
+          description: "`flockshift status {{ $labels.site }}` lists what else is wrong. They go on by themselves once that is fixed."
+
+      - alert: FlockshiftFlockLostHost
+        expr: max by (site, project, flock) (flockshift_status_flock_hostless) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: The host of some VMs of {{ $labels.flock }} is down.
+          description: Start the host, or run `flockshift launch` to run them elsewhere.
+
+      - alert: FlockshiftPartnerCutOff
+        expr: max by (site, partner) (flockshift_status_partner_cut_off) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} cannot reach {{ $labels.partner }}."
+          description: Check the link, and that site's link nodes.
+
+      - alert: FlockshiftSiteDegraded
+        expr: min by (site) (flockshift_status_ok) == 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} has had a problem for an hour."
+          description: "`flockshift status {{ $labels.site }}` names it."
+
       - alert: FlockshiftDependsOnSource
         expr: max by (site, project, flock, id) (flockshift_status_job_depends_on_source) == 1
         for: 4h
@@ -38,6 +70,7 @@ groups:
         expr: >-
           max by (site, project, flock) (flockshift_status_protection_age_seconds)
           > 2 * max by (site, project, flock) (flockshift_status_protection_interval_seconds)
+          > 10 + max by (site, project, flock) (flockshift_status_protection_interval_seconds)
         for: 10m
         labels: { severity: warning }
         annotations:

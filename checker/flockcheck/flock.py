@@ -179,7 +179,7 @@ class Flock:
         while True:
             view = await self.show()
             uris = [disk["nbd_uri"] for vm in view.get("vms", []) for disk in vm["disks"]]
-            if view.get("state") == "running" and all(uris):
+            if view.get("state") in ("running", "unknown") and all(uris):
                 return Guest(self.client, view, self.site, self.timeline, job)
             if not (await self.client.answer("launch", self.at(), "--disks-only")).ok:
                 await asyncio.sleep(0.5)
@@ -196,7 +196,7 @@ class Flock:
     async def destroy(self) -> None:
         for site in (self.site, other(self.site)):
             while view := await self.show(site):
-                if view["state"] == "running":
+                if view["state"] in ("running", "unknown"):
                     await self.client.answer("stop", self.at(site), "--force")
                 await self.remove(site)
                 await asyncio.sleep(0.05)

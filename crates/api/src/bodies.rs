@@ -61,6 +61,8 @@ pub struct Status {
     pub site: String,
     #[serde(flatten)]
     pub health: site::Health,
+    #[serde(flatten)]
+    pub setbacks: flock::Setbacks,
     pub link: LinkStatus,
     pub collection: collect::Status,
     #[serde(default)]

@@ -18,7 +18,8 @@ use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
 use crate::journal::{Nodes, Unreadable, recover};
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
-use crate::{DiskError, LiveDisk, boot};
+use crate::stalls::Stalls;
+use crate::{DiskError, DiskId, LiveDisk, boot};
 
 /// Chunks that a host's prefetches read from the site at once: about 128 MiB.
 pub(crate) const PREFETCHED_CHUNKS_MAX: usize = 4096;
@@ -39,6 +40,7 @@ pub(crate) struct Shared {
     pub cache: Arc<Cache>,
     pub prefetches: Arc<Semaphore>,
     pub guesses: Semaphore,
+    pub stalls: Stalls,
     from_site: Reader,
 }
 
@@ -67,6 +69,7 @@ impl Shared {
             cache,
             prefetches: Arc::new(Semaphore::new(PREFETCHED_CHUNKS_MAX)),
             guesses: Semaphore::new(GUESSES_MAX),
+            stalls: Stalls::default(),
             from_site,
         })
     }
@@ -129,6 +132,11 @@ impl Disks {
     pub fn new(site: Site, link: Link, me: Name, cache_bytes: u64) -> Self {
         // Its reads are all tried again, so none need wait to be certain that a chunk is missing.
         Self { me, shared: Shared::new(site.presuming(), link, cache_bytes) }
+    }
+
+    /// The disks that have kept a request waiting for [`STALL_AFTER`](crate::STALL_AFTER).
+    pub fn stalled(&self) -> Vec<DiskId> {
+        self.shared.stalls.disks()
     }
 
     /// Reads a version of a disk that nobody has attached, through the cache. What the site lacks

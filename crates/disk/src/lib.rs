@@ -32,6 +32,7 @@ mod record;
 mod replace;
 mod resize;
 mod runs;
+mod stalls;
 mod strays;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -50,6 +51,7 @@ pub use record::{
 };
 pub use replace::replace_root;
 pub use resize::resize;
+pub use stalls::STALL_AFTER;
 
 /// Names a disk within a site.
 pub type DiskId = String;

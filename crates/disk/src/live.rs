@@ -234,7 +234,7 @@ impl LiveDisk {
             }
             self.disk.journal.reach(end, durability(fua)).await
         };
-        self.disk.unless_ended(write).await
+        self.disk.serve(write).await
     }
 
     /// Makes a range read as zeros and frees what it held. Serves for trim too.
@@ -244,13 +244,13 @@ impl LiveDisk {
             let end = if range.is_empty() { 0 } else { self.disk.apply(range, None).await? };
             self.disk.journal.reach(end, durability(fua)).await
         };
-        self.disk.unless_ended(zero).await
+        self.disk.serve(zero).await
     }
 
     /// Returns once every acknowledged write would survive a power cut of the whole site.
     pub async fn flush(&self) -> Result<(), DiskError> {
         let end = self.disk.state.lock().end;
-        self.disk.unless_ended(self.disk.journal.reach(end, Durability::Synced)).await
+        self.disk.serve(self.disk.journal.reach(end, Durability::Synced)).await
     }
 
     /// Says that a guest is about to boot: prefetches the profile, and records this boot.
@@ -334,6 +334,14 @@ impl Attached {
         self.ended.run_until_cancelled(work).await.unwrap_or_else(|| Err(self.lease.fenced()))
     }
 
+    /// As [`Self::unless_ended`], for a client's request.
+    async fn serve<T>(
+        &self,
+        request: impl Future<Output = Result<T, DiskError>>,
+    ) -> Result<T, DiskError> {
+        self.unless_ended(self.shared.stalls.watch(&self.lease.disk, std::pin::pin!(request))).await
+    }
+
     /// Retries a read until it succeeds. Each attempt takes a new view, because a root that a
     /// fold has replaced may be collected.
     async fn persist<T, F>(
@@ -344,7 +352,7 @@ impl Attached {
     where
         F: Future<Output = Result<T, ReadError>>,
     {
-        self.unless_ended(async {
+        self.serve(async {
             let (mut backoff, mut has_doubted) = (Backoff::default(), false);
             loop {
                 let view = {

@@ -41,6 +41,7 @@ pub struct Flocks {
     /// Since when no host has been up, while that is so.
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
     pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
+    pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
 }
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -64,6 +65,7 @@ pub fn start(
     mend::stuck::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);
     protect::stock::serve(&flocks, wan);
+    protect::lateness::serve(&flocks, router);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
@@ -150,6 +152,7 @@ impl Flocks {
             hosts,
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
+            deadlines: Arc::default(),
         }
     }
 

@@ -40,6 +40,7 @@ mod withdrawal;
 
 pub use commands::change::{Addition, Change, ChangeRequest, Changed};
 pub use commands::export::Export;
+pub use commands::health::setbacks::Setbacks;
 pub use commands::import::{Begun, Import, OpenImport};
 pub use commands::refusal::Attempt;
 pub use description::{DISK_BYTES_MAX, DISKS_PER_VM_MAX, Description, Image, VMS_MAX, Vm};

@@ -92,6 +92,8 @@ pub struct SnapshotView {
 #[serde(rename_all = "snake_case")]
 pub enum FlockState {
     Running,
+    /// It is launched, but the host of some of its VMs is down or has been removed.
+    Unknown,
     Stopped,
     /// The flock lives at another site, and this one holds only snapshots.
     Copy,

@@ -40,7 +40,7 @@ pub async fn status(client: &Client) -> anyhow::Result<api::Status> {
     Ok(client.get("/v1/status").await?)
 }
 
-fn describe(api::Status { site, health, link, imports, collection }: &api::Status) -> String {
+fn describe(api::Status { site, health, link, imports, collection, .. }: &api::Status) -> String {
     let up = health.nodes.iter().filter(|node| node.up).count();
     let [stored, free] = [health.stored_bytes, health.free_bytes].map(bytes);
     let mut lines = vec![format!("{site} is {}", word(health.state).replace('_', " "))];

@@ -22,6 +22,7 @@ mod qemu;
 mod record;
 mod spec;
 mod status;
+mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tickets;
@@ -45,6 +46,7 @@ pub use record::{
 };
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
+pub use survey::{lost_hosts, stalled_disks};
 
 /// Listens at `path`, in place of whatever an earlier process left there.
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {

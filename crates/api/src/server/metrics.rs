@@ -1,12 +1,13 @@
 //! Prometheus metrics of the site as a whole. Each node serves its own on a port of its own.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU64;
 
 use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use flock::{JobState, JobView, Protection};
+use flock::{JobState, JobView, Protection, Setbacks};
 use format::Name;
 use jiff::Timestamp;
 use prometheus_client::encoding::text::encode;
@@ -46,6 +47,7 @@ async fn site_metrics(
     let mut gauges = Gauges(Registry::with_prefix("flockshift_status"));
     gauges.health(&status.health);
     gauges.link(&status.link);
+    gauges.setbacks(&status.setbacks, &status.link);
     gauges.jobs(&jobs?.jobs);
     gauges.protection(&protected?, now);
     gauges.collection(&status.collection, &holds?, now);
@@ -76,6 +78,7 @@ impl Gauges {
 
     fn health(&mut self, health: &Health) {
         self.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
+        self.one("ok", "The site has no problem", (health.state == site::State::Ok).into());
         let at_risk = health.state == site::State::AtRisk;
         self.one("at_risk", "Some chunks may have one copy or none", at_risk.into());
         self.one("stored_bytes", "Compressed bytes of all copies", health.stored_bytes);
@@ -107,6 +110,27 @@ impl Gauges {
             })
         });
         self.each("link_bytes", "Bytes on the link since the link nodes started", rows);
+    }
+
+    fn setbacks(&mut self, setbacks: &Setbacks, link: &LinkStatus) {
+        let flocks = |paths: &BTreeSet<String>| {
+            let row = |(project, flock): (&str, &str)| {
+                (vec![("project", project.into()), ("flock", flock.into())], 1)
+            };
+            Vec::from_iter(paths.iter().filter_map(|path| path.split_once('/')).map(row))
+        };
+        let help = "A read or a write of the flock has stalled";
+        self.each("flock_stalled", help, flocks(&setbacks.stalled_flocks));
+        let help = "The host of some of the flock's VMs is down or has been removed";
+        self.each("flock_hostless", help, flocks(&setbacks.hostless_flocks));
+        self.each("protection_late", "The flock's copy is late", flocks(&setbacks.late_flocks));
+        let partners = link.paired.iter().map(|pair| {
+            (
+                vec![("partner", pair.site.clone())],
+                setbacks.cut_off_sites.contains(&pair.site).into(),
+            )
+        });
+        self.each("partner_cut_off", "No link node reaches the paired site", partners);
     }
 
     fn jobs(&mut self, jobs: &[JobView]) {
@@ -141,10 +165,7 @@ impl Gauges {
                 (labels, seconds(protection, now) as u64)
             })
         };
-        let ages = schedules(|it, now| {
-            let since = it.arrived.filter(|arrived| *arrived <= now).unwrap_or(it.since);
-            it.age_s.unwrap_or(now.duration_since(since).abs().as_secs_f64())
-        });
+        let ages = schedules(Protection::exposure_s);
         let help = "The age of the newest complete copy, or of the schedule if there is none";
         self.each("protection_age_seconds", help, ages);
         let intervals = schedules(|it, _| it.every_s);

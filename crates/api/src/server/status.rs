@@ -46,8 +46,9 @@ async fn site_status(
 
 pub async fn status(api: &Api) -> Result<Status, Problem> {
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, pairs, usage, lost_routes, collection) = tokio::join!(
+    let (health, setbacks, pairs, usage, lost_routes, collection) = tokio::join!(
         disk::journal::health(&api.site),
+        Box::pin(api.flocks.setbacks()),
         pairs,
         api.link.usage(),
         api.link.lost_routes(),
@@ -68,10 +69,19 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let mut health = health?;
     let vms = host::vm_counts(api.site.catalog()).await?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
-    api.flocks.add_problems(&mut health, &lost_routes).await?;
+    let (setbacks, problems) = setbacks?;
+    api.flocks.add_problems(&mut health, &lost_routes, &setbacks).await?;
+    health.degrade(problems);
     health.degrade(unfit_nodes(&api.site.catalog().members().borrow()));
     let imports = api.flocks.open_imports().await?;
-    Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
+    Ok(Status {
+        site: api.name.to_string(),
+        health,
+        setbacks,
+        link,
+        imports,
+        collection: collection?,
+    })
 }
 
 /// What the nodes that are running say is wrong with them.

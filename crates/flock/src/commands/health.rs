@@ -1,12 +1,15 @@
 //! What `status` says of flocks, beside what it says of nodes.
 
+pub mod setbacks;
+
 use std::collections::{BTreeSet, HashMap};
 
 use format::Name;
 use futures::future::{join_all, try_join_all};
 use site::{Damage, Health, Loss, State};
 
-use crate::records::{Flock, Job, Progress, Reached, Run, Task};
+use self::setbacks::Setbacks;
+use crate::records::{Job, Progress, Reached, Run, Task};
 use crate::transfer::dependents;
 use crate::{Flocks, Result};
 
@@ -16,6 +19,7 @@ impl Flocks {
         &self,
         health: &mut Health,
         lost_routes: &BTreeSet<(Name, Name)>,
+        setbacks: &Setbacks,
     ) -> Result<()> {
         // First, so that whatever has been looked at by now is among the damage below.
         let is_behind = crate::mend::is_behind(self).await?;
@@ -62,33 +66,13 @@ impl Flocks {
 
         self.name_disks(&mut health.problems).await?;
 
-        let (vms, jobs) = (self.vms_without_hosts().await?, self.jobs_held_up().await?);
-        let holes = self.describe_holes().await?;
-        let held_up = [holes, vms, jobs, lost_routes.iter().map(describe_route).collect()].concat();
-        if !held_up.is_empty() && health.state == State::Ok {
-            health.state = State::Degraded;
-        }
-        health.problems.extend(held_up);
+        health.degrade(self.describe_holes().await?);
+        health.degrade(self.jobs_held_up(&setbacks.cut_off_sites).await?);
+        health.degrade(lost_routes.iter().map(describe_route));
         Ok(())
     }
 
-    async fn vms_without_hosts(&self) -> Result<Vec<String>> {
-        let members = self.catalog().members_loaded().await.borrow().clone();
-        let is_removed = |host: &_| members.get(host).is_none();
-        if !host::vm_counts(self.catalog()).await?.keys().any(is_removed) {
-            return Ok(Vec::new());
-        }
-        let all = self.catalog().list::<host::Assignment>("").await?.into_iter();
-        let left = all.map(|(_, vm)| (vm.flock, vm.host)).filter(|(_, host)| is_removed(host));
-        let describe = |(flock, host)| {
-            format!(
-                "VMs of {flock} were on host {host}, which has been removed; `launch` the flock"
-            )
-        };
-        Ok(BTreeSet::from_iter(left).into_iter().map(describe).collect())
-    }
-
-    async fn jobs_held_up(&self) -> Result<Vec<String>> {
+    async fn jobs_held_up(&self, cut_off: &BTreeSet<String>) -> Result<Vec<String>> {
         let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
         let jobs = try_join_all(runs.iter().map(|(id, _)| self.catalog().get::<Job>(id))).await?;
@@ -100,9 +84,12 @@ impl Flocks {
         // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
         let waiting = jobs.iter().filter(|(stalled, _)| stalled.is_none());
         let mut silent = BTreeSet::from_iter(waiting.filter_map(|(_, job)| partner(job)));
+        let is_silent = async |site: &Name| {
+            cut_off.contains(site.as_str()) || self.queued_at(site).await.is_none()
+        };
         let mut answers =
-            join_all(silent.iter().map(|site| self.queued_at(site))).await.into_iter();
-        silent.retain(|_| answers.next().flatten().is_none());
+            join_all(Vec::from_iter(silent.iter().copied().map(is_silent))).await.into_iter();
+        silent.retain(|_| answers.next() == Some(true));
 
         let (mut problems, mut causes) = (Vec::new(), Vec::new());
         for (stalled, job) in &jobs {
@@ -110,8 +97,12 @@ impl Flocks {
             let Some(cause) = stalled.clone().or(silence.map(describe_silence)) else { continue };
             if self.has_vms_waiting(job).await? {
                 let (id, flock) = (&job.id, job.flock.path());
+                let cure = match job.task {
+                    Task::Receive(_) => "; if its source is lost for good, `salvage` the flock",
+                    _ => "",
+                };
                 problems.push(format!(
-                    "VMs of {flock} wait for data of job {id}, which is stalled: {cause}"
+                    "VMs of {flock} wait for data of job {id}, which is stalled: {cause}{cure}"
                 ));
             } else if job.outcome.is_none() {
                 causes.push((&job.id, cause));
@@ -128,12 +119,9 @@ impl Flocks {
         if !problems.iter().any(|problem| problem.contains('/')) {
             return Ok(());
         }
-        for (path, flock) in self.catalog().list::<Flock>("").await? {
-            let Some(disks) = flock.disks else { continue };
-            for id in disks.later_ids.values().chain([&disks.id]) {
-                let (id, name) = (format!("{id}/"), format!("{path}/"));
-                problems.iter_mut().for_each(|problem| *problem = problem.replace(&id, &name));
-            }
+        for (id, path) in self.disk_owners().await? {
+            let (id, name) = (format!("{id}/"), format!("{path}/"));
+            problems.iter_mut().for_each(|problem| *problem = problem.replace(&id, &name));
         }
         Ok(())
     }

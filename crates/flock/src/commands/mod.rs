@@ -4,7 +4,7 @@ pub mod change;
 mod edit;
 pub mod evacuate;
 pub mod export;
-mod health;
+pub mod health;
 pub mod import;
 pub mod jobs;
 pub mod launch;

@@ -1,6 +1,6 @@
 //! `ls` and `show`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use format::Name;
 
@@ -16,13 +16,17 @@ impl Flocks {
     pub async fn list(&self, project: Option<&Name>) -> Result<FlockList> {
         let prefix = &project.map(|project| format!("{project}/")).unwrap_or_default();
         let catalog = self.catalog();
-        let (flocks, schedules) =
-            tokio::try_join!(catalog.list::<Flock>(prefix), catalog.list::<Schedule>(prefix))?;
+        let (flocks, schedules, lost) = tokio::try_join!(
+            catalog.list::<Flock>(prefix),
+            catalog.list::<Schedule>(prefix),
+            host::lost_hosts(catalog)
+        )?;
+        let hostless = BTreeSet::from_iter(lost.into_values().flatten());
         let schedules: HashMap<_, _> = schedules.into_iter().collect();
         let summarise = |(path, flock): (String, Flock)| FlockSummary {
             project: flock.key.project.to_string(),
             name: flock.key.to_string(),
-            state: state(&flock),
+            state: state(&flock, hostless.contains(&path)),
             home: flock.standing.term.home.to_string(),
             deleted_at_home: schedules.get(&path).is_some_and(|it| it.plan.says_deleted(&flock)),
             vm_count: match &flock.disks {
@@ -67,6 +71,7 @@ impl Flocks {
             self.transact(read).await?;
         let off = flock.off();
         let statuses = self.hosts.status(&assigned).await;
+        let members = self.catalog().members_loaded().await.borrow().clone();
         let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name)
         {
             Some(status) => vms::view(status.clone()),
@@ -83,7 +88,7 @@ impl Flocks {
             missing_bytes,
             name: key.to_string(),
             snapshot: entry.as_ref().map(|entry| entry.label.name.to_string()),
-            state: state(&flock),
+            state: state(&flock, assigned.iter().any(|vm| !members.is_running(&vm.host))),
             home: flock.standing.term.home.to_string(),
             deleted_at_home,
             depends_on_source: entry
@@ -113,10 +118,11 @@ impl Flocks {
 }
 
 /// A flock that is being fenced counts as running until its disks are.
-fn state(flock: &Flock) -> FlockState {
+fn state(flock: &Flock, has_lost_host: bool) -> FlockState {
     match (&flock.disks, flock.mode()) {
         (None, _) => FlockState::Copy,
         (Some(_), None) => FlockState::Stopped,
+        (Some(_), Some(_)) if has_lost_host => FlockState::Unknown,
         (Some(_), Some(_)) => FlockState::Running,
     }
 }

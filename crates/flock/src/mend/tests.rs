@@ -62,7 +62,10 @@ impl Scene {
         let paths = [flock("shop").key.path()];
         record_afresh(&self.flocks, &paths, &mut Seen::default()).await.unwrap();
         let mut health = self.flocks.site.health().await.unwrap();
-        self.flocks.add_problems(&mut health, &Default::default()).await.unwrap();
+        self.flocks
+            .add_problems(&mut health, &Default::default(), &Default::default())
+            .await
+            .unwrap();
         health
     }
 

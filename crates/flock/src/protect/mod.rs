@@ -1,6 +1,7 @@
 //! `protect`: keeping a recent copy of a flock at another site. The [`scheduler`] does the work.
 
 pub mod deletion;
+pub mod lateness;
 pub mod notice;
 pub mod scheduler;
 pub mod stock;

@@ -17,7 +17,8 @@ use jiff::Timestamp;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{notice, stock};
+use super::lateness::Deadline;
+use super::{Protection, notice, stock, view};
 use crate::flocks::heir;
 use crate::handover::Term;
 use crate::records::{
@@ -73,8 +74,9 @@ async fn follow(flocks: Flocks, path: String) {
 }
 
 async fn take_turns(flocks: &Flocks, path: &str) {
+    let deadline = flocks.deadlines.add(path);
     loop {
-        match take_turn(flocks, path).await {
+        match take_turn(flocks, path, &deadline).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -88,6 +90,7 @@ async fn take_turns(flocks: &Flocks, path: &str) {
 /// What a turn leaves, and so what is worth another.
 pub(super) struct Rest {
     flock: Flock,
+    protection: Option<Protection>,
     /// The copy that is under way.
     copy: Option<String>,
     next_cut: Option<Duration>,
@@ -98,11 +101,12 @@ pub(super) struct Rest {
 }
 
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
-async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
+async fn take_turn(flocks: &Flocks, path: &str, deadline: &Deadline) -> Result<bool> {
     let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
-    let Some(Rest { flock, copy, next_cut, is_overdue, restored }) = rest.await? else {
+    let Some(Rest { flock, protection, copy, next_cut, is_overdue, restored }) = rest.await? else {
         return Ok(false);
     };
+    deadline.set(protection.as_ref());
     let catalog = flocks.catalog();
     let copied = async {
         let Some(id) = &copy else { return pending().await };
@@ -190,6 +194,7 @@ pub(super) async fn act(
         tx.put(path, &schedule);
     }
     Ok(Some(Rest {
+        protection: view(&schedule, &flock, &flocks.name),
         flock,
         copy: rest.0,
         next_cut: rest.1,

@@ -131,6 +131,8 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
         ("NodeDown", 1),
         ("HoldBlocksCollection", 1),
         ("ProtectionLate", 1),
+        ("PartnerCutOff", 1),
+        ("SiteDegraded", 1),
     ]
     .map(|(name, count)| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": count }));
     // How much space is left depends on the machine.

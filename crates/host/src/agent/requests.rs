@@ -17,6 +17,7 @@ use crate::checkpoint::Checkpoint;
 use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
+use crate::survey::ListStalled;
 use crate::wire::{self, Report};
 use crate::{CutDisk, HostError, VmState};
 
@@ -28,6 +29,7 @@ const RECOVERY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
+    router.handle_with(agent, |agent, _, ListStalled| async move { agent.host.disks.stalled() });
     router.handle_with(agent, |agent, _, wire::Start(vms)| async move {
         let (ids, run): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
         let vms = agent.open(&ids).await?.into_iter().zip(run);
