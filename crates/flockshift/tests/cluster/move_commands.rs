@@ -41,8 +41,10 @@ async fn a_flock_moves_there_and_back_on_only_its_changes() -> Result<()> {
     three.write_changes(&two, &away).await?;
     let start = lab.link_bytes().await?;
     let moved = run(lab, "move west:flock1 east --disks-only").await?;
-    assert_eq!(nbd_uris(&moved)?, home);
-    three.check(&home).await?;
+    three.check(&nbd_uris(&moved)?).await?;
+    for old in &home {
+        assert!(nbd::Client::connect(old).await.is_err(), "an ended launch's socket has a disk");
+    }
     finish(lab, &field(&moved, "job")).await?;
     let back = lab.link_bytes().await? - start;
     assert!(back < there / 5, "{there} bytes there and {back} back");

@@ -57,7 +57,9 @@ async fn other_peoples_clients_read_and_write_served_disks() -> anyhow::Result<(
 
     lab.json(&["stop", "east:tools"]).await?;
     let again = nbd_uris(&lab.json(&["launch", "east:tools", "--disks-only"]).await?)?;
-    assert_eq!(&again[0], uri);
+    run("qemu-img", &["compare", "-f", "raw", "-F", "raw", second, &again[0]]).await?;
+    let refusal = run("qemu-img", &["info", uri]).await.unwrap_err();
+    assert!(refusal.to_string().contains("`show` gives the present URI"), "{refusal}");
 
     // nbdcopy skips what block status calls zero, so this also shows that data which has not
     // arrived is never reported as a hole.
