@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A copy that is refused for lack of room leaves no snapshot at the source, also if the room went while it queued."""
 
 import os

@@ -1,10 +1,11 @@
-# A copy whose room goes while it queues leaves its snapshot
+# A copy whose room went while it queued left its snapshot
 
-**Open.** It is what [a fix](promise-queued-copy-to-full-site-leaves-snapshot.md) leaves, and was found by the model that wrote that.
+It is what [a fix](promise-queued-copy-to-full-site-leaves-snapshot.md) left, and was found by the model that wrote that.
 
-**Cause.** The snapshot is taken when the copy is asked for, and room is reserved at its turn.
+**Cause.** The snapshot is taken when the copy is asked for, and room is reserved at its turn. By then it had been listed, and a fence saved no writes that it held.
 
-**Why it stays.** Nothing was tried in code. Deleting the snapshot could lose data: it has been listed for hours, and a promotion or a fence saves no writes that it already holds.
-Reserving room at once would let a held queue refuse moves and imports.
+**Fix.** Until the destination has room the snapshot is private: it is not shown, and no command counts on it. A refusal deletes it.
 
-**Test.** The case of this name, which is expected to fail.
+**Rejected.** A pin with no entry in the flock. The snapshot would have no place in the order or the quota, and would not be mended.
+
+**Test.** The case of this name.

@@ -253,6 +253,9 @@ pub struct JobView {
     /// It is making no headway. Unlike `state`, this also tells of a failed job that VMs depend on.
     #[serde(default)]
     pub stalled: bool,
+    /// Only for a job that is `unknown` at its destination: that site has given it up, so it will not be done.
+    #[serde(default)]
+    pub given_up: bool,
     /// The non-zero bytes of the snapshot's disks.
     pub logical_bytes: u64,
     /// This and the next three are hidden from a credential that is limited to a project.

@@ -67,7 +67,7 @@ impl Command {
             }
             Self::Wait { id, timeout } => {
                 let job = Sites::all(session)?.follow(&id, Until::Ended, timeout).await?;
-                if job.has_ended() {
+                if sites::is_over(&job) {
                     return report(session, &job);
                 }
                 let why: String = job.error.iter().map(|error| format!(" ({error})")).collect();
@@ -105,7 +105,7 @@ pub fn report(session: &Session, job: &JobView) -> anyhow::Result<()> {
     let error = match job.state {
         JobState::Failed => format!("job {} failed: {}", job.job, or_dash(job.error.as_ref())),
         JobState::Cancelled => format!("job {} was cancelled", job.job),
-        JobState::Unknown if job.has_ended() => {
+        JobState::Unknown if sites::is_over(job) => {
             format!("the outcome of job {} is unknown: {}", job.job, or_dash(job.error.as_ref()))
         }
         _ => return session.print(job, describe(job)),

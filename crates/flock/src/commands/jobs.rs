@@ -195,8 +195,7 @@ impl Flocks {
                 (JobState::Unknown, "ended".into(), Some(why.to_string()))
             }
             (None, stall, _) if let Some((part, source)) = &part => {
-                let step = "asking the source how the job ends".into();
-                (JobState::Unknown, step, Some(describe_part(part, source, stall)))
+                (JobState::Unknown, step.into(), Some(describe_part(part, source, stall)))
             }
             (None, Some(cause), _) => (JobState::Stalled, step.into(), Some(cause)),
             (None, None, Some(obstacle)) => {
@@ -252,6 +251,7 @@ impl Flocks {
             vms: Vec::new(),
             depends_on_source: !whole && (is_depended_on || (launched && is_crossing)),
             stalled,
+            given_up: job.outcome.is_none() && part.is_some_and(|(part, _)| part != Outcome::Done),
             logical_bytes: job.logical_bytes,
             link_bytes: Some(progress.stats.link_bytes),
             bytes_remaining: Some(if whole {
@@ -346,6 +346,10 @@ fn summarise(task: &Task) -> Summary {
             let launched = incoming.launched == Some(Ok(()));
             let taken = incoming.arrival == Some(Arrival::Taken);
             let step = match (taken, &incoming.target) {
+                (false, _) if incoming.stopped.is_some() => "giving the flock back to its source",
+                _ if incoming.part.is_some() || incoming.transfer.is_none() => {
+                    "asking the source how the job ends"
+                }
                 _ if launched => "running here while the rest streams in",
                 (true, _) => "starting the VMs",
                 (false, None) if incoming.memory_bytes.is_some() => "receiving the guests' memory",

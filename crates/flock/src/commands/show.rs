@@ -33,7 +33,7 @@ impl Flocks {
                 Some(disks) => disks.vms.len(),
                 None => flock.latest().map_or(0, |entry| entry.vm_count),
             },
-            snapshot_count: flock.committed().count(),
+            snapshot_count: flock.shown().count(),
             depends_on_source: flock.arriving().is_some(),
         };
         Ok(FlockList { flocks: flocks.into_iter().map(summarise).collect() })
@@ -105,7 +105,7 @@ impl Flocks {
                 .iter()
                 .flat_map(|vm| vm.large_sectors.iter().map(|disk| format!("{}/{disk}", vm.name)))
                 .collect(),
-            snapshots: flock.committed().map(snapshot_view).collect(),
+            snapshots: flock.shown().map(snapshot_view).collect(),
             arriving: flock
                 .snapshots
                 .iter()

@@ -148,7 +148,8 @@ pub struct Entry {
     pub also_in: BTreeSet<String>,
     /// Other sites that held it when last heard from.
     pub shared: BTreeSet<Name>,
-    /// The move that made it on its way, and deletes it once a later one has arrived.
+    /// The move that made it on its way, and deletes it once a later one has arrived. Or the copy
+    /// that made it, while it is [private](Self::is_private).
     pub interim_of: Option<String>,
     /// A schedule made it, but a copy has brought it back to the flock's home.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -162,6 +163,11 @@ fn is_zero(bytes: &u64) -> bool {
 impl Entry {
     pub fn waits_for(&self, job: &str) -> bool {
         self.arriving.as_ref().is_some_and(|transfer| transfer.id == job)
+    }
+
+    /// Whether a copy made it, and deletes it if its destination refuses that. It is not shown meanwhile.
+    pub fn is_private(&self) -> bool {
+        self.interim_of.is_some() && self.label.is_of_copy()
     }
 
     /// Whether it is whole, and no job or schedule will delete it.
@@ -476,6 +482,17 @@ impl Flock {
 
     pub fn committed(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.snapshots.iter().filter(|entry| entry.arriving.is_none())
+    }
+
+    pub fn shown(&self) -> impl Iterator<Item = &Entry> {
+        self.committed().filter(|entry| !entry.is_private())
+    }
+
+    /// Shows and keeps the snapshot that the copy `job` made, if it made one.
+    pub fn publish(&mut self, job: &str) {
+        for entry in self.snapshots.iter_mut().filter(|entry| entry.is_private()) {
+            entry.interim_of.take_if(|maker| maker == job);
+        }
     }
 
     /// The committed snapshots, without those that only saved writes which were being replaced.

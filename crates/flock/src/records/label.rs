@@ -75,6 +75,10 @@ impl Label {
         self.was_made_for(Rescue::Salvaged.purpose())
     }
 
+    pub fn is_of_copy(&self) -> bool {
+        self.was_made_for("copy")
+    }
+
     pub fn is_scheduled(&self) -> bool {
         self.was_made_for(SCHEDULED)
     }

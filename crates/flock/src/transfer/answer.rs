@@ -8,6 +8,7 @@ use link::Transfer;
 use site::{Hold, Pin};
 
 use super::incoming::abandon;
+use super::room::Reservation;
 use super::wire::{JobLetter, Letter, Report, Want};
 use super::{live, recheck, word};
 use crate::commands::launch::choose_mode;
@@ -15,7 +16,8 @@ use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::scheduler;
 use crate::records::{
-    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, is_scheduled,
+    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Progress, Reached,
+    is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
@@ -78,7 +80,12 @@ pub(super) async fn answer(
 
 pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -> Result<Report> {
     let flock = Flock::find_of(tx, key, lineage);
-    let (job, progress, flock) = tokio::join!(Received::load(tx, id), tx.get(id), flock);
+    let (job, progress, room, flock) = tokio::join!(
+        Received::load(tx, id),
+        tx.get::<Progress>(id),
+        tx.get::<Reservation>(id),
+        flock
+    );
     let job = job?;
     let (part, Job { task, downtime_s, .. }) = (job.reported_part(), job);
     let listed = flock?.zip(task.target.as_ref());
@@ -98,6 +105,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
         part,
         closed,
         deleted,
+        is_admitted: room?.is_some() || reached == Reached::Committed || progress.is_depended_on,
         progress,
         received: None,
     })

@@ -225,6 +225,9 @@ async fn hear(
         // Its next step winds it up.
         return Ok(());
     }
+    if let (true, Some(flock)) = (report.is_admitted, flock.as_mut()) {
+        flock.publish(&job.id);
+    }
     let reached = Some(report.reached).filter(|_| report.round == job.task.round);
     if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
         let sent = job.cargo(tx).await?.snapshot;
@@ -247,8 +250,11 @@ async fn hear(
         }
         (Step::Following, flock) if report.closed => {
             job.decide();
-            if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
-                flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));
+            if let Some(flock) = flock {
+                let is_done = job.outcome == Some(Outcome::Done);
+                flock.remove_snapshots(tx, |entry| {
+                    entry.interim_of.as_ref() == Some(&job.id) && (is_done || entry.is_private())
+                });
             }
             release(tx, job).await?;
         }
@@ -425,6 +431,7 @@ mod tests {
             part: Some(Outcome::Done),
             closed: true,
             deleted: false,
+            is_admitted: true,
             progress: Default::default(),
             received: None,
         };

@@ -152,7 +152,7 @@ impl Flocks {
             )));
         }
         // A flock may leave whatever its quota, but moves that fail must not pile snapshots up.
-        if flock.snapshots.iter().any(|entry| entry.interim_of.is_some()) {
+        if flock.snapshots.iter().any(|entry| entry.interim_of.is_some() && !entry.is_private()) {
             self.require_room(tx, &flock.key.project, Usage::SNAPSHOT).await?;
         }
         Ok(())

@@ -291,8 +291,7 @@ pub async fn load_present(
         label.clone()
     } else {
         let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
-        flock.put_snapshot(tx, &label, &description, None).interim_of =
-            is_move.then(|| job.id.clone());
+        flock.put_snapshot(tx, &label, &description, None).interim_of = Some(job.id.clone());
         label
     };
     load(tx, job, flock, Some(label), description).await
@@ -552,6 +551,7 @@ pub async fn wind_up(
     job.unlock(tx, flock.as_deref_mut());
     if let Some(flock) = flock {
         flock.moving.take_if(|mover| *mover == job.id);
+        flock.publish(&job.id);
     }
     host::give_up_berths(tx, &job.id).await?;
     if job.task.is_unoffered {

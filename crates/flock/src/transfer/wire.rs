@@ -187,6 +187,8 @@ pub struct Report {
     /// The round's snapshot is not listed there, though its data may all have arrived.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
+    /// The destination has found room for the job, or needs none.
+    pub is_admitted: bool,
     pub progress: Progress,
     /// When the letter came, by the destination's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -32,8 +32,13 @@ fn freshness(job: &JobView, site: &str) -> impl Ord + use<> {
     (is_decided, job.launched, is_known, has_ended, at_destination != is_decided)
 }
 
+/// Whether the job has ended, or cannot be done and has a source that may never say so.
+pub fn is_over(job: &JobView) -> bool {
+    job.has_ended() || (job.given_up && job.stalled)
+}
+
 fn has_reached(job: &JobView, until: Until) -> bool {
-    job.has_ended()
+    is_over(job)
         || match until {
             Until::Offered => job.offered,
             Until::Launched => job.launched,
@@ -102,7 +107,7 @@ impl Sites {
             let query = format!("?until={}&wait_ms={}", word(until), wait.as_millis());
             // The next command may go to either site, so both should know that the job has ended.
             let grace = |job: &JobView| match () {
-                () if job.has_ended() => 2 * POLL,
+                () if is_over(job) => 2 * POLL,
                 () if has_reached(job, until) => Duration::ZERO,
                 () => POLL / 20,
             };

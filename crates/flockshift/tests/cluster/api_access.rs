@@ -93,6 +93,7 @@ async fn roles_limit_commands_and_revoking_works_at_once() -> Result<()> {
         "node drain east east-2",
         "link cap east west 1mbit",
         "site pair east west",
+        "site unpair east west --force",
         "job limits east --moves 1",
     ] {
         says(&operator.fails(&line.split(' ').collect::<Vec<_>>()).await?, &["needs admin"]);

@@ -178,7 +178,14 @@ async fn a_copy_whose_source_is_lost_is_cancelled_at_its_destination() -> Result
     })
     .await?;
     lab.nodes(Side::East, Role::Storage).iter().try_for_each(|node| lab.kill(node))?;
-    assert_eq!(lab.json(&["job", "cancel", id]).await?["state"], "cancelled");
-    says(&lab.fails(&["job", "wait", id]).await?, &["was cancelled"]);
+    let job = lab.json(&["job", "cancel", id]).await?;
+    assert!(
+        job["state"] == "unknown" && job["given_up"] == true && job["ended"].is_null(),
+        "{job}"
+    );
+    says(&lab.fails(&words("show west:shop")).await?, &["no flock named shop"]);
+    says(&lab.fails(&["job", "wait", id]).await?, &["given the job up", "site unpair"]);
+    assert_eq!(lab.json(&words("site unpair west east --force")).await?["jobs"][0], id);
+    says(&lab.fails(&["job", "wait", id]).await?, &["is unknown", "were unpaired"]);
     Ok(())
 }

@@ -309,6 +309,10 @@ async fn a_flock_that_a_promotion_set_aside_is_whole_once_its_source_returns() -
     check_others(&flock, &uris).await
 }
 
+fn is_given_up(job: &serde_json::Value) -> bool {
+    job["state"] == "unknown" && job["given_up"] == true && job["depends_on_source"] == false
+}
+
 #[tokio::test]
 async fn a_move_whose_source_never_returns_can_be_cleared_away() -> Result<()> {
     let lab = &cluster(&[]).await?;
@@ -316,7 +320,7 @@ async fn a_move_whose_source_never_returns_can_be_cleared_away() -> Result<()> {
     run(lab, format!("rm {} --yes", flock.at("west"))).await?;
     let arriving = field(&run(lab, "show west:flock1").await?["arriving"][0], "name");
     run(lab, format!("rm west:flock1@{arriving} --yes")).await?;
-    job_when(lab, "west", &job, |job| job["state"] == "cancelled").await?;
+    job_when(lab, "west", &job, is_given_up).await?;
     collect(lab, "west").await?;
     assert_eq!(run(lab, "verify west:flock1@s1").await?["ok"], true);
     Ok(())
@@ -337,7 +341,7 @@ async fn a_flock_that_cannot_finish_stopping_without_its_source_can_be_deleted()
         run(lab, "rm west:flock1 --yes").await
     });
     tokio::try_join!(stop, remove)?;
-    job_when(lab, "west", &field(&moved, "job"), |job| job["state"] == "cancelled").await?;
+    job_when(lab, "west", &field(&moved, "job"), is_given_up).await?;
     collect(lab, "west").await?;
     assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
     Ok(())
