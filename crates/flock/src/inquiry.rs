@@ -114,11 +114,9 @@ impl<T> Finding<T> {
     }
 }
 
-impl Finding<()> {
-    /// Records that a promotion has fenced every earlier home.
-    pub async fn settle(&self, tx: &Txn, key: &Key, lineage: &str) -> Result<()> {
-        self.verdict(tx, key, lineage).await.map(|()| tx.delete::<Succession>(lineage))
-    }
+/// For a promotion whose job is done.
+pub fn settle(tx: &Txn, lineage: &str) {
+    tx.delete::<Succession>(lineage);
 }
 
 fn changed(key: &Key) -> Error {
@@ -273,4 +271,65 @@ async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option
         return Err(changed(flock));
     }
     Ok(reply)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::handover::Standing;
+    use crate::samples::{West, flock, name};
+
+    #[derive(Serialize, Deserialize)]
+    struct Stored(Value);
+
+    impl Record for Stored {
+        const TABLE: &str = "flock_succession";
+    }
+
+    async fn view(west: &West) -> View {
+        let shop = &flock("shop");
+        let read = |tx| async move { View::read(&tx, &shop.key, &shop.lineage).await };
+        west.flocks.transact(read).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_promotion_that_an_earlier_release_began_waits_for_every_partners_partner() {
+        let (west, shop) = (West::start().await, flock("shop"));
+        let promoted = Term { promotions: 1, moves: 0, home: name("west") };
+        let judge = async || {
+            let partners = [name("west"), name("north")].into();
+            let east = Reply::new(
+                Epoch(0),
+                Role::Away,
+                Some(promoted.clone()),
+                &Trace::default(),
+                partners,
+            );
+            let replies = [(name("west"), view(&west).await.reply), (name("east"), east)].into();
+            let census = Census { me: name("west"), replies, epochs: [].into(), gone: [].into() };
+            census.require_fenced(&promoted)
+        };
+        assert_eq!(judge().await, Ok(()));
+        let overruled = Standing::heard_of(Standing::founded(&name("north")).term);
+        let stored = Stored(json!({ "overruled": overruled, "unsettled": [promoted] }));
+        west.flocks.catalog().put(&shop.lineage, &stored).await.unwrap();
+        assert_eq!(judge().await, Err(Obstacle::Unheard(name("north"))));
+    }
+
+    #[tokio::test]
+    async fn each_second_round_of_another_site_voids_a_finding() {
+        let (west, Flock { key, lineage, .. }) = (West::start().await, &flock("shop"));
+        for _ in 0..2 {
+            let finding = &Finding { verdict: (), own: view(&west).await };
+            let act = |tx| async move { finding.verdict(&tx, key, lineage).await.copied() };
+            assert_eq!(west.flocks.transact(act).await, Ok(()));
+            let ask = |tx| async move {
+                update_trace(&tx, lineage, |it| it.note_claim(&name("east"))).await
+            };
+            west.flocks.transact(ask).await.unwrap();
+            assert_eq!(west.flocks.transact(act).await, Err(changed(key)));
+        }
+    }
 }

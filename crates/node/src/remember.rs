@@ -6,7 +6,9 @@ use std::time::Duration;
 use api::Credential;
 use catalog::{Catalog, CatalogError, Node, Restored, Txn};
 use format::Name;
-use rpc::Peer;
+use futures::future::join_all;
+use rpc::{Peer, Router};
+use serde::{Deserialize, Serialize};
 
 use crate::Folder;
 use crate::enrol::Enrolment;
@@ -98,8 +100,30 @@ async fn remember_withdrawals(folder: Folder, catalog: Catalog) {
     }
 }
 
+/// Asks a node for the sites that it has seen paired.
+#[derive(Serialize, Deserialize)]
+struct EverPaired;
+
+rpc::method!(EverPaired, "node.ever_paired.v1" -> Option<BTreeSet<Name>>);
+
+pub(crate) fn serve(folder: &Folder, router: &Router) {
+    router.handle_with(folder, |folder, _, EverPaired| async move { folder.ever_paired().ok() });
+}
+
+/// The pairings that those of the `known` nodes have seen which the backup lacks. No flock waits for
+/// such a node's own report, and it may be the only one that was up for a pairing.
+async fn ask_unlisted(catalog: &Catalog, known: &[Peer]) -> Result<BTreeSet<Name>, CatalogError> {
+    const TIMEOUT: Duration = Duration::from_secs(3);
+    let listed =
+        BTreeSet::from_iter(catalog.list::<Node>("").await?.into_iter().map(|it| it.1.name));
+    let unlisted = known.iter().filter(|peer| !listed.contains(&peer.name));
+    let calls = unlisted.map(|peer| catalog.endpoint().call(peer, &EverPaired, TIMEOUT));
+    Ok(join_all(Vec::from_iter(calls)).await.into_iter().flatten().flatten().flatten().collect())
+}
+
 /// Tells each restored catalog what this node has kept, whether or not the backup lists the node.
-pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name) {
+/// `known` are the nodes that its folder named when it started.
+pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Vec<Peer>) {
     let mut restores = catalog.mirror::<Restored>("").await;
     let recall = async || {
         if flock::ForgottenSite::has_heard(&catalog, &me).await? {
@@ -116,7 +140,10 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name) {
             Ok::<_, CatalogError>(())
         };
         catalog.transact(withdraw).await?;
-        let (home, seen) = (folder.required_settings()?.site, folder.ever_paired()?);
+        let (home, seen) = (
+            folder.required_settings()?.site,
+            &folder.ever_paired()? | &ask_unlisted(&catalog, &known).await?,
+        );
         Ok(flock::ForgottenSite::report(&catalog, &home, &me, &Vec::from_iter(seen)).await?)
     };
     loop {

@@ -88,10 +88,11 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
+    remember::serve(&folder, &router);
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
     // The voters may all have moved since the catalog last met, this node among them.
-    let known = seeds.iter().cloned().chain(folder.spares()?);
-    endpoint.set_whereabouts(known.chain([settings.peer()]));
+    let known = Vec::from_iter(seeds.iter().cloned().chain(folder.spares()?));
+    endpoint.set_whereabouts(known.iter().cloned().chain([settings.peer()]));
     catalog::reach::serve(&endpoint, &router);
 
     // First, because the other roles wait for a catalog that may need this node's vote.
@@ -107,7 +108,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let presented = Arc::new(Presented::new(&identity)?);
     let disks = node.settings.has(Role::Storage).then(|| node.start_storage()).transpose()?;
     let me = node.settings.name.clone();
-    tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me));
+    tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, known));
     // Only for tests: see `Tuning::TIGHT`.
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
     let link =

@@ -296,8 +296,9 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     let fenced = &fenced;
     let finish = |tx: Txn, mut job: Job| async move {
         if let Some(finding) = fenced {
-            finding.settle(&tx, key, lineage).await?;
+            finding.verdict(&tx, key, lineage).await?;
         }
+        inquiry::settle(&tx, lineage);
         job.finish(&tx, None, Outcome::Done);
         Ok(())
     };
