@@ -1,5 +1,7 @@
 # When a promotion's job is done
 
+[The census](census.md) has replaced this design.
+
 The job must not say `done` while an earlier home confirms writes, and should not wait for a lost site that never had the flock.
 
 **Decision.** The job visits every site itself, with letters that the sites in between forward. Each site says whom it is paired with, who holds snapshots, and what its

@@ -45,7 +45,8 @@ Only the chosen ones were built. The others were reasoned, or are the model's re
 | The second round can simply equal the first | It leaves the asker's name, so each first census failed |
 | A severed source can go by its present term | It had learnt the next site's hand-over, and two sources waited for each other for good |
 
-STATES
+Its 16 searches have 1.1 million states in all. Each of 17 guards, when removed, breaks a property in one of them.
+`handover_model.rs` caught a sixth mistake: I had let even a live site pass over a hand-over to itself, which kept an overruled home writing.
 
 The model does not drive the transactions themselves. It leaves out `site unpair`, a source that had heard that the flock was taken, and a node that reports a pairing late.
 
@@ -53,7 +54,7 @@ The model does not drive the transactions themselves. It leaves out `site unpair
 
 - A claim takes three round trips where it took one. Each letter reads two more records.
 - A promotion no longer fences a home that is not paired with the promoted site. Its job says so and waits.
-- A restored site learns of later pairings from most of its nodes. If only a node outside that majority knew, the flock is stopped again when that node reports.
+- A restored site learns of later pairings from most of the backup's nodes, and from the newer ones that those can reach. If only some other node knew, the flock is stopped again when that node reports.
 - A `promote --force` in the moment between a census's last answer and its commit can lose to that claim. Its writes are kept as `fenced-…`.
 
 [Hearsay](hearsay.md) and [the canvass](canvass.md) describe what this replaced. Their code is in commit 4d407d2.

@@ -1,5 +1,7 @@
 # What a restored site makes of third sites' news
 
+[The census](census.md) has replaced this design.
+
 A flock from a backup awaits its partners' answers. One may name a later home that the flock has since left, to come back.
 
 **Decision.** A term that its own home tells fences the flock at once, as before. Any other is noted in the catalog, and the latest decides once every partner has answered.

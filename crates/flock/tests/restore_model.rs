@@ -58,6 +58,8 @@ enum Without {
     PassingNewsOver,
     /// A restored home decides on the replies that it has.
     WaitingForPartners,
+    /// A restored home gives way to news of a hand-over that was refused.
+    NoticingRefusals,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -388,8 +390,12 @@ impl Search {
             return Some(());
         }
         let mut census = asking.round.clone();
-        if self.without == Without::WaitingForPartners {
-            census.gone = SITES.map(name).into();
+        match self.without {
+            Without::WaitingForPartners => census.gone = SITES.map(name).into(),
+            Without::NoticingRefusals => {
+                census.epochs = SITES.map(|it| (name(it), Epoch(u64::MAX))).into()
+            }
+            _ => {}
         }
         let latest = match asking.claim.as_ref().map(|claim| census.judge(claim)) {
             Some(Ok(Verdict::Take(latest))) => Some(latest),
@@ -471,6 +477,7 @@ impl Search {
                     |it: &Term| command == Delete(at) || it.promotions > 0 || it.moves > 1;
                 catalog.standing = catalog.term().filter(is_kept).map(Standing::heard_of);
                 (catalog.holds, catalog.claim) = (false, None);
+                state.owed.take_if(|owed| *owed == at);
             }
             BackUp(at) => {
                 let is_due =
@@ -721,7 +728,7 @@ fn both_are_restored_after_the_flock_has_moved_on() {
 #[test]
 fn a_source_is_restored_into_an_earlier_move() {
     paired(&[A], &[Move(A, B), Move(A, C), Tell(A, C), BackUp(A), Restore(A)])
-        .holds(&[(Without::SeveringOwnMoves, ONE_WRITER)]);
+        .holds(&[(Without::SeveringOwnMoves, ONE_WRITER), (Without::NoticingRefusals, COMES_BACK)]);
 }
 
 #[test]
