@@ -33,10 +33,10 @@ def trial():
         first, missing_first = bytes(truth), check_export(c, "west:shop@first", truth)
 
         missing = missing_first
-        for at, length in (12 * MIB - 5000, 3), (11 * MIB + 512, 3 * BLOCK):
+        for at, length in (12 * MIB - 5000, 3), (10 * MIB + 512, 3 * BLOCK):
             write(c, "west:shop", truth, at, length)
             missing = without(missing, at, at + length)
-        assert len(missing) == len(missing_first) + 2
+        assert len(missing) == len(missing_first) + 2, missing_first
         kill_site(c, "west")
         start_site(c, "west")
         c.run("launch", "west:shop", "--disks-only")
