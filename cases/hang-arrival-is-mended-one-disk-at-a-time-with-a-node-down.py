@@ -1,4 +1,3 @@
-# Expected to fail
 """With one of its three storage nodes down, a destination still mends all disks of an arriving flock from a third site.
 
 In the control no node is down."""

@@ -1,4 +1,3 @@
-# Expected to fail
 """Importing the same image again, as `status` advises, mends an arriving flock whose source lost a chunk of an update.
 
 In the control the flock has arrived before it loses that chunk."""

@@ -1,4 +1,3 @@
-# Expected to fail
 """Mending an arriving flock from a third site obeys the cap on that link, since no guest is reading.
 
 In the control the flock has arrived before it loses the same chunks, so that a survey mends it."""

@@ -54,6 +54,8 @@ def trial():
         check_reads(c, "west:twin", first, missing_first)
         c.run("disk", "resize", "west:twin", "a", "d", "16MiB")
         check_reads(c, "west:twin", first + bytes(4 * MIB), missing_first)
+        c.run("site", "unpair", "west", "east", "--force")
+        until(lambda: len(c.run("status", "west")["problems"]) == 2, 30)
         status, shown = c.run("status", "west"), c.run("show", "west:shop@first")
         assert status["state"] == "degraded" and len(status["problems"]) == 2, status["problems"]
         assert all("salvaged" in problem for problem in status["problems"])
@@ -72,10 +74,18 @@ def trial():
         for start, end in missing_first:
             write(c, "west:shop", truth, start, end - start)
         assert exported(c, "west:shop") == truth and c.run("verify", "west:shop")["ok"]
+        c.run("snapshot", "west:shop@whole")
+        c.run("stop", "west:shop")
+        c.run("restore", "west:shop@first")
+        c.run("snapshot", "west:shop@last")
+        c.run("prune", "west:shop", "--keep-last", 1)
+        assert exported(c, "west:shop@whole") == truth
+        c.run("import", c.scratch / "east-shop.toml", "west", "--update")
+        assert exported(c, "west:shop") == (c.scratch / "shop-a.raw").read_bytes()
         for snapshot in c.run("show", "west:shop")["snapshots"]:
             if snapshot["missing_bytes"]:
                 c.run("rm", f"west:shop@{snapshot['name']}", "--yes")
-        assert until(lambda: "salvaged" not in str(c.run("status", "west")["problems"]), 30)
+        assert until(lambda: c.run("status", "west")["state"] == "ok", 30)
         return f"{len(missing)} holes stayed as they were"
 
 

@@ -1,16 +1,16 @@
-# A flock whose source is lost while it arrives cannot be completed
+# A flock whose source was lost while it arrived could not be used
 
-Open, and stated in [the manual](../../docs/failures.md#more-than-one). A model listed it from that page. It takes more than one failed node in a site, so it breaks no promise.
+Fixed by [`salvage`](../salvage.md). A model listed it from the manual.
 
-**How it shows.** `move` hands a flock over, a client writes and flushes at the destination, and every node of the source dies. The flushed block
-still reads back, but an export had not ended after 40 s. If the source never returns, the writes lie on a disk that has gaps for good.
+**How it showed.** `move` hands a flock over, a client writes and flushes at the destination, and every node of the source dies. The flushed block
+still read back, but an export had not ended after 40 s.
 
-**Cause.** A flock starts before its data has crossed, so for a time the source has the only copies of some blocks.
+**Cause.** A root could not say that some of its bytes are missing, so everything waited for them.
 
-**Why it stays.** No fix is possible: bytes that never left the source cannot be had without it. `move --when complete` waits for them, and gives up the early start.
-Otherwise `promote --force` goes back to an earlier snapshot and sets the arriving flock aside, where it becomes whole if the source returns.
+**Fix.** `salvage` turns what never came into holes, which read as errors. A source that returns fills them.
 
 **A like limit.** A write counts once two nodes have synced it, so losing both disks before the third copy is made loses it. Waiting for three
 would stop a site of three storage nodes whenever one is down. This has no case.
 
-**Test.** The case of this name, whose control uses `--when complete`. `a_flock_that_a_promotion_set_aside_is_whole_once_its_source_returns` covers the return.
+**Test.** The case of this name used to ask for a whole export with the source dead. It now asks for every byte that had arrived or was written, for an
+error on each other, and for the same whole export once the source is back. The three cases named `promise-salvage…` cover the rest.

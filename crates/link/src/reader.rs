@@ -52,7 +52,7 @@ impl LinkSource {
         keep: impl Fn(&Chunk) + Send + Sync + 'static,
     ) -> LinkSource {
         LinkSource {
-            purpose: Purpose::Stray(Stray { root, read, guide }, Arc::new(keep)),
+            purpose: Purpose::Stray(Stray { root: root.map(), read, guide }, Arc::new(keep)),
             ..self.clone()
         }
     }

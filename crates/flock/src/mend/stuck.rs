@@ -104,7 +104,7 @@ pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, String)>> {
         let problem = format!(
             "{}: damaged, because some chunks are neither here nor at the source of job {id}; they \
              are fetched from a paired site that has them, or else import the same images again, or \
-             `stop` and `rm` what is damaged",
+             `salvage` what has arrived, or `stop` and `rm` what is damaged",
             names.join(", ")
         );
         listed.push((names, problem));

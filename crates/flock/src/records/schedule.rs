@@ -158,10 +158,11 @@ impl Schedule {
     }
 
     /// The ids of the snapshots that no pruning may delete: the one that a promotion would use, the
-    /// one that the next copy is coded against, and the one that is on its way to replace both.
+    /// one that the next copy is coded against, and the one that is on its way to replace both. Nor
+    /// may snapshots with holes displace the last that has none.
     pub fn vital<'a>(&'a self, flock: &'a Flock, me: &Name) -> BTreeSet<&'a String> {
         let Some(rule) = self.rule_at(flock, me) else { return BTreeSet::new() };
-        let held = [rule.newest_copy(flock, me), rule.newest_shared(flock, me)];
+        let held = [rule.newest_copy(flock, me), rule.newest_shared(flock, me), flock.last_before_holes()];
         let sent = self.copy.iter().filter(|_| flock.standing.live).map(|(snapshot, _)| snapshot);
         held.into_iter().flatten().map(|entry| &entry.label.id).chain(sent).collect()
     }

@@ -45,6 +45,8 @@ impl Description {
                 + ROOTS_PER_DISK * ROOT_BYTES
                 + OTHER_BYTES_PER_DISK
         });
-        FIXED_BYTES + vms.chain(disks).sum::<usize>()
+        // A root with holes names two more maps.
+        let holes = self.with_holes().len() * 2 * ROOTS_PER_DISK * ROOT_BYTES;
+        FIXED_BYTES + holes + vms.chain(disks).sum::<usize>()
     }
 }
