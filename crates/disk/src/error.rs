@@ -29,6 +29,9 @@ pub enum DiskError {
     /// Retrying will not help.
     #[error("{0}")]
     Damaged(String),
+    /// A read has met a hole, at this offset.
+    #[error("{}", ReadError::NeverArrived(*.0))]
+    NeverArrived(u64),
     /// No node has a chunk. Retrying helps only once one has come back, or the chunk is mended.
     #[error("{0}")]
     Missing(ReadError),
@@ -59,9 +62,8 @@ impl From<HoldError> for DiskError {
 impl From<ReadError> for DiskError {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Malformed(_) | ReadError::NeverArrived(_) => {
-                Self::Damaged(error.to_string())
-            }
+            ReadError::Malformed(_) => Self::Damaged(error.to_string()),
+            ReadError::NeverArrived(offset) => Self::NeverArrived(offset),
             ReadError::Missing(_) => Self::Missing(error),
             ReadError::Unfound { .. } => Self::Unfound(error),
             ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),

@@ -118,6 +118,11 @@ pub enum HostError {
     Immovable { vm: Name, cause: String },
     #[error("the guest of VM {vm} cannot be given its changed disks: {cause}")]
     Unfitted { vm: Name, cause: String },
+    #[error(
+        "part of a kernel or initrd never arrived before the flock was salvaged; `import` that file \
+         again under any name, which fills it within minutes, or use --disks-only"
+    )]
+    BootFileHasHoles,
 }
 
 impl HostError {

@@ -29,7 +29,10 @@ impl Unloaded {
 
 impl From<Unloaded> for HostError {
     fn from(Unloaded(error): Unloaded) -> Self {
-        Self::Unavailable(format!("cannot load a kernel or initrd: {error}"))
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(ReadError::NeverArrived(_)) => Self::BootFileHasHoles,
+            _ => Self::Unavailable(format!("cannot load a kernel or initrd: {error}")),
+        }
     }
 }
 

@@ -127,7 +127,7 @@ impl nbd::Export for Passage {
         if self.is_blank() {
             return Ok(vec![Piece::Data(vec![0; len as usize].into())]);
         }
-        self.disk()?.read(offset, len).await
+        self.disk().map_err(|_| super::export::PAUSES_A_READ)?.read(offset, len).await
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {

@@ -23,6 +23,9 @@ use crate::process::Process;
 /// Further connections to one socket are closed at once.
 const CONNECTIONS_MAX: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// A guest must be told of a hole, and must be paused for any other read that fails. This is the
+/// one error that QEMU can treat apart.
+pub const PAUSES_A_READ: Errno = Errno::NO_SPACE;
 
 /// Who comes in by a socket.
 #[derive(Clone)]
@@ -185,8 +188,12 @@ impl nbd::Export for Export {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
-        let parts =
-            self.admitted(len.into()).await.read(offset, len.into()).await.map_err(errno)?;
+        let read = self.admitted(len.into()).await.read(offset, len.into()).await;
+        let parts = read.map_err(|error| {
+            let pauses = self.served.is_some() && !matches!(error, DiskError::NeverArrived(_));
+            let errno = errno(error);
+            if pauses { PAUSES_A_READ } else { errno }
+        })?;
         self.note(offset, &parts);
         Ok(parts.into_iter().map(Piece::Data).collect())
     }
@@ -219,7 +226,7 @@ impl nbd::Export for Export {
 fn errno(error: DiskError) -> Errno {
     match error {
         DiskError::Full { .. } => Errno::NO_SPACE,
-        DiskError::Fenced { .. } => Errno::IO,
+        DiskError::Fenced { .. } | DiskError::NeverArrived(_) => Errno::IO,
         _ => {
             tracing::warn!(%error, "a guest's request failed");
             Errno::IO

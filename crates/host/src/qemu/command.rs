@@ -9,8 +9,8 @@ use super::Hardware;
 use crate::paths::LaunchDir;
 use crate::{Nic, VmSpec};
 
-/// How long a guest's requests wait for a restarting agent. After it, `stop` on error takes over.
-const RECONNECT_DELAY_SECONDS: u32 = 24 * 60 * 60;
+/// How long a guest's requests wait for a restarting agent. After it their reads would fail.
+const RECONNECT_DELAY_SECONDS: u32 = 10 * 365 * 24 * 60 * 60;
 
 /// The root bus takes no device while the guest runs, so added disks sit behind this. It is a spare
 /// function of the chipset, which leaves the root bus all its slots.
@@ -154,7 +154,7 @@ pub fn disk_device(spec: &VmSpec, i: usize, node: &str) -> Value {
     let name = &spec.disks[i].name;
     let mut device = json!({
         "driver": "virtio-blk-pci", "drive": node, "serial": name,
-        "rerror": "stop", "werror": "stop",
+        "rerror": "enospc", "werror": "stop",
     });
     if spec.large_sectors.contains(name) {
         device["logical_block_size"] = 4096.into();
