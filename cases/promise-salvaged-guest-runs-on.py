@@ -36,8 +36,9 @@ def trial():
         c.run("link", "cap", "east", "west", "500kbit")
         for flock in "shop", "large":
             copy(c, flock)
-        c.dev("link", "cut")
         c.run("launch", "west:shop@base", "--as", "reader")
+        c.dev("link", "cut")
+        need(lambda: says(c, "west:reader", "started"), 0, "the boot")
         launch = pool.submit(refusal, c, "launch", "west:large@base", "--as", "late")
         time.sleep(3)
         assert "the read" not in console(c, "west:reader", "a")() and not launch.done()

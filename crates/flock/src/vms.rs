@@ -76,8 +76,7 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
     let (mut rebooted, began) = (Vec::new(), Instant::now());
     reconnect(runner, only).await?;
     loop {
-        let (all, are_paused) = assign(runner).await?;
-        let mut assigned = all.clone();
+        let (mut assigned, are_paused) = assign(runner).await?;
         assigned.retain(|vm| only.is_empty() || only.contains(&vm.spec.name));
         let (_, stranded) = by_liveness(runner, &assigned);
         // A guest's memory is on its host, whose agent may only be restarting.
@@ -95,7 +94,9 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
             );
             continue;
         }
-        let error = match start(runner, &assigned, are_paused).await {
+        let bootable = withdraw_unbootable(runner, &mut assigned).await?;
+        let started = start(runner, &assigned, are_paused).await;
+        let error = match started.and_then(|statuses| bootable.map(|()| statuses)) {
             Ok(mut statuses) => {
                 for status in statuses.iter_mut().filter(|vm| rebooted.contains(&vm.name)) {
                     status.error.get_or_insert(host::MEMORY_LOST.into());
@@ -108,7 +109,7 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
         let is_idle = |vm: &VmStatus| {
             matches!(vm.state, VmState::Starting | VmState::Off) && !vm.is_put_off()
         };
-        if hosts.status(&all).await.iter().all(is_idle) {
+        if hosts.status(&current(runner).await?.2).await.iter().all(is_idle) {
             halt(runner, Halt::Force).await?;
             let mark_stopped = |tx: Txn, job: Job| async move {
                 let mut flock = job.locked_flock(&tx).await?;
@@ -120,6 +121,29 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
         }
         return Ok(Err(error.into()));
     }
+}
+
+/// Takes from their hosts the VMs that would have to boot from a kernel or initrd with holes. The
+/// first is the inner error.
+async fn withdraw_unbootable(
+    runner: &Runner,
+    assigned: &mut Vec<Assignment>,
+) -> Result<Result<(), HostError>> {
+    let has_holes = |vm: &&Assignment| {
+        vm.mode != Mode::DisksOnly && vm.spec.boot_blobs().any(|blob| blob.holes.is_some())
+    };
+    let mut holed = Vec::from_iter(assigned.iter().filter(has_holes).cloned());
+    if holed.is_empty() {
+        return Ok(Ok(()));
+    }
+    let mut statuses = runner.flocks.hosts.status(&holed).await.into_iter();
+    let must_boot = |vm: VmStatus| matches!(vm.state, VmState::Starting | VmState::Off);
+    holed.retain(|_| statuses.next().is_some_and(must_boot));
+    let Some(Assignment { spec, host, .. }) = holed.first().cloned() else { return Ok(Ok(())) };
+    Box::pin(withdraw_to_relaunch(runner, &holed)).await?;
+    assigned.retain(|vm| holed.iter().all(|other| other.spec.name != vm.spec.name));
+    let cause = HostError::BootFileHasHoles.to_string();
+    Ok(Err(HostError::DidNotStart { vm: spec.name, host, cause }))
 }
 
 /// Takes the VMs that are off from their hosts if their networks have changed since they were

@@ -206,6 +206,12 @@ impl Salvage<'_> {
                 disks.arriving = None;
                 disks.pin_files(&tx);
             }
+            for mut vm in host::assignments(&tx, &flock.key.path()).await? {
+                if vm.spec.boot_blobs().any(|blob| new.get(&blob).is_some_and(|new| *new != blob)) {
+                    replace_files(&mut vm.spec, new);
+                    host::revise(&tx, vm);
+                }
+            }
             flock.save(&tx);
             note_change(&tx, &flock).await
         };

@@ -162,7 +162,8 @@ impl Schedule {
     /// may snapshots with holes displace the last that has none.
     pub fn vital<'a>(&'a self, flock: &'a Flock, me: &Name) -> BTreeSet<&'a String> {
         let Some(rule) = self.rule_at(flock, me) else { return BTreeSet::new() };
-        let held = [rule.newest_copy(flock, me), rule.newest_shared(flock, me), flock.last_before_holes()];
+        let held =
+            [rule.newest_copy(flock, me), rule.newest_shared(flock, me), flock.last_before_holes()];
         let sent = self.copy.iter().filter(|_| flock.standing.live).map(|(snapshot, _)| snapshot);
         held.into_iter().flatten().map(|entry| &entry.label.id).chain(sent).collect()
     }
