@@ -28,8 +28,9 @@ def trial(sites, control):
     sites.run(*move, "west:shop", "east")
     if control:
         jobs_end(sites, "west")
-    sites.stop("e1", "e2", "e3")
+    sites.stop("e1")
     sites.restore("e1", "backup.json")
+    sites.stop("e2", "e3")
     sites.start("e1")  # The flock waits for the others.
     need(state, 60, "the restored catalog")
     jobs_end(sites, "west", 90)

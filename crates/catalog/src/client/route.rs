@@ -19,6 +19,7 @@ use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Sighting, V
 pub const DEADLINE: Duration = Duration::from_secs(20);
 /// A leader that takes longer may be paused or cut off, so the other voters are asked who leads.
 pub const PATIENCE: Duration = Duration::from_millis(400);
+const LAST_TRY: Duration = Duration::from_secs(1);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Keeps a search small in a site that gives every node the catalog role.
 const CANDIDATES_MAX: usize = 8;
@@ -143,6 +144,10 @@ impl Route {
                     Err(error) => tracing::debug!(%error, method = M::NAME, "catalog call failed"),
                 }
                 self.doubt(&leader).await;
+                // A try that the deadline cut short would leave a refused request's fate unknown.
+                if !*unanswered && Instant::now() + LAST_TRY > deadline {
+                    std::future::pending().await
+                }
             }
         };
         timeout_at(deadline, attempts).await.map_err(|_| CatalogError::Unavailable)

@@ -1,6 +1,7 @@
 //! The sites' nodes, wired as the real ones are but on the simulated network.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -27,6 +28,8 @@ pub struct Plan {
     pub name: Name,
     pub nodes: Vec<Node>,
     authority: Authority,
+    /// A node with a new key would be a new member.
+    identities: RefCell<BTreeMap<Name, rpc::Identity>>,
     root: PathBuf,
     /// The voters as last seen. A real node keeps them outside its data folder.
     seeds: RefCell<Vec<Peer>>,
@@ -58,7 +61,8 @@ impl Plan {
         };
         let nodes: Vec<Node> = MACHINES.into_iter().map(node).collect::<Result<_>>()?;
         let (name, seeds) = (Name::new(site)?, vec![nodes[0].peer()].into());
-        Ok(Self { authority: Authority::generate(&name)?, name, nodes, root: root.into(), seeds })
+        let (authority, identities) = (Authority::generate(&name)?, RefCell::default());
+        Ok(Self { authority, identities, name, nodes, root: root.into(), seeds })
     }
 
     pub fn data_dir(&self, node: &Name) -> PathBuf {
@@ -86,7 +90,9 @@ impl Plan {
     }
 
     fn endpoint(&self, name: &Name) -> Result<Endpoint> {
-        Ok(Endpoint::on(Arc::new(rpc::sim::Simulated), self.authority.identity(name, &[])?)?)
+        let new = self.authority.identity(name, &[])?;
+        let identity = self.identities.borrow_mut().entry(name.clone()).or_insert(new).clone();
+        Ok(Endpoint::on(Arc::new(rpc::sim::Simulated), identity)?)
     }
 
     /// What the API serves, on a machine that is never made to fail.
@@ -109,6 +115,9 @@ impl Plan {
         let seeds = self.seeds.borrow().clone();
         endpoint.listen("0.0.0.0:1", router.clone()).await?;
         let catalog = Catalog::connect(endpoint.clone(), seeds.clone());
+        let own_dir = dir.with_extension("node");
+        std::fs::create_dir_all(&own_dir)?;
+        catalog.witness(&own_dir, node.peer(), router, stop.clone())?;
         if node.can_vote() {
             let keeper = catalog::Keeper {
                 me: node.peer(),
