@@ -9,7 +9,7 @@ import sys
 from page_on_stand_in import begin_copy, keeps_the_copy, wipe
 from sites_by_hand import main
 
-LATE = ["b", "c", "d"]
+LATE = ["b", "c1", "c2"]  # A rack and one more, without which the catalog still commits.
 
 
 def trial(s, control):  # In the control no disk is lost.

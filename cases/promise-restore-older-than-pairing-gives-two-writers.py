@@ -34,10 +34,12 @@ def trial(sites, control):
 
     sites.stop("e1", *NEW)
     sites.restore("e1", "backup.json")
-    sites.start("e1")
+    for name in "e1", *NEW:  # The restore takes effect once they are fenced.
+        sites.start(name)
     if not until(lambda: sites.status("east"), 40):
         raise SetUpFailed("the restored catalog does not answer")
     for name in NEW:  # Steps 3 and 4. Each of these has seen the pairing.
+        sites.stop(name)
         sites.rejoin(name)
         sites.start(name)
     sites.settle("east")

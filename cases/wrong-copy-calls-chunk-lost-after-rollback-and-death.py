@@ -10,6 +10,7 @@ from verdict import need
 def trial(s, control):  # In the control no disk is rolled back.
     s.site("west", {"w": "catalog,link,storage"})
     s.site("east", {"e": "catalog,link", "s1": "storage", "s2": "storage", "s3": "storage"})
+    s.seat_catalog_apart("east")
     s.run("site", "pair", "east", "west")
     s.load("east", "other", {"vm": os.urandom(1 << 20)})  # So that no node is empty.
     s.settle("east")

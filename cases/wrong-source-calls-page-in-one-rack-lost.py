@@ -5,8 +5,8 @@ import os
 from sites_by_hand import main
 from verdict import need
 
-RACKS = {"a": ("a1", "a2"), "b": ("b1", "b2"), "c": ("c1", "c2")}
-OTHERS = RACKS["b"] + RACKS["c"]
+RACKS = {"a": ("a1", "a2"), "b": ("b1", "b2"), "c": ("c1",)}
+OTHERS = RACKS["b"] + RACKS["c"]  # The catalog commits without a rack and one more.
 
 
 def trial(sites, control):  # In the control the import reaches every rack.
@@ -15,6 +15,7 @@ def trial(sites, control):  # In the control the import reaches every rack.
 
     sites.site("west", {"w": "catalog,link,storage,host"})
     sites.found("east", "e", "catalog,link")
+    sites.seat_catalog_apart("east")
     for rack, names in RACKS.items():
         for name in names:
             sites.join("east", name, "storage", more=["--rack", rack])

@@ -212,7 +212,9 @@ impl Voter {
             .filter(|id| *id == self.id || caught_up(id) == Some(true))
             .collect();
         let voters = membership.voter_ids().collect();
-        let roster = Roster { leader: self.id, voters, members, caught_up, candidates };
+        let draining = nodes.by_name.values().filter(|node| node.state == NodeState::Draining);
+        let draining = draining.map(|node| id_of(&node.name)).collect();
+        let roster = Roster { leader: self.id, voters, members, caught_up, candidates, draining };
         Ok((roster, membership.get_joint_config().get(1).cloned()))
     }
 

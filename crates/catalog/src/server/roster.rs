@@ -51,6 +51,7 @@ pub struct Roster {
     /// Members that answer the leader and hold nearly all of its log.
     pub caught_up: BTreeSet<Id>,
     pub candidates: BTreeMap<Id, Candidate>,
+    pub draining: BTreeSet<Id>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -85,8 +86,11 @@ impl Roster {
         let leaving =
             self.voters.iter().filter(|id| !wanted.contains(id) && self.caught_up.contains(id));
         voters.extend(leaving.take(pending));
+        // So does one that drains, if its successor has yet to start and too few would be left.
+        let draining = &(&(&self.voters & &self.draining) & &self.caught_up) - &voters;
         let dead = self.voters.iter().filter(|id| self.health(id) == Some(Health::Dead));
-        voters.extend(dead.take(VOTERS_MIN.min(self.seats()).saturating_sub(voters.len())));
+        let lacking = VOTERS_MIN.min(self.seats()).saturating_sub(voters.len());
+        voters.extend(dead.chain(&draining).take(lacking));
         let has_quorum = voters.intersection(&self.caught_up).count() > voters.len() / 2;
         (voters != self.voters && has_quorum).then_some(Step::SetVoters(voters))
     }

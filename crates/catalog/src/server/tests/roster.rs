@@ -15,6 +15,7 @@ fn roster(voters: u64, nodes: &[Option<Health>]) -> Roster {
     };
     Roster {
         leader: 0,
+        draining: [].into(),
         voters: (0..voters).collect(),
         members: (0..voters).map(|id| (id, peer(id))).collect(),
         caught_up: (0..voters)
@@ -50,6 +51,14 @@ fn a_leaving_voter_waits_for_its_successor() {
     assert_eq!(roster.next_step(), None);
     roster.caught_up.insert(3);
     assert_eq!(roster.next_step(), set(&[1, 2, 3]));
+}
+
+#[test]
+fn a_drain_leaves_three_voters_while_a_successor_has_yet_to_start() {
+    let mut roster = roster(3, &[Some(Up), Some(Up), None, Some(Away)]);
+    assert_eq!(roster.next_step(), set(&[0, 1]), "a removed node goes at once");
+    roster.draining.insert(2);
+    assert_eq!(roster.next_step(), None);
 }
 
 #[test]
