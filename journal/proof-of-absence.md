@@ -50,6 +50,8 @@ None of the losers was built, so they have no code and no timings.
   the sources' maps are all here.
 - **A guard that collection's model does not need.** Passing over an overtaken transfer's page loses no promised chunk there, since the transfer
   walks again. It costs bytes that a lost source could not send twice, so the guard stays, and cases test it.
+- **Marking disks that are made from a collected snapshot** failed 2 runs of 8. A survey that had found the earlier disks whole cleared the new
+  disks' mark. It now clears only what it has looked at.
 - The first model of look-ups had 46,200,042 states and took 106 s. Silence in a later round adds nothing to silence throughout.
 
 ## Costs

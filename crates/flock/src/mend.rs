@@ -411,8 +411,8 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
     let mut broken = survey.among(roots);
     let mut lost = Vec::from_iter(broken.iter().copied().filter(|root| survey.has_lost(root)));
     let present = before.iter().find(|state| state.0.is_none());
-    if present.is_some_and(|state| state.1.iter().all(|root| !broken.contains(root))) {
-        flocks.transact(|tx| async move { note_whole_disks(&tx, path).await }).await?;
+    if let Some((_, whole)) = present.filter(|it| it.1.iter().all(|root| !broken.contains(root))) {
+        flocks.transact(|tx| async move { note_whole_disks(&tx, path, whole).await }).await?;
     }
     // A node that has been given up since had already denied their chunks.
     let known = flocks.catalog().get::<Damage>(path).await?.unwrap_or_default();
@@ -441,10 +441,11 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
     Ok(damage)
 }
 
-/// Folds since the look only added to whole roots, and disks made since are from no backup.
-async fn note_whole_disks(tx: &Txn, path: &str) -> Result<()> {
+/// Does nothing if the disks have changed since the look, as by a `restore` of a collected snapshot.
+async fn note_whole_disks(tx: &Txn, path: &str, whole: &[Root]) -> Result<()> {
     if tx.get::<Restored>(Restored::KEY).await?.is_some()
         && let Some(disks) = tx.get::<Flock>(path).await?.and_then(|flock| flock.disks)
+        && disks.describe(tx).await?.roots() == whole
     {
         let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
         try_join_all(Vec::from_iter(ids.iter().map(|id| disk::DiskState::note_whole(tx, id))))
