@@ -9,7 +9,7 @@ from site_reports import becomes_ok, comes_to_name, seen
 
 def trial(s, control):  # In the control nothing is cut.
     # The destination's link node asks the first by name, which is e1.
-    s.site("east", {"e2": "catalog,link", "e1": "link", "es": "storage"})
+    s.site("east", {"e2": "catalog,link", "e1": "link", "es": "catalog,storage", "ec": "catalog"})
     s.site("west", {"w1": "catalog,link,storage,host"})
     disk, image = arriving_disk(s)
     if control:

@@ -24,21 +24,22 @@ def trial(s, control):  # In the control the host lives.
         hosts[flock] = {
             vm["host"] for vm in s.run("launch", f"east:{flock}", "--disks-only")["vms"]
         }
-    lost = [flock for flock in hosts if "h1" in hosts[flock]]
+    dead = min(hosts["wide"])
+    lost = [flock for flock in hosts if dead in hosts[flock]]
     names = ", ".join(f"default/{flock}" for flock in lost)
     series = [f'flock_hostless{{project="default",flock="{flock}"}}' for flock in lost]
     for fate in () if control else ("down", "removed"):
-        s.stop("h1")
+        s.stop(dead)
         if fate == "removed":
-            s.run("node", "remove", "east", "h1", "--force")
-        if not comes_to_name(s, "east", f"^h1: {fate}, with VMs of {names};", *series):
+            s.run("node", "remove", "east", dead, "--force")
+        if not comes_to_name(s, "east", f"^{dead}: {fate}, with VMs of {names};", *series):
             return False, seen(s, "east")
         if states() != expected(lost):
-            return False, f"h1 had {lost} and is {fate}; the states are {states()}"
+            return False, f"{dead} had {lost} and is {fate}; the states are {states()}"
     for flock in lost:
         s.run("launch", f"east:{flock}", "--disks-only")
     is_right = becomes_ok(s, "east") and states() == expected([])
-    return is_right, f"h1 had {lost}; now {seen(s, 'east')}"
+    return is_right, f"{dead} had {lost}; now {seen(s, 'east')}"
 
 
 main(trial)
