@@ -5,11 +5,12 @@ import time
 from arriving_reads import are_reads_prompt, arriving_disk
 from partitioned_sites import main
 from site_reports import becomes_ok, comes_to_name, seen
+from verdict import until
 
 
 def trial(s, control):  # In the control nothing is cut.
     # The destination's link node asks the first by name, which is e1.
-    s.site("east", {"e2": "catalog,link", "e1": "link", "es": "catalog,storage", "ec": "catalog"})
+    s.site("east", {"e2": "catalog,link", "e1": "link", "es": "storage"}, apart=True)
     s.site("west", {"w1": "catalog,link,storage,host"})
     disk, image = arriving_disk(s)
     if control:
@@ -25,11 +26,12 @@ def trial(s, control):  # In the control nothing is cut.
     if not (waited := s.attempt("job", "wait", job))[0]:
         return waited
 
-    s.cut(["e2"], ["es"], "last")
-    if not comes_to_name(s, "east", "^e1, e2: cannot reach storage"):
-        return False, seen(s, "east")
+    s.stop("e2")
+    if not until(lambda: "e1: cannot reach storage" in seen(s, "east"), 60, 1):
+        return False, f"with e1 alone, `status` says {s.attempt('status', 'east')[1]!s:.400}"
     s.heal()
-    s.heal("last")
+    s.start("e2")
+    s.settle("east")
     return becomes_ok(s, "east"), f"{saw}; {seen(s, 'east')}"
 
 

@@ -43,6 +43,9 @@ It stays up, since it may also be a host or a voter, and says in its record that
 decides who takes link work. Preferring the nodes that miss the fewest was the first idea. But one storage node that only one
 link node reaches would then put a whole site's transfers on that node. Two missed nodes are the least that can stop a write.
 
+The first version left out the node's API. Imports would still have gone to it, and its `status` would have advised removing
+sound storage nodes. It now answers 503 to those, on which clients already try another node.
+
 ## `NO_HOLE`
 
 Seconds for 256 MiB, three runs each, on three nodes of one busy machine, with QEMU 7.2 and libnbd 1.14. The second

@@ -12,20 +12,20 @@ groups:
           description: Check the link and catalog nodes. The other alerts are silent meanwhile.
 
       - alert: FlockshiftDisksStalled
-        expr: max by (site, project, flock) (flockshift_status_flock_stalled) == 1
+        expr: max by (site) (flockshift_status_stalled_flocks) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: Reads or writes of {{ $labels.flock }} are waiting.
-          description: "`flockshift status {{ $labels.site }}` lists what else is wrong. They go on by themselves once that is fixed."
+          summary: Reads or writes of {{ $value }} flocks at {{ $labels.site }} are waiting.
+          description: "`flockshift status {{ $labels.site }}` names them, and what else is wrong. They go on by themselves once that is fixed."
 
       - alert: FlockshiftFlockLostHost
-        expr: max by (site, project, flock) (flockshift_status_flock_hostless) == 1
+        expr: max by (site) (flockshift_status_hostless_flocks) > 0
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: The host of some VMs of {{ $labels.flock }} is down.
-          description: Start the host, or run `flockshift launch` to run them elsewhere.
+          summary: VMs of {{ $value }} flocks at {{ $labels.site }} are on a host that is down.
+          description: "`flockshift status {{ $labels.site }}` names them. Start the host, or `launch` each flock."
 
       - alert: FlockshiftPartnerCutOff
         expr: max by (site, partner) (flockshift_status_partner_cut_off) == 1

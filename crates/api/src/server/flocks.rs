@@ -177,5 +177,6 @@ async fn verify(
     Json(which): Json<Which>,
 ) -> Reply<Verified> {
     let project = caller.project(Role::Operator)?;
+    super::withdrawn::require_storage(&api)?;
     reply(api.flocks.verify(&project, &flock, which.snapshot.as_ref()).await)
 }

@@ -183,6 +183,7 @@ async fn commit(
             return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
         }
     }
+    super::withdrawn::require_storage(&api)?;
     super::edge::check_all(&api.site.bulk(), wire::roots(&description).collect()).await?;
     reply(api.flocks.import_commit(&project, &id, description, addition).await)
 }

@@ -123,6 +123,10 @@ impl Gauges {
         self.each("flock_stalled", help, flocks(&setbacks.stalled_flocks));
         let help = "The host of some of the flock's VMs is down or has been removed";
         self.each("flock_hostless", help, flocks(&setbacks.hostless_flocks));
+        let [stalled, hostless] =
+            [&setbacks.stalled_flocks, &setbacks.hostless_flocks].map(|all| all.len() as u64);
+        self.one("stalled_flocks", "Flocks with a read or a write that has stalled", stalled);
+        self.one("hostless_flocks", "Flocks with a VM whose host is down or removed", hostless);
         self.each("protection_late", "The flock's copy is late", flocks(&setbacks.late_flocks));
         let partners = link.paired.iter().map(|pair| {
             (

@@ -28,6 +28,7 @@ mod spans;
 mod status;
 mod strangers;
 mod turns;
+mod withdrawn;
 
 use std::io;
 use std::net::SocketAddr;
@@ -158,6 +159,7 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn_with_state(api.clone(), audit::record_refusal))
         .layer(from_fn_with_state(api.clone(), auth::fresh));
     let bulk = axum::Router::from(bulk_routes())
+        .layer(from_fn_with_state(api.clone(), withdrawn::refuse))
         .layer(from_fn_with_state(api.clone(), auth::recent))
         .layer(from_fn_with_state(api.clone(), turns::always))
         .layer(from_fn(auth::check_parameters))

@@ -14,6 +14,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::Caller;
 use super::extract::{NoOptions, Reply, reply};
+use super::withdrawn::require_storage;
 use crate::{ClassUse, Code, Collected, LinkStatus, Pair, Problem, Role, Status, Urls};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -29,7 +30,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Urls> {
     caller.projects(Role::ReadOnly)?;
     let members = api.site.catalog().members().borrow().clone();
-    let nodes = members.up_with_role(catalog::Role::Link);
+    let nodes = members.with_role(catalog::Role::Link).filter(|it| members.is_running(&it.name));
     let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
     Ok(Urls { urls: urls.collect() }.into())
 }
@@ -45,6 +46,8 @@ async fn site_status(
 }
 
 pub async fn status(api: &Api) -> Result<Status, Problem> {
+    // It would call sound storage nodes down.
+    require_storage(api)?;
     let pairs = api.site.catalog().list::<PairedSite>("");
     let (health, setbacks, pairs, usage, lost_routes, collection) = tokio::join!(
         disk::journal::health(&api.site),
@@ -117,6 +120,7 @@ async fn gc(
     _: NoOptions,
 ) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
+    require_storage(&api)?;
     if let Err(error) = api.flocks.drop_spared_profiles().await {
         tracing::warn!(%error, "could not drop the boot profiles that are lost");
     }
