@@ -382,8 +382,11 @@ impl Hosts {
 
     /// As [`status`](Self::status), with no need of the catalog.
     pub(crate) async fn reports(&self, vms: &[Assignment]) -> BTreeMap<VmId, Report> {
-        let unknown =
-            |error: HostError| Report { state: VmState::Unknown, error: Some(error.to_string()) };
+        let unknown = |error: HostError| Report {
+            state: VmState::Unknown,
+            is_put_off: false,
+            error: Some(error.to_string()),
+        };
         let reports = self.each(&Vec::from_iter(vms), wire::Status, SHORT_PATIENCE).await;
         reports.into_iter().map(|(id, report)| (id, report.unwrap_or_else(unknown))).collect()
     }
@@ -541,7 +544,7 @@ fn describe(vm: &Assignment, report: Report, facts: &BTreeMap<Name, HostFacts>) 
     let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
     let console =
         runs_here.map(|facts| paths::console(&facts.consoles, &vm.id()).display().to_string());
-    let Report { state, error } = report;
+    let Report { state, is_put_off, error } = report;
     let (name, host) = (vm.spec.name.clone(), vm.host.clone());
-    VmStatus { name, host, state, disks: disks.collect(), console, error }
+    VmStatus { name, host, state, disks: disks.collect(), console, error, is_put_off }
 }

@@ -13,11 +13,6 @@ pub const MEMORY_LOST: &str =
 pub const AWAITS_SECTORS: &str = "it boots once the first sectors of its disks can be read";
 pub const AWAITS_LEADERS: &str = "it boots once the VMs that it comes after have";
 
-/// Whether this is the `error` of a guest whose boot waits, and has not failed.
-pub fn is_put_off(error: Option<&str>) -> bool {
-    matches!(error, Some(AWAITS_SECTORS | AWAITS_LEADERS))
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {
     pub name: Name,
@@ -28,12 +23,13 @@ pub struct VmStatus {
     pub console: Option<String>,
     /// Why the VM is not running, if something went wrong.
     pub error: Option<String>,
+    pub(crate) is_put_off: bool,
 }
 
 impl VmStatus {
     /// Whether its host will boot it by itself, once it can.
     pub fn is_put_off(&self) -> bool {
-        is_put_off(self.error.as_deref())
+        self.is_put_off
     }
 }
 

@@ -130,5 +130,6 @@ rpc::method!(Prewarm, "host.prewarm.v1" -> ());
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub state: VmState,
+    pub is_put_off: bool,
     pub error: Option<String>,
 }

@@ -66,7 +66,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             let cause = "its agent is waiting for the catalog".into();
             return Err(HostError::Unreachable { host: agent.host.me.clone(), cause });
         }
-        let absent = Report { state: VmState::Starting, error: None };
+        let absent = Report { state: VmState::Starting, is_put_off: false, error: None };
         Ok(ids.iter().map(|id| agent.find(id).map_or(absent.clone(), |vm| vm.report())).collect())
     });
     router.handle_with(agent, |agent, call, wire::Prewarm { vms, arriving }| async move {

@@ -415,8 +415,9 @@ impl Vm {
     pub fn report(&self) -> Report {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
         let mut error = self.error.lock().clone().or_else(|| self.advice());
+        let is_put_off = self.is_put_off();
         let state = match phase {
-            _ if self.is_put_off() => {
+            _ if is_put_off => {
                 error = Some(self.why_put_off().into());
                 VmState::Starting
             }
@@ -435,6 +436,6 @@ impl Vm {
             None if !self.is_steered && self.disks().is_some() => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
         };
-        Report { state, error }
+        Report { state, is_put_off, error }
     }
 }

@@ -12,7 +12,7 @@ use crate::agent::{RETRY_PAUSE, boot_disk, persist};
 use crate::client::start_order;
 use crate::paths::Mark;
 use crate::spec::leaders;
-use crate::status::{AWAITS_LEADERS, AWAITS_SECTORS, is_put_off};
+use crate::status::{AWAITS_LEADERS, AWAITS_SECTORS};
 use crate::wire::Report;
 use crate::{Assignment, HostError, Hosts, Mode, VmState};
 
@@ -84,9 +84,9 @@ impl Vm {
         }
         let reports = self.hosts().reports(&vms).await;
         vms.retain(|vm| match &reports[&vm.id()] {
-            Report { state: VmState::Starting, error: None }
+            Report { state: VmState::Starting, error: None, .. }
             | Report { state: VmState::Unknown, .. } => known.contains(&vm.spec.name),
-            report => is_put_off(report.error.as_deref()),
+            report => report.is_put_off,
         });
         self.note_awaited(&vms);
         Ok(vms)
@@ -110,7 +110,7 @@ impl Vm {
             loop {
                 sleep(ASK_EVERY).await;
                 let reports = self.hosts().reports(std::slice::from_ref(vm)).await;
-                if !is_put_off(reports[&vm.id()].error.as_deref()) {
+                if !reports[&vm.id()].is_put_off {
                     break;
                 }
             }
