@@ -149,8 +149,7 @@ async def two_down(client: Client, cluster: Processes, site: str) -> None:
     guest.start(0.01)
     pairs = itertools.permutations(cluster.nodes(site, "storage"), 2)
     # Most voters must stay up.
-    status = await client.succeed("status", site)
-    voters = {node["name"] for node in status["nodes"] if node["votes"]}
+    voters = {node["name"] for node in await cluster.listed(site) if node["votes"]}
     two = client.random.choice(
         [list(p) for p in pairs if 2 * sum(n.name in voters for n in p) < len(voters)]
     )
