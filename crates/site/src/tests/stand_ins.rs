@@ -257,3 +257,33 @@ async fn a_read_takes_the_only_copy_from_a_node_that_answers_before_it_counts_as
     view.remote(&cluster.name(2)).unwrap().update(Some(cluster.peer(2)), false);
     assert_found_again(&cluster, &stored).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_one_rack_had_to_confirm_is_not_proven_absent_while_that_rack_is_down() {
+    let (mut cluster, memory) = (racked_cluster(5, 4).await, tree::Memory::default());
+    let (site, rack, others) = (cluster.site(), [0, 4], [1, 2, 3]);
+    site.open_hold("job", crate::Hold::TRANSFER).await.unwrap();
+    let (layout, mut candidates) = (site.layout().await.unwrap(), chunks(1, 100).into_iter());
+    let page = loop {
+        let blob = tree::write_blob(&memory, candidates.next().unwrap().bytes().clone()).await;
+        let page = blob.unwrap().top.unwrap().page;
+        if layout.holders(Partition::of(page)).any(|owner| *owner == cluster.name(0)) {
+            break page;
+        }
+    };
+    // A restart would unsettle the site by itself.
+    for node in others {
+        cluster.pause(node).await;
+    }
+    let writer = cluster.client("writer").for_transfers();
+    writer.put(memory.get(&[page]).await.unwrap(), 1).await.unwrap();
+    assert!(!site.has_settled().await.unwrap());
+
+    for node in rack {
+        cluster.stop(node).await;
+    }
+    others.into_iter().for_each(|node| cluster.resume(node));
+    let are_back = async || others.iter().all(|&node| site.members().is_up(&cluster.name(node)));
+    eventually("the others are back", are_back).await;
+    assert_eq!(site.look_up_sent(&[page]).await.unwrap()[0].proof(), None);
+}
