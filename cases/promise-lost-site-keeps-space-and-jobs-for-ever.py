@@ -19,7 +19,7 @@ def trial(s, control):
     if not until(lambda: s.run("show", "east:shop")["protection"]["snapshot"], 60):
         raise SetUpFailed("no copy reached west")
     s.stop("e1")
-    # protection.md, "Taking over", with its line for a home that will not return.
+    # protection.md, "Taking over", with the sites left paired.
     s.run("promote", "west:shop", "--force")
     s.run("launch", "west:shop", "--disks-only")
     time.sleep(3)
