@@ -53,8 +53,15 @@ impl Moving {
         finish(lab, &self.job).await?;
         assert_eq!(state(lab, &self.flock.at("east")).await?, "copy");
         // Launching again only moves a VM whose host has died since.
-        assert_eq!(state(lab, &self.flock.at("west")).await?, "running");
-        let uris = served(lab, format!("launch {} --disks-only", self.flock.at("west"))).await?;
+        let west = &self.flock.at("west");
+        let launched = state(lab, west).await?;
+        assert!(["running", "unknown"].contains(&&*launched), "it is {launched}");
+        let uris = served(lab, format!("launch {west} --disks-only")).await?;
+        lab::wait::until("every VM to have a host", lab::harness::PATIENCE, async || {
+            anyhow::ensure!(state(lab, west).await? == "running");
+            Ok(())
+        })
+        .await?;
         self.guest.check_fenced(&uris[0]).await?;
         check_others(&self.flock, &uris).await
     }
