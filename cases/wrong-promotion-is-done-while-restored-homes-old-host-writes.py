@@ -32,7 +32,8 @@ def trial(s, control):
     s.run("promote", "west:shop", "--force")
     if not control:
         s.cut(["e1"], ["e2"])
-    s.restore("e1", s.home / "backup.json")
+    # Only a false word gets the restore past a storage node that is cut off.
+    s.restore("e1", s.home / "backup.json", lost=[] if control else ["e2"])
     s.start("e1")
     if not until(is_done, 20) and not control:
         s.heal()

@@ -37,7 +37,7 @@ async fn wrong_usage_exits_with_two_and_failure_with_one() -> Result<()> {
         "restore east:shop",
         "move east:shop@old west",
         "move east:shop west --when soon",
-        "promote west:shop@s",
+        "promote shop@s",
         "prune east:shop",
         "rm east:shop",
         "job wait x --timeout never",

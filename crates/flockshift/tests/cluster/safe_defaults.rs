@@ -125,7 +125,7 @@ async fn restore_from_before_the_pairing(node_saw_it: bool) -> Result<()> {
     run(lab, format!("site restore {} --dir {}", backup.display(), folder.display())).await?;
     lab.start("east-1").await?;
     until("the doubt", PATIENCE, async || {
-        ensure!(run(lab, "job ls east").await?.to_string().contains("was paired with west"));
+        ensure!(run(lab, "job ls east").await?.to_string().contains("site pair east west"));
         Ok(())
     })
     .await?;
