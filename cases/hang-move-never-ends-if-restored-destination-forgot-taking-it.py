@@ -32,12 +32,13 @@ def trial(s, control):
     s.restore("w1", s.home / "backup.json")
     s.start("w1")
     need(lambda: s.run("link", "cap", "east", "west", "off"), 30, "west")
+    home, other = ("west", "east") if control else ("east", "west")
     if until(lambda: s.run("job", "show", job)["ended"], 45) and until(
-        lambda: s.run("show", "east:shop")["state"] == "stopped", 30
+        lambda: s.run("show", f"{home}:shop")["state"] == "stopped", 30
     ):
-        is_only_home = not s.attempt("launch", "west:shop", "--disks-only")[0]
-        saw = f"the move is {s.run('job', 'show', job)['state']}, and east has the flock as it left"
-        return is_only_home and s.export("east:shop") == images, saw
+        is_only_home = not s.attempt("launch", f"{other}:shop", "--disks-only")[0]
+        saw = f"the move is {s.run('job', 'show', job)['state']}, and {home} has the flock"
+        return is_only_home and until(lambda: s.export(f"{home}:shop"), 30) == images, saw
     for site in "east", "west":
         print(
             site,
