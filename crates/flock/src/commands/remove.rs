@@ -118,6 +118,7 @@ impl Flocks {
             let mut labels = Vec::from_iter(own.map(|entry| &entry.label));
             let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
             let mut doomed = keep.doomed(&labels, &vital.unwrap_or_default());
+            flock.last_before_holes().inspect(|entry| _ = doomed.remove(&entry.label.id));
             // One that is damaged, or that a move may delete, takes no other's place.
             let site::Damage { snapshots: damaged, present_state, newest_examined, .. } =
                 tx.get(&key.path()).await?.unwrap_or_default();
