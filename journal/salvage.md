@@ -28,8 +28,8 @@ committed root is whole, and it needs a format change for the sector anyway.
 ## The design
 
 `Root::holes` names a *mask*: an ordinary map of the same length, whose bytes are 255 where the disk's are missing. A missing block is a slice of one
-constant chunk, and a missing branch is one constant page for each level, so a terabyte of holes costs four chunks. A block with a written sector gets a
-chunk of its own. The disk's own map has zeros in the holes. Both are whole, so collection changed by one line and the link by none.
+constant chunk, and a missing branch is one constant page for each level, so a terabyte of holes costs five chunks. A block with a written sector gets a
+chunk of its own. The disk's own map has zeros in the holes. Both are whole, so collection changed by one line, and the link's walk not at all.
 
 A flat list of ranges was the first idea for the mask. A repeat move that lacks 3% of a terabyte in scattered blocks would have 8 million ranges, or 128 MB
 to rewrite at each fold. A map rewrites one leaf.
@@ -45,6 +45,17 @@ Filling lets the origin show through the mask, and so cannot touch a later write
   whole one. `put_snapshot` now keeps the record with fewer holes.
 - **A filled block can always be cut afresh.** The last block of a disk of odd length then had a new chunk, and an untouched disk did not get its old root back.
   The test of that caught it.
+- **One quick question tells whether the source is there.** On a full 4 Mbit/s link, `salvage` gave up a healthy source in one run of seven. It now asks for 10 s.
+- **An NBD error is an error in the guest.** Every test through NBD passed, and then the agent's QEMU turned out to have `rerror=stop`: by the code, a guest that met
+  a hole would be paused, resumed and paused for ever. The policy cannot be set on a running device, and QEMU tells only `ENOSPC` apart. So it is
+  now `rerror=enospc`, and the agent answers `ENOSPC` to its own guest for every failed read but a hole. QEMU's own `EIO` after the
+  reconnect delay would now reach the guest, so that delay went from a day to ten years.
+
+## A measurement
+
+One run of a development build, on three storage nodes a site, with the machine at a load of 70. A disk of 1 GiB had almost nothing at the destination, and a client
+wrote 30 to 40 MiB/s throughout, with a sector in a hole after each MiB. `salvage` took 3.0 s. Filling the disk and its snapshot took 18 s, and every byte was then right.
+The worry had been that the writer's folds would keep either from committing. Nothing guarantees against that, but a second try looks only at what the fold wrote.
 
 ## What stays
 

@@ -6,6 +6,7 @@ mod copies;
 mod cuts;
 mod faults;
 mod folds;
+mod holes;
 mod lost;
 mod patches;
 mod random;

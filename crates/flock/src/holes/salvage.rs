@@ -11,12 +11,13 @@ use catalog::Txn;
 use format::{Name, Root};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
 use super::stock::{IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::flocks::Once;
+use crate::mend::stuck;
 use crate::records::{Entry, Flock, Incoming, Job, Key, Outcome, Progress};
 use crate::runner::interrupt;
 use crate::transfer::{dependents, incoming};
@@ -25,6 +26,8 @@ use crate::{Error, Flocks, Result};
 const ROOTS_AT_ONCE: usize = 4;
 /// A move ends only once it has launched its flock, or failed to.
 const LAUNCH_PATIENCE: Duration = Duration::from_secs(30);
+/// An answer may queue behind the transfer's own data.
+const SOURCE_PATIENCE: Duration = Duration::from_secs(10);
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// Gives up the source of a flock that is still arriving.
@@ -99,7 +102,12 @@ impl Flocks {
 
     async fn is_sending(&self, job: &str, from: &Name) -> Result<bool> {
         let progress = self.catalog().get::<Progress>(job).await?.unwrap_or_default();
-        Ok(!progress.source_lacks && self.queued_at(from).await.is_some())
+        let answers = async {
+            while !stuck::answers(self, from).await {
+                sleep(LOOK_PERIOD).await;
+            }
+        };
+        Ok(!progress.source_lacks && timeout(SOURCE_PATIENCE, answers).await.is_ok())
     }
 
     /// Returns the flocks that waited for the job.

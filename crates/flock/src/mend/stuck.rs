@@ -218,6 +218,11 @@ async fn is_any_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result
     Ok(false)
 }
 
+/// Whether site `source` can say what it lacks, which takes its catalog too.
+pub async fn answers(flocks: &Flocks, source: &Name) -> bool {
+    flocks.ask(source, &Lacks(Vec::new()), CALL_TIMEOUT).await.is_ok()
+}
+
 /// Those of the chunks that site `source` is certain to lack.
 pub(super) async fn lacked_at(
     flocks: &Flocks,
