@@ -29,7 +29,7 @@ def trial(sites, control):  # In the control the import reaches every rack.
     if not control:
         for name in OTHERS:
             sites.start(name)
-    need(lambda: up() == {"e", *OTHERS}, 30, "the other racks")
+    need(lambda: up() == {*sites.voters("e"), *OTHERS}, 30, "the other racks")
     need(lambda: not any(n["catching_up"] for n in sites.status("east")["nodes"]), 30, "catch-up")
 
     job = sites.run("copy", "east:f@one", "west", "--detach")["job"]

@@ -23,22 +23,15 @@ impl Catalog {
         Ok(sighting.voters.peers)
     }
 
-    /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters
-    /// that lack something committed before this call, spares that are due a free seat, and storage
-    /// nodes that do not yet vouch for its epoch.
+    /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters and
+    /// a lone voter's copy that lack something committed before this call, spares that are due a free
+    /// seat, and storage nodes that do not yet vouch for its epoch.
     pub async fn unready_voters(&self) -> Result<Vec<Name>, CatalogError> {
         let nodes = self.list::<Node>("").await?;
         let request = &CaughtUp(self.route.revision());
         let _or_the_last_known = self.ask_voters().await;
         let voters = self.route.voters.borrow().peers.clone();
         let members = self.members_loaded().await.borrow().clone();
-
-        let asks =
-            voters.iter().filter(|voter| members.is_up(&voter.name)).map(|voter| async move {
-                let answer = self.endpoint().call(voter, request, 2 * CATCH_UP_WAIT).await;
-                (!matches!(answer, Ok(true))).then(|| voter.name.clone())
-            });
-        let lagging = join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten();
 
         let is_spare = |node: &Node| {
             node.can_vote()
@@ -53,8 +46,17 @@ impl Catalog {
         let is_listed = |name| vouchers.rosters().all(|roster| roster.members.contains_key(name));
         let storage = members.up_with_role(Role::Storage).filter(|node| node.can_vote());
         let unlisted = storage.map(|node| &node.name).filter(|&name| !is_listed(name)).cloned();
-        let spares = nodes.into_iter().map(|(_, node)| node).filter(is_spare);
-        let due = spares.take(seats.saturating_sub(voters.len())).map(|node| node.name);
+        let spares = Vec::from_iter(nodes.into_iter().map(|(_, node)| node).filter(is_spare));
+
+        let copies = spares.iter().filter(|_| seats == 1).map(Node::peer);
+        let keepers = voters.iter().cloned().chain(copies).filter(|it| members.is_up(&it.name));
+        let asks = Vec::from_iter(keepers.map(|keeper| async move {
+            let answer = self.endpoint().call(&keeper, request, 2 * CATCH_UP_WAIT).await;
+            (!matches!(answer, Ok(true))).then_some(keeper.name)
+        }));
+        let unlisted = Vec::from_iter(unlisted);
+        let lagging = join_all(asks).await.into_iter().flatten();
+        let due = spares.into_iter().take(seats.saturating_sub(voters.len())).map(|node| node.name);
         Ok(Vec::from_iter(BTreeSet::from_iter(lagging.chain(due).chain(unlisted))))
     }
 }
