@@ -23,7 +23,11 @@ def trial(sites, control):
     sites.found("east", "e1", "catalog,link")
     sites.seat_catalog_apart("east")
     for number in range(1, 6):
-        sites.join("east", f"s{number}", "storage", more=["--capacity", "96MiB"])
+        sites.join(
+            "east", f"s{number}", "storage", more=["--capacity", "96MiB", "--weight", "100000"]
+        )
+    for number in range(4):  # These get no chunks, and vouch for the catalog below.
+        sites.join("east", f"idle{number}", "storage", more=["--capacity", "1MiB"])
     sites.settle("east")
     sites.load("east", "shop", {"a": os.urandom(120 * MIB)})
     print("before:", describe(sites.settle("east")))

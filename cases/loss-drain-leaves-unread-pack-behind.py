@@ -1,5 +1,6 @@
 """A node is not called drained, nor removed without --force, while a pack that it could not replay has a snapshot's only copy."""
 
+import json
 import os
 
 from damaged_inodes import start_with_flipped_bits
@@ -7,6 +8,12 @@ from storage_site import main
 from verdict import enter_namespace, need, until
 
 NEW = ["n1", "n2", "n3"]
+
+
+def is_vouched_for_by(sites, nodes):
+    sites.run("site", "backup", "east", "backup.json")
+    vouchers = json.loads((sites.home / "backup.json").read_text())["tables"]["vouchers"]["site"]
+    return len(vouchers["roster"]["members"]) == nodes and not vouchers["previous"]
 
 
 def trial(sites, control):  # In the control no inode is damaged.
@@ -18,14 +25,20 @@ def trial(sites, control):  # In the control no inode is damaged.
     sites.settle("east")
     image = {"vm": os.urandom(2 << 20)}
     sites.load("east", "f", image)
+    for name in NEW:  # With no room for a copy. They vouch for the catalog if the old node exits.
+        sites.join("east", name, "storage", more=["--capacity", "1KiB"])
+    need(lambda: is_vouched_for_by(sites, 4), 60, "the new nodes to vouch")
     sites.stop("old")
     inodes = [] if control else [max(sites.data("old").glob("store/packs/*")).stat().st_ino]
     start_with_flipped_bits(sites, "old", inodes)
     until(lambda: sites.exit_status("old") or sites.log("old").count(" started ") == 3, 60)
 
     for name in NEW:
-        sites.join("east", name, "storage")
-    need(lambda: all(" started " in sites.log(name) for name in NEW), 60, "the new nodes")
+        sites.nodes[name]["more"] = []
+        sites.rejoin(name)
+        sites.stop(name)
+        sites.start(name)
+    need(lambda: all(sites.log(name).count(" started ") == 2 for name in NEW), 60, "the new nodes")
     drained, said = sites.attempt("node", "drain", "east", "old", "--wait", timeout=45)
     removed = drained and sites.attempt("node", "remove", "east", "old")[0]
     state = sites.status("east")["state"]

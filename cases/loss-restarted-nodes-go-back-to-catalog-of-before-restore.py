@@ -60,7 +60,11 @@ def trial(s, control):
     jobs_end(s, "east")
     need(lambda: s.run("launch", "east:shop", "--disks-only"), 60, "the launch", 1)
     put(s, "east:shop", TEXT)
-    need(lambda: all(s.voters(name) == [NEW] for name in others), 60, "all to know the new voter")
+    need(
+        lambda: all(set(s.voters(name)).isdisjoint(lost) for name in others),
+        60,
+        "all to know the new voter",
+    )
     before = segments()
 
     s.stop(NEW, *others)  # The power fails, and comes back for every machine.

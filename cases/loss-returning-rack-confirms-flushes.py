@@ -1,6 +1,6 @@
 """A rack that was given up for lost, with the voters, a host and two storage nodes, confirms nothing when it returns.
 
-The restored voter is down by then, and the other nodes have restarted. In the control the old voters stay off."""
+The node that was restored is down by then, and the other nodes have restarted. In the control the old voters stay off."""
 
 from lost_rack import SURVIVORS, LostRack
 from nbd import NbdError
@@ -26,9 +26,13 @@ def trial(s, control):
         s.start(name)
     need(lambda: "started" in s.log("s2"), 60, "a node of the restored site")
     rack.start(name for name in rack.names if not (control and name in rack.voters))
-    if rack.confirms_a_flush(30) or rack.confirms_a_change(1):
-        return False, "the old catalog confirmed a flush or a change"
+    if rack.confirms_a_flush(30):
+        return False, "the old host confirmed a flush"
+    # The old API may follow the restored catalog, whose other two voters are up.
+    is_confirmed = rack.confirms_a_change(1)
     s.start("s1"), s.start("h2")
+    if is_confirmed and not need(lambda: s.run("network", "ls", "east"), 60, "s1")["networks"]:
+        return False, "the old catalog confirmed a change"
     if not control and not until(
         lambda: "c1" in s.voters("s2") and s.voters("c1") == s.voters("s2"), 60
     ):

@@ -35,7 +35,8 @@ def trial(s, control):
     s.stop("w1")
     if not control:
         s.cut(["w1"], ["w2"])
-    s.restore("w1", s.home / "backup.json")
+    # Only a false word gets the restore past a storage node that is cut off.
+    s.restore("w1", s.home / "backup.json", lost=[] if control else ["w2"])
     s.start("w1")
     s.start("e1")
     if not until(lambda: runs(s, "east"), 40):

@@ -15,19 +15,19 @@ def trial(s, control):
     def grants():
         return s.run("network", "ls", "east")["networks"][0]["projects"]
 
-    def start_storage():
-        s.start("s1")
+    def start_host():
+        s.start("h1")
         s.settle("east")
         memory = s.home / "c1/node/withdrawals.json"
         until(lambda: memory.exists() and "acme" in memory.read_text(), 10)
 
-    s.site("east", {"c1": "catalog,link", "s1": "storage"})
+    s.site("east", {"c1": "catalog,link,storage", "h1": "host"})
     s.run("network", "set", "east", "lan", "--bridge", "br0")
     s.run("site", "backup", "east", "backup.json")
     grant("52:54:01")
     grant("52:54:02")
-    until((s.home / "s1/node/withdrawals.json").exists, 5)
-    s.stop("c1", "s1")
+    until((s.home / "h1/node/withdrawals.json").exists, 5)
+    s.stop("c1", "h1")
     shutil.rmtree(s.home / "c1/data")
     shutil.rmtree(s.home / "c1/node")
     s.config.unlink()
@@ -45,11 +45,11 @@ def trial(s, control):
     s.start("c1")
     need(lambda: s.status("east"), 60, "the restored site")
     if control:
-        start_storage()
+        start_host()
     grant("52:54:02")
     before = grants()
     if not control:
-        start_storage()
+        start_host()
     return not until(lambda: grants() != before, 3), f"granted {before}, and now {grants()}"
 
 
