@@ -1,6 +1,6 @@
-"""A site that is rebuilt with a right clock serves, or the rebuild is refused, though its last restore had a clock an hour ahead.
+"""A site that is rebuilt with a right clock serves, though its last restore had a clock an hour ahead.
 
-In the control that clock was right too."""
+The rebuild may be refused until the storage nodes run. In the control that clock was right too."""
 
 import os
 import shutil

@@ -1,12 +1,7 @@
-# A lost catalog node that returns and can reach nobody confirms changes
+# Lost voters that returned and could reach nobody confirmed changes
 
-**Open.** It is what remains of [the returning node](loss-returning-catalog-node-confirms-before-it-hears.md). Old voters that are a majority of their catalog return while
-every node that knows of the restore is down or cut off. What they confirm is lost once they hear. With a host and two storage nodes beside them, that includes flushed writes.
+**Cause.** To them the site looked like one whose other nodes were down, and there the catalog served.
 
-**Why it stays.** Their disks and all that they hear are the same as in a site that was never restored and whose other nodes are down. There the manual has the catalog
-serve, and `node remove --force` needs it to. The restore could leave them no message, since it is made because they cannot be reached.
-The catalog's `restore_model.rs` reaches this state, and finds no other in which an old catalog serves.
+**Fix.** Storage nodes [vouch for each commit](../epochs.md). **Cost.** A site with too few of them only reads until `site recover --lost`.
 
-**Not taken.** Waiting for most of the site's nodes. A site that had lost most of them could then never remove them, and a restore that had removed most would still be missed.
-
-**Test.** The case of this name, expected to fail. Its control has one storage node up, and passes.
+**Test.** The case of this name, and `loss-cut-off-voters-of-a-close-restore-confirm`.
