@@ -90,7 +90,7 @@ impl nbd::Export for Flaky {
         let mut image = super::kvm::boot_sector(&self.code);
         image.resize(SIZE, 0);
         let data = Bytes::from(image).slice(offset as usize..).slice(..len as usize);
-        self.mended.load(SeqCst).then(|| vec![Piece::Data(data)]).ok_or(Errno::IO)
+        self.mended.load(SeqCst).then(|| vec![Piece::Data(data)]).ok_or(Errno::NO_SPACE)
     }
 }
 
