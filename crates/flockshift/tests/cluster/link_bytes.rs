@@ -202,17 +202,13 @@ async fn cut_half_way(when: Reads) -> Result<()> {
     tokio::time::timeout(PATIENCE, reads).await??;
     finish(&lab, &job).await?;
 
-    let (mut carried, limit) = (lab.link_bytes().await? - before, minimum * 115 / 100 + MB);
+    let (carried, limit) = (lab.link_bytes().await? - before, minimum * 115 / 100 + MB);
     let received = counted(&lab, Side::West, "received_bytes_total").await?;
     eprintln!("{carried} bytes crossed and west took {received}, for {minimum}");
     ensure!(received < limit, "west took {received} bytes for {minimum}");
     if when == Reads::DuringTheCut {
-        // A read that is on its way as the link heals may be asked of two nodes. Its chunks are not
-        // confirmed, and how much crosses of the reply that west drops is a matter of timing.
-        let sent = counted(&lab, Side::East, r#"sent_bytes_total{class="demand"}"#).await?;
         let taken = counted(&lab, Side::West, r#"received_bytes_total{class="demand"}"#).await?;
         ensure!(taken > 0, "no read crossed the link");
-        carried = carried.saturating_sub(sent.saturating_sub(taken).min(minimum / 4));
     }
     ensure!(carried < limit, "{carried} bytes crossed for {minimum}");
     Ok(())

@@ -124,7 +124,7 @@ impl Flight {
         let pick = || pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok);
         let bytes = self.wants.iter().map(|want| want.bytes as u64).sum();
         let pass = pairing.window.enter(bytes, pick()?.least_round_trip(), pairing.known_rate());
-        let (pass, first) = (pass.await, pick()?);
+        let (pass, first) = (pass.await?, pick()?);
         let second = async {
             loop {
                 let other = pairing.remotes.pick_heard()?;
@@ -139,8 +139,14 @@ impl Flight {
             }
         };
         let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
-        let (remote, piece) = reply.map_err(|error| pairing.unreachable(error))?;
-        pass.land();
+        let (remote, piece) = {
+            let reply = reply.map_err(|error| pairing.unreachable(error));
+            match &reply {
+                Ok(_) => pass.land(),
+                Err(error) => pass.fail(error),
+            }
+            reply?
+        };
         let piece = piece.inspect_err(|_| remote.doubt())?;
         self.tell(|schedule, now, trip| schedule.on_reply(now, trip, piece.len() as u64));
         self.count_bytes(piece.len() as u64 + CALL_OVERHEAD_BYTES, asked + CALL_OVERHEAD_BYTES);

@@ -7,15 +7,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
+
+use crate::LinkError;
 
 /// This much may always be on its way.
 const BYTES_MIN: u64 = 256 << 10;
 /// So may what the link carries in a round trip and this time.
 const QUEUE_TIME: Duration = Duration::from_millis(250);
-/// After a failure nobody waits for this long, or a cut link would fail its reads one after another.
-const OPEN_TIME: Duration = Duration::from_millis(100);
 const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -24,6 +24,9 @@ pub struct Window {
     turn: tokio::sync::Mutex<()>,
     state: Mutex<State>,
     freed: Notify,
+    /// Ends every wait, or a cut link would fail its reads one after another. Letting them all through
+    /// instead would flood it as it heals.
+    outage: watch::Sender<Option<LinkError>>,
 }
 
 #[derive(Default)]
@@ -32,34 +35,49 @@ struct State {
     /// The latest replies, and their sum.
     landed: VecDeque<(Instant, u64)>,
     landed_bytes: u64,
-    failed: Option<Instant>,
+    /// A request has failed, and none has landed since.
+    is_failing: bool,
     crowded: Option<Instant>,
 }
 
-/// Dropping it counts as a failure, unless it has [landed](Self::land).
 pub struct Pass<'a> {
     window: &'a Window,
     bytes: u64,
     has_landed: bool,
+    follows_failure: bool,
 }
 
 impl Window {
     /// `bytes_per_s` is the link's rate, or zero if that is not known.
-    pub async fn enter(&self, bytes: u64, round_trip: Duration, bytes_per_s: f64) -> Pass<'_> {
-        let _turn = self.turn.lock().await;
-        loop {
-            let freed = self.freed.notified();
-            if self.state.lock().admit(bytes, round_trip + QUEUE_TIME, bytes_per_s) {
-                return Pass { window: self, bytes, has_landed: false };
+    pub async fn enter(
+        &self,
+        bytes: u64,
+        round_trip: Duration,
+        bytes_per_s: f64,
+    ) -> Result<Pass<'_>, LinkError> {
+        let mut outage = self.outage.subscribe();
+        let admitted = async {
+            let _turn = self.turn.lock().await;
+            loop {
+                let freed = self.freed.notified();
+                if self.state.lock().has_room(round_trip + QUEUE_TIME, bytes_per_s) {
+                    return self.push_in(bytes);
+                }
+                freed.await;
             }
-            freed.await;
+        };
+        tokio::select! {
+            biased;
+            pass = admitted => Ok(pass),
+            _ = outage.changed() => Err(outage.borrow().clone().expect("only errors are sent")),
         }
     }
 
     /// For a request that cannot wait, but that others should wait for.
     pub fn push_in(&self, bytes: u64) -> Pass<'_> {
-        self.state.lock().flying_bytes += bytes;
-        Pass { window: self, bytes, has_landed: false }
+        let mut state = self.state.lock();
+        state.flying_bytes += bytes;
+        Pass { window: self, bytes, has_landed: false, follows_failure: state.is_failing }
     }
 
     /// Whether enough is on its way, or lately was, to hold up a ping or a piece.
@@ -71,21 +89,26 @@ impl Window {
 }
 
 impl State {
-    fn admit(&mut self, bytes: u64, span: Duration, bytes_per_s: f64) -> bool {
+    fn has_room(&mut self, span: Duration, bytes_per_s: f64) -> bool {
         while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| at.elapsed() > span) {
             self.landed_bytes -= bytes;
         }
         let carried = (2 * self.landed_bytes).max((bytes_per_s * span.as_secs_f64()) as u64);
-        let is_open = self.failed.is_some_and(|at| at.elapsed() < OPEN_TIME);
-        let has_room = is_open || self.flying_bytes < BYTES_MIN + carried;
-        self.flying_bytes += if has_room { bytes } else { 0 };
-        has_room
+        self.flying_bytes < BYTES_MIN + carried
     }
 }
 
 impl Pass<'_> {
     pub fn land(mut self) {
         self.has_landed = true;
+    }
+
+    /// The first failure may be of one node alone, so those who wait fail only with a later request.
+    pub fn fail(self, error: &LinkError) {
+        if std::mem::replace(&mut self.window.state.lock().is_failing, true) && self.follows_failure
+        {
+            self.window.outage.send_replace(Some(error.clone()));
+        }
     }
 }
 
@@ -99,8 +122,7 @@ impl Drop for Pass<'_> {
         if self.has_landed {
             state.landed.push_back((Instant::now(), self.bytes));
             state.landed_bytes += self.bytes;
-        } else {
-            state.failed = Some(Instant::now());
+            state.is_failing = false;
         }
         self.window.freed.notify_waiters();
     }
@@ -119,7 +141,7 @@ mod tests {
             (Window::default(), tokio::sync::Mutex::new(()), Instant::now());
         let round_trip = Duration::from_millis(80);
         let read = async |_| {
-            let pass = window.enter(READ_BYTES, round_trip, 0.0).await;
+            let pass = window.enter(READ_BYTES, round_trip, 0.0).await.unwrap();
             let (asked, turn) = (Instant::now(), link.lock().await);
             tokio::time::sleep(Duration::from_secs_f64(READ_BYTES as f64 / bytes_per_s)).await;
             drop(turn);
@@ -128,6 +150,19 @@ mod tests {
             asked.elapsed()
         };
         (join_all((0..500).map(read)).await.into_iter().max().unwrap(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cut_link_fails_a_crowd_together_and_is_not_flooded() {
+        let (window, began) = (Window::default(), Instant::now());
+        let read = async |_| {
+            let Ok(pass) = window.enter(BYTES_MIN, Duration::ZERO, 0.0).await else { return };
+            assert_eq!(window.state.lock().flying_bytes, BYTES_MIN);
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            pass.fail(&LinkError::Unavailable("cut".into()));
+        };
+        join_all((0..100).map(read)).await;
+        assert_eq!(began.elapsed(), Duration::from_secs(6));
     }
 
     #[tokio::test(start_paused = true)]
