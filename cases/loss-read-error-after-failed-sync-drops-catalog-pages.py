@@ -19,11 +19,18 @@ FAULT = r"""
 #include <sys/syscall.h>
 #include <unistd.h>
 
+static int is_node;
+
+__attribute__((constructor)) static void note_command(int count, char **words) {
+    is_node = count > 2 && !strcmp(words[1], "node") && !strcmp(words[2], "run");
+}
+
 ssize_t pread64(int fd, void *out, size_t length, off64_t at) {
     static int has_failed;
     char link[64], path[4096] = {0};
     sprintf(link, "/proc/self/fd/%d", fd);
-    if (!has_failed && readlink(link, path, sizeof path - 1) > 0 && strstr(path, "catalog.redb")) {
+    if (is_node && !has_failed && readlink(link, path, sizeof path - 1) > 0
+        && strstr(path, "catalog.redb")) {
         has_failed = 1;
         errno = EIO;
         return -1;
