@@ -9,13 +9,14 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
-use catalog::{Dump, Node, Role, Survey, Taken, Takeover};
+use catalog::{Dump, Node, Record, Role, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
 use jiff::Timestamp;
 use link::PairedSite;
 use rpc::{Endpoint, KeyId};
 use serde::Serialize;
+use site::NewerNode;
 use store::Store;
 
 use crate::certificate::SiteAuthority;
@@ -108,10 +109,16 @@ pub(crate) async fn pass_over_logs(
     }
     // A new folder could not tell a later restore from the site's earlier ones.
     let may_wait = folder.settings()?.is_some();
-    let taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, may_wait).await?;
+    let mut taken =
+        take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, may_wait).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
     let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
+    // The nodes have forgotten those that an earlier restore left out.
+    if dropped.as_ref().is_some_and(|it| it.records.contains_key(NewerNode::TABLE)) {
+        let newer = survey.records().await?.list::<NewerNode>()?.into_iter();
+        taken.newer.extend(newer.map(|(_, node)| node.name).filter(|name| !lost.contains(name)));
+    }
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
     Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing, taken)? })
@@ -198,7 +205,7 @@ pub(crate) fn rebuild(
     logs: &Logs,
     mut dump: Dump,
     listing: Listing,
-    Taken { epoch, awaited }: Taken,
+    Taken { epoch, awaited, newer }: Taken,
 ) -> anyhow::Result<Restoration> {
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
@@ -207,7 +214,7 @@ pub(crate) fn rebuild(
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let adjust = |dump: &mut Dump, floor| {
-        site::after_restore(dump, floor)?;
+        site::after_restore(dump, floor, &newer)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)

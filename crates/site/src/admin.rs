@@ -4,7 +4,7 @@ use catalog::{CatalogError, Node, NodeState, Role, Txn};
 use format::Name;
 
 use crate::layout::{COPIES, Layout};
-use crate::{Site, leaving};
+use crate::{NewerNode, Site, leaving};
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -89,6 +89,9 @@ impl Site {
         force: bool,
         working_links: &[Name],
     ) -> Result<(), AdminError> {
+        if self.catalog().transact(|tx| remove_if_left_out(tx, name, force)).await? {
+            return Ok(());
+        }
         let votes =
             !force && self.catalog().ask_voters().await?.iter().any(|one| one.name == *name);
         let needs_search = |tx: Txn| async move {
@@ -132,6 +135,7 @@ impl Site {
             if let Some(layout) = layout.filter(|_| !force && node.has(Role::Storage))
                 && !leaving::is_drained(&tx, name).await?
                 && (!found.as_ref().is_some_and(|found| found.holds_under(&layout))
+                    || leaving::served_open_transfer(&tx, name).await?
                     || crate::loss::may_need_absentees(&tx, &layout).await?)
             {
                 return Err(AdminError::Refused(format!(
@@ -145,6 +149,7 @@ impl Site {
             }
             crate::loss::note_emptied(&tx, name).await?;
             tx.delete::<leaving::Departure>(name);
+            tx.delete::<NewerNode>(name);
             tx.delete::<Node>(name);
             Ok(())
         };
@@ -173,6 +178,21 @@ impl Site {
         let Some(layout) = layout else { return Ok(()) };
         self.can_spare(node, &layout, &health).await.or_else(refuse)
     }
+}
+
+/// Returns whether the site knew the node only as one that its backup lacked.
+async fn remove_if_left_out(tx: Txn, name: &Name, force: bool) -> Result<bool, AdminError> {
+    let (node, newer) = futures::try_join!(tx.get::<Node>(name), tx.get::<NewerNode>(name))?;
+    if newer.is_none() || node.as_ref().is_some_and(|node| force || node.has(Role::Storage)) {
+        return Ok(false);
+    }
+    if !force {
+        return Err(AdminError::Refused(format!(
+            "{name} is newer than the backup, and may have the last copies of some chunks; join it again, or use --force if it is lost for good"
+        )));
+    }
+    tx.delete::<NewerNode>(name);
+    Ok(true)
 }
 
 async fn record(tx: &Txn, name: &Name) -> Result<Node, AdminError> {

@@ -9,9 +9,9 @@ use catalog::{CatalogError, Dump, Node, NodeState, Record, Role, Txn};
 use format::{Fingerprint, Name, Page};
 use serde::{Deserialize, Serialize};
 
-use crate::Site;
 use crate::layout::Layout;
 use crate::records::{HoldRecord, Pin};
+use crate::{Damage, Site};
 
 const PAGES_AT_ONCE: usize = 1024;
 
@@ -77,6 +77,13 @@ pub(crate) async fn is_drained(tx: &Txn, node: &Name) -> Result<bool, CatalogErr
     Ok(tx.get::<Departure>(node).await?.is_some_and(|departure| departure.is_drained))
 }
 
+/// Whether the node may have taken chunks for a transfer that is still open. No walk can tell those
+/// from the ones that have yet to come, and their source may be lost.
+pub(crate) async fn served_open_transfer(tx: &Txn, node: &Name) -> Result<bool, CatalogError> {
+    let (departure, holds) = futures::try_join!(tx.get::<Departure>(node), tx.list(""))?;
+    Ok(departure.is_some_and(|departure| !departure.precedes(&holds)))
+}
+
 /// A node may have been taken back since the backup, so each must say again that it is empty.
 pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
     for (node, departure) in dump.list::<Departure>()? {
@@ -97,18 +104,22 @@ impl AllFound {
 }
 
 impl Site {
-    /// Whether a node that is draining, and was not given up, has yet to say that it is empty.
+    /// Whether a node that is draining has yet to say that it is empty. One that was given up need not,
+    /// unless it may have a chunk that a flock lacks.
     pub(crate) async fn awaits_a_drain(
         &self,
         layout: Option<&Layout>,
         nodes: &[Node],
     ) -> Result<bool, CatalogError> {
-        let is_leaving = |node: &&Node| {
-            (node.has(Role::Storage) && node.state == NodeState::Draining)
-                && layout.is_some_and(|layout| !layout.absentees.contains_key(&node.name))
-        };
-        for node in nodes.iter().filter(is_leaving) {
-            if self.catalog().get::<Departure>(&node.name).await?.is_some_and(|it| !it.is_drained) {
+        let Some(layout) = layout else { return Ok(false) };
+        let is_leaving =
+            |node: &&Node| node.has(Role::Storage) && node.state == NodeState::Draining;
+        for Node { name, .. } in nodes.iter().filter(is_leaving) {
+            let needs_it = |(_, damage): &(String, Damage)| damage.may_be_on.contains_key(name);
+            if self.catalog().get::<Departure>(name).await?.is_some_and(|it| !it.is_drained)
+                && (!layout.absentees.contains_key(name)
+                    || self.catalog().list("").await?.iter().any(needs_it))
+            {
                 return Ok(true);
             }
         }

@@ -13,16 +13,16 @@ use std::time::Duration;
 use catalog::{CatalogError, Node, Role, Txn};
 use format::{Fingerprint, Name};
 use futures::future::join_all;
-use tree::{ReadError, Unheard};
+use tree::{ReadError, Unheard, Why};
 
 use self::hearing::{Finding, Hearing, Part, ROUNDS, Word};
-use crate::Site;
 use crate::client::could_confirm_sent_page;
 use crate::layout::{Layout, Partition};
 use crate::leaving::Departure;
 use crate::records::HoldRecord;
 use crate::unsettled::Settlement;
 use crate::wire::{ENTRIES_MAX, Testify};
+use crate::{NewerNode, Site};
 
 const LANE: u8 = 10;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,13 +65,16 @@ struct Roll {
     layout: Layout,
     settlement: Option<Settlement>,
     nodes: Vec<Name>,
+    /// Each [`NewerNode`] that has yet to join again.
+    left_out: Vec<Name>,
 }
 
 impl Roll {
     async fn read(tx: Txn, asked: Asked) -> Result<Option<Self>, CatalogError> {
-        let (layout, nodes, mut departures) = futures::try_join!(
+        let (layout, nodes, newer, mut departures) = futures::try_join!(
             tx.get::<Layout>(Layout::KEY),
             tx.list::<Node>(""),
+            tx.list::<NewerNode>(""),
             tx.list::<Departure>("")
         )?;
         let Some(layout) = layout else { return Ok(None) };
@@ -83,9 +86,12 @@ impl Roll {
         let counts = |node: &Node| {
             node.has(Role::Storage) && departures.iter().all(|(name, _)| name != node.name.as_str())
         };
+        let stores =
+            |name: &Name| nodes.iter().any(|(_, it)| it.name == *name && it.has(Role::Storage));
+        let left_out = newer.into_iter().map(|(_, it)| it.name).filter(|it| !stores(it)).collect();
         let nodes = nodes.into_iter().filter_map(|(_, node)| counts(&node).then_some(node.name));
         let (nodes, settlement) = (nodes.collect(), Settlement::read(&tx, &layout));
-        Ok(Some(Self { nodes, settlement: settlement.await?, layout }))
+        Ok(Some(Self { nodes, left_out, settlement: settlement.await?, layout }))
     }
 
     fn weigh(&self, id: Fingerprint, words: Vec<Word>, asked: Asked) -> Lookup {
@@ -110,14 +116,15 @@ impl Roll {
             nodes: self.nodes.iter().map(part).zip(words).collect(),
             is_settled: self.settlement.is_some(),
         };
-        match hearing.finding() {
-            Finding::Present => Lookup::Present,
-            Finding::Absent => Lookup::Absent(Proof(id)),
-            Finding::Unknown(nodes) => {
-                let named = nodes.into_iter().map(|(at, why)| (self.nodes[at].clone(), why));
-                Lookup::Unknown(named.collect())
-            }
-        }
+        let unheard = match hearing.finding() {
+            Finding::Present => return Lookup::Present,
+            Finding::Absent if self.left_out.is_empty() => return Lookup::Absent(Proof(id)),
+            Finding::Absent => Vec::new(),
+            Finding::Unknown(nodes) => nodes,
+        };
+        let named = unheard.into_iter().map(|(at, why)| (self.nodes[at].clone(), why));
+        let left_out = self.left_out.iter().map(|name| (name.clone(), Why::NotInBackup));
+        Lookup::Unknown(named.chain(left_out).collect())
     }
 }
 

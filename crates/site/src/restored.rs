@@ -3,7 +3,10 @@
 //! What the backup pins may have been collected since, and what it does not pin may belong to a
 //! newer backup. So nothing is trusted, and nothing is deleted until the operator says so.
 
-use catalog::{CatalogError, Dump, Record, Txn};
+use std::collections::BTreeSet;
+
+use catalog::{CatalogError, Dump, Node, Record, Role, Txn};
+use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::loss::Loss;
@@ -25,8 +28,29 @@ impl Reprieve {
     }
 }
 
-/// Edits a backup whose counters will go on from `number_floor`.
-pub fn after_restore(dump: &mut Dump, number_floor: u64) -> Result<(), CatalogError> {
+/// A storage node that the backup lacked, until it is removed. Keyed by its name. It may have any
+/// chunk, and cannot be asked before it has joined again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewerNode {
+    pub name: Name,
+}
+
+impl Record for NewerNode {
+    const TABLE: &str = "newer_node";
+}
+
+/// Edits a backup whose counters will go on from `number_floor`, and after which the `newer` storage
+/// nodes first ran.
+pub fn after_restore(
+    dump: &mut Dump,
+    number_floor: u64,
+    newer: &BTreeSet<Name>,
+) -> Result<(), CatalogError> {
+    for name in newer {
+        if !dump.get::<Node>(name)?.is_some_and(|node| node.has(Role::Storage)) {
+            dump.put(name, &NewerNode { name: name.clone() });
+        }
+    }
     let known = dump.get::<Loss>(Loss::KEY)?.unwrap_or_default();
     // The floor of the first holds that the restored catalog opens.
     dump.put(Loss::KEY, &Loss { floor: number_floor - 1, ..known });

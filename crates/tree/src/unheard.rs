@@ -17,6 +17,8 @@ pub enum Why {
     GivenUp,
     /// Its copy, or a part of its log, gives read errors.
     ReadErrors,
+    /// The catalog was restored from before it joined.
+    NotInBackup,
 }
 
 impl Why {
@@ -26,6 +28,7 @@ impl Why {
             Self::OwnerSilent | Self::OtherSilent => None,
             Self::GivenUp => Some(" (given up)"),
             Self::ReadErrors => Some(" (whose disk gives read errors)"),
+            Self::NotInBackup => Some(" (which the backup lacks, so it must join again)"),
         }
     }
 }

@@ -48,6 +48,8 @@ pub struct Taken {
     pub epoch: Epoch,
     /// Unless this is empty, nothing is fenced until enough of these nodes run, and this one.
     pub awaited: Vec<Name>,
+    /// The storage nodes that began to vouch after the records were taken, and are not lost.
+    pub newer: BTreeSet<Name>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -99,7 +101,9 @@ pub async fn take_epoch(
     Takeover { lost, above, may_wait }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
+    let recorded = restore.members_left();
     let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
+    let newer = &restore.members_left() - &recorded;
     let remembers = |name: &Name| restore.roster.is_among(name, &heard.keys);
     let is_blind = !restore.roster.is_fenced_by(remembers, &BTreeSet::new());
     restore.known = heard.promises.values().copied().fold(restore.known, u64::max);
@@ -111,14 +115,14 @@ pub async fn take_epoch(
         restore.fence(endpoint, dir).await?;
         restore.hand_out_roster(endpoint, dir).await?;
         pledge::remove(&file)?;
-        return Ok(Taken { epoch, awaited: Vec::new() });
+        return Ok(Taken { epoch, awaited: Vec::new(), newer });
     }
     let awaited = restore.silent(&heard);
     if !may_wait || !restore.lacks_only_stopped_nodes(&heard).await {
         return Err(EpochError::TooFew(awaited));
     }
     pledge::write(&file, &restore)?;
-    Ok(Taken { epoch, awaited })
+    Ok(Taken { epoch, awaited, newer })
 }
 
 /// Waits until a restore that was made in `dir` while the storage nodes were stopped has fenced
@@ -197,6 +201,10 @@ impl Restore {
                 .flat_map(|(_, node)| node.whereabouts())
                 .collect(),
         })
+    }
+
+    fn members_left(&self) -> BTreeSet<Name> {
+        self.roster.members.keys().filter(|name| !self.lost.contains(*name)).cloned().collect()
     }
 
     fn has_enough(&self, heard: &Heard) -> bool {

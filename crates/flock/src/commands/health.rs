@@ -174,8 +174,12 @@ fn describe_out_of_reach(flock: &str, damage: &Damage) -> Option<String> {
             "{names}: some chunks were out of reach; wait while they are checked"
         ));
     }
+    let cure = match nodes.values().any(|why| *why == tree::Why::NotInBackup) {
+        true => "start each and `node join` any that the backup lacks",
+        false => "start each or mend its disk",
+    };
     Some(format!(
-        "{names}: some chunks are out of reach, and may be on {}; start each or mend its disk, or \
+        "{names}: some chunks are out of reach, and may be on {}; {cure}, or \
          use `node remove --force` if it is lost for good",
         Vec::from_iter(nodes.keys().map(Name::as_str)).join(" or ")
     ))
