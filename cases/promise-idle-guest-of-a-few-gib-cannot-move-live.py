@@ -1,4 +1,4 @@
-"""A live move takes idle guests of 2 GiB. With the bug no `--max-pause` is long enough.
+"""A live move takes idle guests of 2 GiB, in no longer a pause than a drain allows.
 
 In the control they have 128 MiB."""
 
@@ -11,7 +11,7 @@ def trial(s, control):
     s.found_pair()
     launch(s, "128MiB" if control else "2GiB")
     await_halts(s)
-    has_moved, said = s.attempt("move", "east:f", "west", "--live", "--max-pause", "20s")
+    has_moved, said = s.attempt("move", "east:f", "west", "--live", "--max-pause", "6s")
     return has_moved, f"it paused for {said['pause_ms']} ms" if has_moved else said
 
 
