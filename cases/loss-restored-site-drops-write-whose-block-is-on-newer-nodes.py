@@ -5,8 +5,8 @@ In the control those nodes join again at once."""
 import os
 
 from cluster import uris
-from newer_nodes import NEW, found, grow, rejoin
 from nbd import Disk
+from newer_nodes import NEW, found, grow, rejoin
 from sites_by_hand import main
 from verdict import need, until
 
@@ -37,7 +37,9 @@ def trial(s, control):
     if control:
         rejoin(s, NEW)
     else:
-        print(need(lambda: "f@one" in str(it := s.status("east")) and it["problems"], 60, "a survey"))
+        print(
+            need(lambda: "f@one" in str(it := s.status("east")) and it["problems"], 60, "a survey")
+        )
     need(lambda: all(it["ended"] for it in s.run("job", "ls", "east")["jobs"]), 60, "the jobs")
     print(s.attempt("restore", "east:f@one", timeout=60)[1], flush=True)
     if not control:
