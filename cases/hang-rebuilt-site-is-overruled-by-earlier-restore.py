@@ -26,13 +26,16 @@ def trial(sites, control):
     sites.stop(*sites.nodes)
     shutil.rmtree(sites.home / "e1/node")
     shutil.rmtree(sites.home / "e1/data/catalog")
-    if not sites.attempt(
-        "site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1")
-    )[0]:
-        return True, "the rebuild was refused"
-    sites.start("e1")
-    until(lambda: sites.status("east"), 30)
-    sites.start("s1"), sites.start("s2")
+    rebuild = ("site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1"))
+    if sites.attempt(*rebuild)[0]:
+        sites.start("e1")
+        until(lambda: sites.status("east"), 30)
+        sites.start("s1"), sites.start("s2")
+    else:
+        sites.start("s1"), sites.start("s2")
+        if not until(lambda: sites.run(*rebuild), 30):
+            return False, f"with the storage nodes up: {sites.attempt(*rebuild)[1]}"
+        sites.start("e1")
     time.sleep(15)
     if until(lambda: sites.status("east")["healthy"], 40, 1):
         return True, "the site is healthy"
