@@ -4,7 +4,7 @@
 # serves them all.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ $# -gt 0 ] || set -- P1 P2 P3 P4 P4-holds P5 P5-few P6 P7 restore space sync-{journal,packs,catalog}
+[ $# -gt 0 ] || set -- P1 P2 P3 P4 P4-holds P5 P5-few P6 P7 restore restore-fetch space sync-{journal,packs,catalog}
 work=$PWD/.cache/mutants
 rm -rf "$work/source"
 mkdir -p "$work/source"
@@ -20,7 +20,7 @@ for mutant; do
     flags=(--patience 60)
     # Only a power cut shows a missing sync.
     [[ $mutant != sync-* ]] || flags=(--machines)
-    [[ $mutant != restore ]] || flags+=(--restores 2)
+    [[ $mutant != restore* ]] || flags+=(--restores 2)
     MUTANT=$mutant checker/run.sh "$work/target/debug/flockshift" --dir "$work" \
         --seconds 300 --stop-early "${flags[@]}" > "$log" || true
     promise=$(sed -n 's/^Breaks: //p' "checker/mutants/$mutant.patch")
