@@ -23,7 +23,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let store = tree::Memory::default();
         store.put(vec![chunk]).await.unwrap();
         for size in [1, 40_000, SPAN_BYTES, 100 * SPAN_BYTES, 1 << 38, 1 << 46] {
-            let (root, whole) = (Root { size, top: Some(top) }, 0..size);
+            let (root, whole) = (Root::new(size, Some(top)), 0..size);
             let _or_refused = tree::extents(&store, root, std::slice::from_ref(&whole)).await;
         }
     });
