@@ -9,6 +9,15 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
+| [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
+| [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
+| [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
+| [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
+| [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
+| [One outcome](one-outcome.md) | Only the source decides how a job ends |
+| [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
+| [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
+| [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |
 | [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
 | [Waiting for a guest that has not dialled again](absent-guests.md) | A stop goes by which processes run and who has written, and a failed one runs the start hook |
 | [What a fence leaves of a hooked launch](fenced-guests.md) | Its folder stays, and the tickets of cut-off clients are set aside |

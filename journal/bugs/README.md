@@ -36,6 +36,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A damaged inode of the catalog's file keeps a voter down](hang-damaged-catalog-inode-keeps-voter-down.md)
 - [A damaged inode in the index or the journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
 - [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
+- [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
@@ -111,6 +112,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
+- [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
 - [A move waited for a round that its restored destination had forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
 - [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
@@ -122,6 +124,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
+- [A partner that was overruled fences a restored flock](hang-overruled-partner-fences-restored-flock.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
 - [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
 - [A promotion's job waited for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
@@ -211,6 +214,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
+- [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
@@ -226,6 +230,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
+- [A tool's QEMU that dialled during a start hook passed for the guest at a fence](loss-fence-takes-start-hooks-appliance-for-the-guest.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
@@ -235,6 +240,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
+- [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
@@ -245,6 +251,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
+- [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
@@ -260,6 +267,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
+- [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
@@ -267,6 +275,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
 - [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
 - [`prune` took a new snapshot for examined, by its name](loss-prune-trusts-reused-snapshot-name.md)
+- [A QEMU hook that outlived its agent ran beside its next run, and both started a QEMU](loss-qemu-hook-overlaps-its-next-run.md)
+- [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
@@ -281,11 +291,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
+- [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
+- [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
+- [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
@@ -302,10 +315,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
 - [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
+- [With no hooks, `stop` fenced an idle hypervisor 18 s after an agent's restart](loss-stop-fences-idle-client-without-hooks.md)
 - [A plain `stop` did not wait for an idle guest after a fence and a restart](loss-stop-fences-idle-guest-after-fence-and-restart.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
+- [A stop hook's child outlived its `stop`, and destroyed the next launch's guest](loss-stop-hooks-child-kills-the-next-launch.md)
+- [A daemon that a stop hook began outlived its `stop` and its agent](loss-stop-hooks-daemon-outlives-its-stop.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
+- [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -313,6 +330,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
 - [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
+- [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
@@ -384,6 +402,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cycle could miss a page that a repaired stand-in handed over](promise-gc-misses-page-that-a-repaired-stand-in-hands-over.md)
 - [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
 - [Collection swept an open copy's chunks when two owners of its page were full](promise-gc-sweeps-copy-whose-owners-are-full.md)
+- [Collection swept a copy whose page was in unread stretches](promise-gc-sweeps-copy-whose-page-is-in-unread-stretch.md)
 - [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
 - [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
@@ -538,6 +557,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
+- [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
@@ -547,6 +567,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
+- [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
@@ -575,6 +596,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
@@ -582,6 +604,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
+- [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
 - [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
 - [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
 - [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
@@ -595,7 +618,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
+- [A promoted flock forgot `--disks-only`](wrong-promoted-flock-forgets-disks-only.md)
 - [A promotion was done while its old home wrote on behind a site on 0.6.0](wrong-promotion-is-done-behind-site-on-last-release.md)
+- [A promotion is done while a restored home's old host writes](wrong-promotion-is-done-while-restored-homes-old-host-writes.md)
 - [A promotion was done while its old home, three pairings away, wrote on](wrong-promotion-is-done-with-home-three-pairings-away.md)
 - [Changing a schedule after a move made `protection` name no copy](wrong-protect-again-disowns-the-copy.md)
 - [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
@@ -603,6 +628,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
+- [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
@@ -623,12 +649,16 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
 - [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
+- [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
+- [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
+- [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
+- [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
 - [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
 - [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
@@ -638,6 +668,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
 - [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)
 - [`verify` of a flock that was deleted meanwhile reported a loss](wrong-verify-of-deleted-flock-reports-loss.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
