@@ -41,6 +41,8 @@ Filling lets the origin show through the mask, and so cannot touch a later write
 
 - **The origin as the source sent it.** It is smaller, and the source has every page. But if a chunk that a guest wrote is lost here too, filling would
   put the older bytes there: a wrong answer. So the origin is the root with the guests' writes, and carries the few pages that only this site had.
+- **An origin needs only its own map's pages.** The origin of a second salvage has a mask, which a guest's writes change too. Collection took those pages, and
+  then no source could fill anything. The origin now carries them, and counts a partly written block as wholly missing, so that it needs no chunk that only this site had.
 - **A salvaged snapshot can simply keep its id.** A copy commits over a snapshot of the same id, so sending it to the returned source would have replaced the only
   whole one. `put_snapshot` now keeps the record with fewer holes.
 - **A filled block can always be cut afresh.** The last block of a disk of odd length then had a new chunk, and an untouched disk did not get its old root back.

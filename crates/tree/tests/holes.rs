@@ -201,6 +201,45 @@ proptest! {
             assert_eq!(disk.root.holes, None);
         });
     }
+
+    #[test]
+    fn writes_around_a_second_salvage_keep_no_hole_from_being_filled(
+        [between, during] in [writes(), writes()],
+        [first, second] in [loss(), loss()],
+    ) {
+        block_on(async {
+            let mut disk = Disk::new().await;
+            let first = disk.lose_source(Vec::new(), first).await;
+            for write in between {
+                disk.write(write).await;
+            }
+            let second = disk.lose_source(during.clone(), second).await;
+            for (which, start, _, seed) in during {
+                disk.write((which, start.saturating_sub(9), 20, seed + 1)).await;
+            }
+            let all = Vec::from_iter(first.into_iter().chain(second));
+            let is_early = |id: &Fingerprint| id.is_page() || id.as_bytes()[1] > 60;
+            disk.fill_from(all.iter().filter(|(id, _)| is_early(id)).cloned()).await;
+            disk.fill_from(all).await;
+            assert_eq!(disk.root.holes, None);
+        });
+    }
+}
+
+#[test]
+fn a_written_part_that_the_second_source_has_yet_to_send_holds_up_no_other_block() {
+    block_on(async {
+        let mut disk = Disk::new().await;
+        let first = disk.lose_source(Vec::new(), (u8::MAX, 0)).await;
+        disk.write((0, 10, 20, 1)).await;
+        let second = disk.collect();
+        let part = tree::extents(&disk.store, disk.root, &[used(0)]).await.unwrap()[0].chunk;
+        disk.store.chunks.lock().remove(&part);
+        disk.root = Salvage::new(&disk.store, &[]).await.unwrap().root(disk.root).await.unwrap();
+        disk.fill_from(first.into_iter().chain(second).filter(|(id, _)| *id != part)).await;
+        let missing = holes::missing(&disk.store, disk.root, 0..SIZE).await.unwrap();
+        assert_eq!(missing, RangeSet::from_iter(Some(0..BLOCK)));
+    });
 }
 
 #[test]

@@ -156,7 +156,13 @@ async fn lay_over(stock: &dyn Stock, own: &mut Spans, under: &Spans) -> Result<(
         let Span { data, mask } = &under[&span];
         [data.0[block], mask.0[block]]
     };
-    let chunks = |hole: &(u64, usize)| beneath(hole).into_iter().flatten().map(|it| it.chunk);
+    // Where `own` is itself an origin, its chunks may be missing too.
+    let chunks = |hole @ &(span, block): &(u64, usize)| {
+        let above = [own[&span].data.0[block], own[&span].mask.0[block]];
+        let is_partial = above[1].is_some_and(|marks| marks.chunk != MARKS.id());
+        let above = above.into_iter().filter(move |_| is_partial);
+        beneath(hole).into_iter().chain(above).flatten().map(|it| it.chunk)
+    };
     let mut holes = Vec::new();
     for span in under.keys() {
         holes.extend(own[span].mask.0.iter().flatten().map(|it| (*span, usize::from(it.block))));

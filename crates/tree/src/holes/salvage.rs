@@ -4,6 +4,7 @@
 //! covers, and a missing patch from its first block to its last. Later patches lie over all of these.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use format::{
@@ -64,7 +65,7 @@ impl<'a> Salvage<'a> {
     /// A root that the stock has all of. It is `root` itself if nothing is missing.
     pub async fn root(&self, root: Root) -> Result<Root, UpdateError> {
         let (stock, (kept, mut mask)) = (self.stock, self.map(root.map()).await?);
-        let mut is_whole = kept == root.map();
+        let (mut is_whole, mut under) = (kept == root.map(), root);
         // It was salvaged once before. Where that mask is missing, any byte may be.
         if let Some(origin) = root.origin() {
             let (old, unknown) = self.map(root.mask()).await?;
@@ -73,16 +74,25 @@ impl<'a> Salvage<'a> {
             for other in [mask, unknown] {
                 opened.extend(mask::missing(stock, root.with_mask(other), 0..root.size).await?);
             }
-            mask = mask::edit(stock, stock, old, &opened, &RangeSet::new()).await?;
+            let none = &RangeSet::new();
+            mask = mask::edit(stock, stock, old, &opened, none).await?;
+            // What was written in these blocks is kept above. Its chunks may be at no other site, and
+            // go with the next write there, so the origin must not need them.
+            let holes = mask::missing(stock, root.with_mask(old), 0..root.size).await?;
+            let kept_parts = partial_blocks(&holes).filter(|it| !opened.overlaps(it)).collect();
+            under = root.with_mask(mask::edit(stock, stock, root.mask(), &kept_parts, none).await?);
         }
         if is_whole {
             return Ok(root);
         }
         // A missing page or last block may reach past the end.
         let mask = crate::shrink(stock, stock, mask, root.size).await?;
-        let own = self.present(self.unsent_pages(root).await?).await?;
+        let mut own = BTreeSet::new();
+        for map in [under.map(), under.mask()] {
+            own.extend(self.present(self.unsent_pages(map).await?).await?);
+        }
         let pages = crate::read::get(stock, &Vec::from_iter(own)).await?;
-        let origin = crate::write_blob(stock, Origin { root, pages }.encode()).await?;
+        let origin = crate::write_blob(stock, Origin { root: under, pages }.encode()).await?;
         Ok(kept.with_holes(mask, origin))
     }
 
@@ -244,6 +254,13 @@ impl<'a> Salvage<'a> {
     ) -> Result<BTreeSet<Fingerprint>, UpdateError> {
         super::secured(self.stock, ids).await
     }
+}
+
+/// The bytes of each block in which one of the holes begins or ends.
+fn partial_blocks(holes: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {
+    let block = BLOCK_BYTES as u64;
+    let edges = holes.iter().flat_map(|hole| [hole.start, hole.end]);
+    edges.map(move |at| at - at % block..at.next_multiple_of(block)).filter(|it| !it.is_empty())
 }
 
 fn split_leaf(leaf: &Leaf, present: &BTreeSet<Fingerprint>, fresh: &mut Fresh) -> Option<Split> {
