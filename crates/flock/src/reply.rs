@@ -43,6 +43,9 @@ pub struct Restored {
     /// The flock had been deleted at its home, and the promotion has brought it back.
     #[serde(default)]
     pub deleted_at_home: bool,
+    /// The bytes in the snapshot's holes, if it was salvaged.
+    #[serde(default)]
+    pub missing_bytes: u64,
 }
 
 /// The snapshots that `rm` or `prune` deleted and those it left.

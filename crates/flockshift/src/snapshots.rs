@@ -46,7 +46,17 @@ impl Restore {
         }
         let request = RestoreRequest { snapshot, request_id: None };
         let done = session.act(&target, "restore", &request).await?;
-        session.print(&done, format!("Restored {target}.{}", saved_as(&done)))
+        session.print(&done, format!("Restored {target}.{}{}", holes(&done), saved_as(&done)))
+    }
+}
+
+fn holes(done: &Restored) -> String {
+    match done.missing_bytes {
+        0 => String::new(),
+        missing => format!(
+            " {} of it never arrived, and read as errors; `show` lists the snapshots without holes.",
+            bytes(missing)
+        ),
     }
 }
 
@@ -71,7 +81,8 @@ impl Promote {
             true => "It had been deleted at home, so launch it only if you want it back.",
             false => "Launch it next.",
         };
-        session.print(&done, format!("Promoted {promoted}. {next}{}", saved_as(&done)))
+        session
+            .print(&done, format!("Promoted {promoted}.{} {next}{}", holes(&done), saved_as(&done)))
     }
 }
 

@@ -105,6 +105,7 @@ impl Flocks {
                 saved_as: saved_as.map(|name| name.to_string()),
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
                 deleted_at_home,
+                missing_bytes: description.missing_bytes(),
             })
         })
         .await

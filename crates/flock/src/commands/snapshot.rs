@@ -68,6 +68,7 @@ impl Flocks {
                 saved_as,
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
                 deleted_at_home: false,
+                missing_bytes: description.missing_bytes(),
             })
         })
         .await

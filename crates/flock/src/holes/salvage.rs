@@ -114,7 +114,12 @@ impl Flocks {
     async fn salvage_transfer(&self, id: &str) -> Result<BTreeSet<Name>> {
         let read = |tx: Txn| async move {
             let job = Job::<Incoming>::find(&tx, id).await?;
-            let Some(job) = job.filter(|job| job.task.transfer.is_some()) else { return Ok(None) };
+            let Some(mut job) = job.filter(|job| job.task.transfer.is_some()) else {
+                return Ok(None);
+            };
+            if !std::mem::replace(&mut job.task.is_salvaged, true) {
+                job.save(&tx);
+            }
             let mut names = dependents::all(&tx, &job).await?;
             names.insert(0, job.flock.name.clone());
             Ok(Some((job.cargo(&tx).await?.description.roots(), job.flock, names)))

@@ -151,7 +151,8 @@ pub struct Entry {
     /// The move that made it on its way, and deletes it once a later one has arrived. Or the copy
     /// that made it, while it is [private](Self::is_private).
     pub interim_of: Option<String>,
-    /// A schedule made it, but a copy has brought it back to the flock's home.
+    /// A schedule made it, but may not prune it: a copy has brought it back to the flock's home, or
+    /// another site may need it to fill holes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recalled: bool,
 }

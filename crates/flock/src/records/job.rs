@@ -293,6 +293,9 @@ pub struct Incoming {
     /// Present for a live move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,
+    /// A salvage has begun, so the round's data may be wanted after the job has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_salvaged: bool,
 }
 
 /// How far the destination has got with one round.

@@ -104,6 +104,7 @@ fn the_first_releases_records_open() {
         timed_by: None,
         launched: Some(Ok(())),
         part: None,
+        is_salvaged: false,
     };
     let tasks = [
         Task::Snapshot { name: Some(name("s2")), rescue: None },

@@ -94,7 +94,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
         (Want::Launched, Some(Ok(()))) => tx.get::<Placed>(id).await?.map(|placed| placed.0),
         _ => None,
     };
-    let Incoming { arrival, round, reached, transfer, .. } = task;
+    let Incoming { arrival, round, reached, transfer, is_salvaged, .. } = task;
     let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
     Ok(Report {
         arrival,
@@ -105,6 +105,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
         part,
         closed,
         deleted,
+        is_salvaged,
         is_admitted: room?.is_some() || reached == Reached::Committed || progress.is_depended_on,
         progress,
         received: None,
@@ -306,6 +307,7 @@ async fn open(
         launched: None,
         part: refusal,
         memory_bytes: asked.memory_bytes,
+        is_salvaged: false,
     };
     let mut job = Job {
         id: asked.id.clone(),

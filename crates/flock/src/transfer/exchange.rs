@@ -251,6 +251,9 @@ async fn hear(
         (Step::Following, flock) if report.closed => {
             job.decide();
             if let Some(flock) = flock {
+                if report.is_salvaged {
+                    keep_sent(tx, job, flock).await?;
+                }
                 let is_done = job.outcome == Some(Outcome::Done);
                 flock.remove_snapshots(tx, |entry| {
                     entry.interim_of.as_ref() == Some(&job.id) && (is_done || entry.is_private())
@@ -381,6 +384,21 @@ fn too_busy(pause: Duration, rounds: usize) -> Error {
 }
 
 /// Lets go of the job's data, which the destination no longer needs.
+/// Keeps the round's snapshot until an operator deletes it, so that it can fill the destination's holes.
+async fn keep_sent(tx: &Txn, job: &Sent, flock: &mut Flock) -> Result<()> {
+    let Some(Cargo { snapshot: Some(label), description, .. }) = tx.get(&job.id).await? else {
+        return Ok(());
+    };
+    // If its schedule has pruned it, the job's pin still has the data.
+    if label.is_scheduled() && flock.require_free(&label.name).is_ok() {
+        flock.put_snapshot(tx, &label, &description, None);
+    }
+    if let Some(entry) = flock.entry_mut(&label.id) {
+        (entry.interim_of, entry.is_recalled) = (None, label.is_scheduled());
+    }
+    Ok(())
+}
+
 async fn release(tx: &Txn, job: &mut Sent) -> Result<()> {
     host::give_up_berths(tx, &job.id).await?;
     tx.delete::<Pin>(&job.pin_key());
@@ -391,6 +409,14 @@ async fn release(tx: &Txn, job: &mut Sent) -> Result<()> {
 
 /// Ends the run of a job that has its outcome, and nobody to keep data for.
 pub async fn leave(tx: Txn, mut job: Sent) -> Result<()> {
+    // Nobody is left to say whether it was salvaged.
+    if job.task.step == Step::Following
+        && job.task.was_heard()
+        && let Some(mut flock) = job.find_flock(&tx).await?
+    {
+        keep_sent(&tx, &job, &mut flock).await?;
+        flock.save(&tx);
+    }
     if job.task.step != Step::Parting {
         release(&tx, &mut job).await?;
         job.save(&tx);
@@ -431,6 +457,7 @@ mod tests {
             part: Some(Outcome::Done),
             closed: true,
             deleted: false,
+            is_salvaged: false,
             is_admitted: true,
             progress: Default::default(),
             received: None,

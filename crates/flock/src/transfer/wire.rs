@@ -187,6 +187,9 @@ pub struct Report {
     /// The round's snapshot is not listed there, though its data may all have arrived.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
+    /// The round's snapshot may have holes there, which only the source can fill.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_salvaged: bool,
     /// The destination has found room for the job, or needs none.
     pub is_admitted: bool,
     pub progress: Progress,
