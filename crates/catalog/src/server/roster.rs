@@ -123,6 +123,10 @@ impl Roster {
             wanted.iter().copied().max_by_key(order).map(|id| wanted.remove(&id));
         }
         if wanted.len() == seats
+            && let Some(leaving) = self.one_too_many_away(&wanted)
+        {
+            wanted.remove(&leaving);
+        } else if wanted.len() == seats
             && let Some((leaving, coming)) = self.trade(&wanted)
         {
             wanted.remove(&leaving);
@@ -136,6 +140,14 @@ impl Roster {
             };
         }
         wanted
+    }
+
+    /// With two voters away, as a rack's may be, one more failure would stop the catalog. So one of
+    /// them gives its seat to a spare without waiting.
+    fn one_too_many_away(&self, seated: &BTreeSet<Id>) -> Option<Id> {
+        let away = || seated.iter().copied().filter(|id| self.health(id) == Some(Health::Away));
+        away().nth(1).and(self.spares(seated).next())?;
+        away().max_by_key(|id| (!self.caught_up.contains(id), self.turn_to_go(id, seated)))
     }
 
     /// A voter that should give its seat to a spare that would fill it better, and that spare.
@@ -162,9 +174,10 @@ impl Roster {
     }
 
     /// First how many other voters would fail with its rack, and then whether it lacks the role.
+    /// A node with no rack is one by itself, as it is for chunks.
     fn drawback(&self, id: &Id, seated: &BTreeSet<Id>) -> (usize, bool) {
         let Candidate { rack, is_preferred, .. } = &self.candidates[id];
         let beside = seated.iter().filter(|&it| it != id && self.candidates[it].rack == *rack);
-        (beside.count(), !is_preferred)
+        (if rack.is_empty() { 0 } else { beside.count() }, !is_preferred)
     }
 }

@@ -44,6 +44,16 @@ fn a_voter_that_is_away_keeps_its_seat() {
 }
 
 #[test]
+fn of_two_voters_that_are_away_one_gives_its_seat_to_a_spare() {
+    assert_eq!(roster(5, &[Up, Up, Up, Away, Away, Away].map(Some)).next_step(), None);
+    let mut roster = roster(5, &[Up, Up, Up, Away, Away, Up, Up].map(Some));
+    assert_eq!(roster.next_step(), Some(Step::SetNode(5, peer(5))));
+    roster.members.insert(5, peer(5));
+    roster.caught_up.insert(5);
+    assert_eq!(settle(&mut roster), [0, 1, 2, 3, 5]);
+}
+
+#[test]
 fn a_leaving_voter_waits_for_its_successor() {
     let mut roster = roster(3, &[None, Some(Up), Some(Up), Some(Up)]);
     assert_eq!(roster.next_step(), Some(Step::SetNode(3, peer(3))));
@@ -127,5 +137,7 @@ fn racks_count_for_more_than_the_catalog_role() {
     assert_eq!(settle(&mut with_storage(5, 7, &[0, 5, 6])), [0, 1, 2, 5, 6]);
     let mut roster = with_storage(5, 8, &[0, 1, 2, 3, 4]);
     (5..8).for_each(|id| roster.candidates.get_mut(&id).unwrap().rack = format!("r{}", id / 2));
+    assert_eq!(settle(&mut roster), [0, 1, 2, 3, 4], "nodes with no rack share none");
+    (0..5).for_each(|id| roster.candidates.get_mut(&id).unwrap().rack = "r0".into());
     assert_eq!(settle(&mut roster), [0, 1, 5, 6, 7]);
 }
