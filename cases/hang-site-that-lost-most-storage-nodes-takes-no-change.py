@@ -20,6 +20,8 @@ def trial(s, control):
         done, said = add("meanwhile")
         if done or "storage nodes" not in said or s.status("east")["healthy"]:
             return False, f"with three nodes lost, a change gave: {said}"
+        if "site recover" not in (problems := str(s.status("east")["problems"])):
+            return False, f"status names no step that can work: {problems}"
         s.recover("c1", lost)
     if not until(lambda: add("after")[0], 60):
         return False, f"a change gives: {add('after')[1]}"

@@ -15,7 +15,8 @@ pub enum CatalogError {
     /// Nothing was changed, so trying again is safe.
     #[error(
         "the catalog did not answer; \
-         check that most catalog nodes and most storage nodes are running and reachable, then try again"
+         check that most catalog nodes and most storage nodes are running and reachable, then try again. \
+         If some are lost, run `site recover` on one that is left"
     )]
     Unavailable,
     /// The transaction may have been applied, or may still be, but at most once.

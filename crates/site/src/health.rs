@@ -224,6 +224,11 @@ impl Site {
         let mut health =
             assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost, &awaited);
         health.rebalancing |= self.awaits_a_drain(layout.as_ref(), &nodes).await?;
+        if !self.catalog().is_vouched_for(&members).await? {
+            let problem = "too few storage nodes are up for the catalog to take any change, even a \
+                           removal; start them, or run `site recover --lost` if they are off for good";
+            health.degrade([problem.to_owned()]);
+        }
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))

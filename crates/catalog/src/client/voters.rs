@@ -10,7 +10,7 @@ use super::Catalog;
 use crate::epoch::roster::Vouchers;
 use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find};
 use crate::server::seats;
-use crate::{CatalogError, Node, NodeState, Role};
+use crate::{CatalogError, Members, Node, NodeState, Role};
 
 impl Catalog {
     /// The voters as the leader gives them now. [`Self::voters`] may be as old as this node's folder.
@@ -21,6 +21,12 @@ impl Catalog {
         let sighting = find.await.map_err(|_| CatalogError::Unavailable)?;
         self.route.saw_voters(sighting.voters.clone());
         Ok(sighting.voters.peers)
+    }
+
+    /// Whether enough of the storage nodes are up for the catalog to take changes.
+    pub async fn is_vouched_for(&self, members: &Members) -> Result<bool, CatalogError> {
+        let vouchers = self.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default();
+        Ok(vouchers.rosters().all(|roster| roster.serves_with(|name| members.is_up(name))))
     }
 
     /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters and
