@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{bail, ensure};
 use api::AuditEntry;
@@ -20,6 +20,7 @@ const LISTED_MAX: usize = 20;
 pub(crate) struct Logs {
     endpoint: Endpoint,
     keeper: Keeper,
+    own_dir: PathBuf,
     is_stopped: bool,
     voters: Vec<Peer>,
     others: Vec<Peer>,
@@ -43,13 +44,13 @@ impl Logs {
         }
         others.push(settings.peer());
         let voters = folder.settings()?.map(|_| folder.seeds()).transpose()?.unwrap_or_default();
-        let keeper = data::keeper(folder, settings);
-        Ok(Self { endpoint: endpoint.clone(), keeper, is_stopped, voters, others })
+        let (keeper, own_dir) = (data::keeper(folder, settings), folder.path().to_owned());
+        Ok(Self { endpoint: endpoint.clone(), keeper, own_dir, is_stopped, voters, others })
     }
 
     pub async fn survey(&self, lost: &BTreeSet<Name>) -> anyhow::Result<Survey> {
         let (voters, others) = (self.voters.clone(), self.others.clone());
-        let stopped = self.is_stopped.then_some(&self.keeper);
+        let stopped = self.is_stopped.then_some((&self.keeper, &*self.own_dir));
         let survey = Survey::take(&self.endpoint, voters, others, stopped).await?;
         // A new machine may have the name of a lost one.
         let runs = |name: &&Name| **name != self.keeper.me.name && survey.has_answered(name);

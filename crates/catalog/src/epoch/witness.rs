@@ -63,6 +63,11 @@ pub struct Witness {
     pub(super) lease: Lease,
 }
 
+/// The highest epoch that the stopped node whose key is in `dir` has heard of.
+pub fn promise_in(dir: &Path) -> io::Result<u64> {
+    Ok(Pledge::read(dir)?.promise)
+}
+
 pub(super) fn key_of(endpoint: &Endpoint) -> io::Result<u64> {
     let key = NodeKey::from_pem(&endpoint.identity().key_pem).map_err(io::Error::other)?;
     Ok(xxhash_rust::xxh3::xxh3_64(key.public_pem.as_bytes()) >> 11)

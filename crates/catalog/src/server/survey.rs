@@ -1,6 +1,7 @@
 //! Finding the logs that survive, and reading the best, whether or not the catalog has a leader.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ use super::recovery::{Gate, Position, Report, Standing};
 use super::survivors::{self, Way};
 use super::types::{Entry, Id, id_of, standing_of, vote_for};
 use super::{Keeper, StartError, Voter, folder};
+use crate::epoch::witness::promise_in;
 use crate::protocol::{Ballot, PAGE_BYTES};
 use crate::{Catalog, Dump};
 
@@ -183,19 +185,20 @@ pub struct Survey {
 
 impl Survey {
     /// Asks the `voters` that this machine's node has saved, the `others`, and every node that any
-    /// of them names. If that node is `stopped`, its folder answers for it.
+    /// of them names. If that node is `stopped`, its catalog and the folder of its key answer for it.
     pub async fn take(
         endpoint: &Endpoint,
         voters: Vec<Peer>,
         others: Vec<Peer>,
-        stopped: Option<&Keeper>,
+        stopped: Option<(&Keeper, &Path)>,
     ) -> Result<Self, StartError> {
         let (accounts, names) = Default::default();
         let mut survey = Self { endpoint: endpoint.clone(), accounts, names, stopped: None };
         let mut heard_of = [voters.clone(), others].concat();
-        if let Some(keeper) = stopped {
+        if let Some((keeper, dir)) = stopped {
             let (mut account, records) = read_folder(keeper)?;
             account.remembered = voters;
+            account.restore = promise_in(dir).map_err(|error| folder::storage_error(dir, error))?;
             heard_of.extend(account.members.iter().chain([&keeper.me]).cloned());
             survey.accounts.insert(id_of(&keeper.me.name), (keeper.me.clone(), account));
             survey.stopped = Some((keeper.clone(), records));
@@ -270,9 +273,10 @@ impl Survey {
         }
     }
 
-    /// Has the voters do without the `lost` until their next commit. They pass the word on.
+    /// Has the voters do without the `lost` and the [unread](Self::unread) until their next commit.
+    /// They pass the word on.
     pub async fn give_up(&self, lost: &BTreeSet<Name>) -> Result<(), StartError> {
-        let word = GiveUp(lost.iter().map(id_of).collect());
+        let word = GiveUp(lost.iter().chain(&self.unread()).map(id_of).collect());
         let tell = |(peer, _): &(Peer, _)| {
             let (peer, word) = (peer.clone(), &word);
             async move { self.endpoint.call(&peer, word, ASK_TIMEOUT).await }
