@@ -28,7 +28,7 @@ def trial(sites, control):
     # East loses its catalog, but no chunk. Steps 1 to 6 of the manual follow.
     sites.stop("e1")
     if not restore(sites, 0 if control else 120):
-        return True, "the restore was refused"
+        return False, "the restore was refused, though no clock orders restores"
     sites.start("e1")
     sites.settle("east")
     until(lambda: all(job["ended"] for job in sites.run("job", "ls", "east")["jobs"]), 10)

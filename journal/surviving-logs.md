@@ -79,7 +79,17 @@ with those commits it passed too, in 71 s. It was written with the code, and run
 
 The last row only restates its rule. `loss-lost-catalog-forgets-work-since-the-backup` tests the real refusal.
 
+## What an independent test changed
+
+| Found | Change |
+|---|---|
+| With every node stopped, as 0.7.0's procedure has it, a plain restore dropped two of four confirmed snapshots that two logs held | Without `--force` a restore must hear every voter that is not called lost, and waits for no stopped node |
+| Nine nodes in three racks stopped when a third voter died after a rack: for 60 s after a failure, and throughout maintenance | Of two voters that are away, one is replaced at once. Replacing every voter at once would copy the catalog at each restart |
+| Of five catalog nodes with no rack, three lost their seats to storage nodes | A node with no rack is one by itself |
+| After a power cut, one unreadable file of three could be neither waited for nor called lost | `site recover` does without that voter |
+| On a stopped node, `site recover` missed the promise of a restore that had failed | It reads that promise |
+
 ## What is left
 
-A restore cannot see the log of a node that is stopped. It names those voters, and goes on, as 0.7.0's procedure needs.
+A rack of two voters and a third voter that fail at the same moment stop the catalog until one returns.
 After `site recover`, a survivor whose data and `--dir` both went back across a boot is not noticed.

@@ -98,8 +98,12 @@ impl Dropped {
         Ok(Some(dropped).filter(|dropped| !dropped.records.is_empty()))
     }
 
-    /// Fails if a restore of `backup` may drop what a log that was reached holds.
-    pub(crate) async fn require_none(backup: &Dump, survey: &Survey) -> anyhow::Result<()> {
+    /// Fails if a restore of `backup` may drop what a log holds, other than those of the `lost`.
+    pub(crate) async fn require_none(
+        backup: &Dump,
+        survey: &Survey,
+        lost: &BTreeSet<Name>,
+    ) -> anyhow::Result<()> {
         // The backup's own entry is completed after it was taken.
         let matters = |dropped: &Self| dropped.records != [(AuditEntry::TABLE.into(), 1)].into();
         if let Some(dropped) = Self::by(backup, survey).await?.filter(matters) {
@@ -115,6 +119,13 @@ impl Dropped {
             "the catalog's file on {} cannot be read, and may be newer than the backup; mend that \
              disk and run `site recover`, or add --force to drop it",
             listed(unread)
+        );
+        let silent = survey.silent(lost);
+        ensure!(
+            silent.is_empty(),
+            "{} did not answer, and may hold changes that the backup lacks; start them, name those \
+             that are off for good with --lost, or add --force to drop such changes",
+            listed(silent)
         );
         Ok(())
     }

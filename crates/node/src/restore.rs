@@ -105,14 +105,19 @@ pub(crate) async fn pass_over_logs(
     let logs = Logs::new(folder, settings, endpoint, &backup, true)?;
     let survey = logs.survey(&lost).await?;
     if !losses.force {
-        Dropped::require_none(&backup, &survey).await?;
+        Dropped::require_none(&backup, &survey, &lost).await?;
     }
-    // A new folder could not tell a later restore from the site's earlier ones.
-    let may_wait = folder.settings()?.is_some();
+    // Stopped nodes may hold a log. A new folder could not tell a later restore from earlier ones.
+    let may_wait = losses.force && folder.settings()?.is_some();
     let mut taken =
         take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, may_wait).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
+    if !losses.force {
+        let checked = Dropped::require_none(&backup, &survey, &lost).await;
+        checked
+            .context("the old catalog is stopped now, until `site recover` or another restore")?;
+    }
     let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
     // The nodes have forgotten those that an earlier restore left out.
     if dropped.as_ref().is_some_and(|it| it.records.contains_key(NewerNode::TABLE)) {

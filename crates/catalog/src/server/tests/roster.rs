@@ -80,6 +80,7 @@ fn no_change_leaves_the_catalog_without_a_live_majority() {
 #[test]
 fn a_spare_in_an_unused_rack_comes_first() {
     let mut roster = roster(4, &[Some(Up); 6]);
+    roster.candidates.values_mut().for_each(|node| node.rack = "used".into());
     roster.candidates.get_mut(&5).unwrap().rack = "other".into();
     assert_eq!(roster.next_step(), Some(Step::SetNode(5, peer(5))));
 }
