@@ -2,8 +2,6 @@
 
 In the control west's catalog node is not cut from its other node."""
 
-import time
-
 from held_hand_over import begin_move, found_source, hand_over_and_kill_east, launch_shop, runs
 from nbd import NbdError
 from partitioned_sites import connect, jobs_end, main, put
@@ -22,14 +20,12 @@ def flushes(disk):
 def trial(s, control):
     found_source(s)
     s.site("west", {"w1": "catalog,link", "w2": "storage,host"})
-    time.sleep(2)
     s.run("site", "pair", "east", "west")
     launch_shop(s)
     s.run("site", "backup", "west", "backup.json")
     begin_move(s, "--when", "complete")
     hand_over_and_kill_east(s)
     need(lambda: not s.run("show", "west:shop")["depends_on_source"], 40, "the rest of the flock")
-    time.sleep(1)
     old = connect(s, "west:shop", timeout=8)
     need(lambda: flushes(old), 1, "the first write")
     s.stop("w1")

@@ -1,5 +1,5 @@
 """A site that is restored while all its nodes are off calls nothing lost that nodes newer than the backup may have,
-until `node remove --force` gives those up.
+until `node remove --force` gives those up. That outlasts a second restore.
 
 In the control the other nodes run throughout."""
 
@@ -16,13 +16,14 @@ def trial(s, control):
     s.run("site", "backup", "east", "backup.json")
     grow(s)
     stopped = ["head"] if control else ["head", *OLD, *NEW]
-    s.stop(*stopped)
-    s.restore("head", "backup.json")
-    for name in stopped:
-        s.start(name)
-    said = need(report, 90, "a survey")
-    if not all(name in said for name in NEW):
-        return False, said
+    for turn in "first", "second":
+        s.stop(*stopped)
+        s.restore("head", "backup.json")
+        for name in stopped:
+            s.start(name)
+        said, stopped = need(report, 90, "a survey"), ["head"]
+        if not all(name in said for name in NEW):
+            return False, f"after the {turn} restore: {said}"
     if s.attempt("node", "remove", "east", NEW[0])[0]:
         return False, "a node with the only copies was removed without --force"
     s.stop(*NEW)

@@ -54,6 +54,20 @@ None of the losers was built, so they have no code and no timings.
   disks' mark. It now clears only what it has looked at.
 - The first model of look-ups had 46,200,042 states and took 106 s. Silence in a later round adds nothing to silence throughout.
 
+## What a tester found
+
+A model that had not written this found three ways round it. Each was a node that was not asked at all.
+
+| Case | Cause | Fix |
+|---|---|---|
+| `loss-restored-site-drops-write-whose-block-is-on-newer-nodes`, `wrong-restored-site-calls-snapshot-on-newer-nodes-lost` | "Every storage node" meant those of the backup. Two callers allowed for that, and the fence and the survey did not | The restore records the vouching nodes that the backup lacks. Look-ups name them until they join or are removed |
+| `loss-removal-drops-unread-stretch-of-arriving-flock` | The removal's walk passed over all that transfers bring | It is refused while a transfer that the node served is open |
+| `wrong-drain-ends-for-given-up-node-with-last-copy` | No drain waited for a given-up node | It waits while a flock's missing chunks may be there |
+
+Giving no proof between a restore and its first `gc` would be simpler. But that is when the operator must learn which snapshots were collected.
+
+Left, by the code: a restore misses a newer node that neither its own node nor any that answers has heard of. A drain that 0.7.0 took as far as the new layout has no record to wait for, though its removal is still checked.
+
 ## Costs
 
 - A look-up is three calls to every storage node for each 4,096 chunks. It runs only for chunks that a read has missed. It was not timed on a large site.

@@ -72,9 +72,11 @@ A script then cut a copy of 36 MiB half way:
 | 8 | 1 | 278 | 4.6 |
 
 So most of what guests wait for is asked for twice, and as a rule crosses once. That suggests that requests from before the link healed are now and then answered too.
-[The nodes' counters showed that](bugs/flaky-reads-flood-a-link-that-heals.md). P6 allows it, so the test now subtracts such dropped replies, up to a quarter of the data.
-`reads_after_a_cut_resend_nothing_confirmed` subtracts nothing. Together they caught three mutations, but would miss a fault that doubles only the reads in flight at the healing.
+[The nodes' counters showed that](bugs/flaky-reads-flood-a-link-that-heals.md). The test subtracted such dropped replies, up to a quarter of the data, until the flood was fixed.
 
 The third fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
 
 A claim that goes unanswered cannot be what fails the case `promise-guest-reads-cross-twice` on `chunks_sent_again`, since such a fetch is not counted there.
+
+Without its extra fold, `scattered_writes_read_back_wherever_folds_fall` failed 2 runs of 40 at a load of about 100, so the fold stays. By the code, two things would have to change:
+a background fold must count the writes of the cuts before it when it chooses what to merge, and must keep its work when it gives way to a cut.

@@ -18,3 +18,6 @@ That [stalled guests for longer](hang-lost-route-stalls-crowd-of-reads-for-longe
 | Also giving the first node as long again as the second's ping took (debug) | over 300 | 40 | 1.4 to 7.0 |
 
 The last change was dropped, since it delays guests and bounds nothing. The test allowed 6.7 MB, so it [was changed too](../rare-test-failures-of-jobs.md).
+
+**Fix.** The window stays shut, and those who wait fail together once a request that followed a failure has failed too. They probe nothing, and hosts ask again.
+The test counts every byte again. In 12 runs at a load of about 100 (debug), 1.9 to 3.2 MB extra crossed. The stall behind a lost route was not timed again.
