@@ -68,8 +68,8 @@ impl Window {
         };
         tokio::select! {
             biased;
-            pass = admitted => Ok(pass),
             _ = outage.changed() => Err(outage.borrow().clone().expect("only errors are sent")),
+            pass = admitted => Ok(pass),
         }
     }
 
