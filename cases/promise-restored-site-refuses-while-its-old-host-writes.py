@@ -2,6 +2,8 @@
 
 In the control west's catalog node is not cut from its other node."""
 
+from contextlib import suppress
+
 from held_hand_over import begin_move, found_source, hand_over_and_kill_east, launch_shop, runs
 from nbd import NbdError
 from partitioned_sites import connect, jobs_end, main, put
@@ -17,6 +19,11 @@ def flushes(disk):
         return False
 
 
+def try_to_connect(s):
+    with suppress(NbdError, OSError):
+        return connect(s, "west:shop", timeout=8)
+
+
 def trial(s, control):
     found_source(s)
     s.site("west", {"w1": "catalog,link", "w2": "storage,host"})
@@ -26,7 +33,7 @@ def trial(s, control):
     begin_move(s, "--when", "complete")
     hand_over_and_kill_east(s)
     need(lambda: not s.run("show", "west:shop")["depends_on_source"], 40, "the rest of the flock")
-    old = connect(s, "west:shop", timeout=8)
+    old = need(lambda: try_to_connect(s), 40, "the launch")
     need(lambda: flushes(old), 1, "the first write")
     s.stop("w1")
     if not control:
