@@ -1,5 +1,6 @@
 """Sites of one node each, of which all or only neighbours are paired."""
 
+import re
 from itertools import combinations, pairwise
 
 from partitioned_sites import ALL, jobs_end
@@ -19,6 +20,14 @@ def mesh(sites, *names: str) -> None:
     chain(sites, *names)
     for pair in sorted(set(combinations(names, 2)) - set(pairwise(names))):
         sites.run("site", "pair", *pair)
+
+
+def rebuild(sites, name: str) -> None:
+    """Founds a lost site anew on another machine. That of `east` is `east2`."""
+    sites.nodes[f"{name}1"].update(site="lost")
+    entry = rf"\[sites.{name}\][^\[]*\[[^\]]*\][^\[]*"
+    sites.config.write_text(re.sub(entry, "", sites.config.read_text()))
+    sites.site(name, {f"{name}2": ALL})
 
 
 def asks_for_pairing(sites, site: str, other: str) -> bool:

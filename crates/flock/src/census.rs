@@ -169,6 +169,8 @@ pub enum Obstacle {
     Unheard(Name),
     Recovering(Name, Recovery),
     Has(Name, Role),
+    /// The last home that anyone knows of is gone for good, and may have passed the flock on.
+    HomeLost(Name),
     /// Another census is needed, and may well do.
     Changed,
 }
@@ -220,6 +222,9 @@ impl Census {
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
         self.require_recovered(Recovery::PartnersUnknown, |site, it| self.is_restored(site, it))?;
         self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
+        if *claim == Claim::Operator && !self.replies.contains_key(&latest.home) {
+            return Err(Obstacle::HomeLost(latest.home.clone()));
+        }
         Ok(Verdict::Take(latest.clone()))
     }
 

@@ -16,7 +16,7 @@ use crate::census::{Census, Claim, Obstacle, Recovery, Reply, Role, Trace, Verdi
 use crate::handover::Term;
 use crate::partner::{self, Epochs};
 use crate::records::{Flock, Key, Remnant};
-use crate::unpair::GoneSite;
+use crate::unpair::{GoneSite, ReplacedSite};
 use crate::{Error, Flocks, ForgottenSite, Result, recover, retraction};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -136,7 +136,15 @@ impl Inquiry<'_> {
             Claim::Given { .. } | Claim::Operator => BTreeMap::new(),
         };
         let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
-        Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await
+        let finding =
+            Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await?;
+        let home = &finding.verdict.term().home;
+        if *claim == Claim::Operator
+            && self.flocks.catalog().get::<ReplacedSite>(home).await?.is_some()
+        {
+            return Err(self.explain(Obstacle::HomeLost(home.clone()), BTreeMap::new()).await);
+        }
+        Ok(finding)
     }
 
     pub async fn require_fenced(&self, promoted: &Term) -> Result<Finding<()>> {
@@ -242,6 +250,9 @@ impl Inquiry<'_> {
                 )
             }
             Obstacle::Has(site, _) => format!("{key} lives at site {site}"),
+            Obstacle::HomeLost(site) => format!(
+                "{key} last lived at site {site}, which was lost, so nobody can say whether it moved on"
+            ),
             Obstacle::Changed => return changed(key),
         })
     }

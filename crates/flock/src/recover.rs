@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn, partners};
 use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
@@ -21,7 +21,7 @@ use crate::partner::Partner;
 use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
 use crate::take_back::{self, HandedOver};
-use crate::{Result, sparing, vms};
+use crate::{GoneSite, Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,26 @@ pub struct ForgottenSite {}
 
 impl Record for ForgottenSite {
     const TABLE: &str = "forgotten_site";
+}
+
+/// Present from a restore until the first report has taken in the [`partners`] that the restore found.
+#[derive(Serialize, Deserialize)]
+struct PartnersUnread {}
+
+impl Record for PartnersUnread {
+    const TABLE: &str = "restore_partners_unread";
+}
+
+impl PartnersUnread {
+    const KEY: &str = "site";
+
+    async fn take(tx: &Txn) -> Result<BTreeSet<Name>, CatalogError> {
+        if tx.get::<Self>(Self::KEY).await?.is_none() {
+            return Ok(BTreeSet::new());
+        }
+        tx.delete::<Self>(Self::KEY);
+        partners::list(tx).await
+    }
 }
 
 /// A node that a restored backup lists, or that has spoken up since, keyed by its name. The node that
@@ -140,10 +160,16 @@ impl ForgottenSite {
     ) -> Result<(), CatalogError> {
         let report = |tx: Txn| async move {
             let mut is_news = false;
-            for site in seen {
-                if let (None, None) =
-                    tokio::try_join!(tx.get::<PairedSite>(site), tx.get::<Self>(site))?
-                {
+            let mut sites = PartnersUnread::take(&tx).await?;
+            // Any of these that the backup calls gone has been paired since.
+            sites.iter().for_each(|site| tx.delete::<GoneSite>(site));
+            sites.extend(seen.iter().cloned());
+            for site in &sites {
+                if let (None, None, None) = tokio::try_join!(
+                    tx.get::<PairedSite>(site),
+                    tx.get::<Self>(site),
+                    tx.get::<GoneSite>(site)
+                )? {
                     tx.put(site, &Self {});
                     let (job, hold) = sparing::begin(home, site);
                     tx.put(&job.cut_hold(), &hold);
@@ -251,8 +277,11 @@ pub fn after_restore(
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;
     Lease::end_all_in(dump)?;
-    let known = dump.list::<PairedSite>()?;
-    for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
+    dump.put(PartnersUnread::KEY, &PartnersUnread {});
+    let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);
+    let ever_paired = ever_paired.iter().filter(|site| gone.iter().all(|it| it.0 != site.as_str()));
+    for site in ever_paired.clone().filter(|site| known.iter().all(|known| known.1.name != **site))
+    {
         dump.put(site, &ForgottenSite {});
     }
     let known = known.iter().map(|(_, site)| &site.name);

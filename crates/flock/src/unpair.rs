@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catalog::{Record, Txn};
+use catalog::{Record, Txn, partners};
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
@@ -21,7 +21,7 @@ use crate::records::{Flock, Job, Key, Outcome, Plan, Progress, Schedule, Severed
 use crate::transfer::{dependents, sever};
 use crate::{Error, Flocks, ForgottenSite, Result, Right, Until};
 
-/// How long the command waits for jobs to end.
+/// How long a command waits for jobs to end, or for nodes to store a pairing.
 const PATIENCE: Duration = Duration::from_secs(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -60,6 +60,14 @@ impl Record for GoneSite {
     const TABLE: &str = "gone_site";
 }
 
+/// A site of this name was given up, and the one that is paired now may know nothing of its flocks.
+#[derive(Serialize, Deserialize)]
+pub struct ReplacedSite {}
+
+impl Record for ReplacedSite {
+    const TABLE: &str = "replaced_site";
+}
+
 /// Asks a site to end its pairing with the caller, or only whether a flock is in the way.
 #[derive(Serialize, Deserialize)]
 struct Unpair {
@@ -96,6 +104,7 @@ impl Flocks {
         let end = |tx: Txn| async move {
             if force {
                 tx.put(other, &GoneSite {});
+                partners::forget(&tx, other).await?;
             }
             end(&tx, &self.name, other).await
         };
@@ -145,25 +154,47 @@ impl Flocks {
 
     /// Makes this site trust `site`. One that was founded anew under a paired name needs `replace`.
     pub async fn pair(&self, site: &PairedSite, replace: bool) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while !self.try_to_pair(site, replace).await? {
+            if Instant::now() > deadline {
+                return Err(Error::Unavailable(format!(
+                    "too few storage nodes of site {} have stored the pairing; see `status`, and pair again",
+                    self.name
+                )));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
+    /// Returns false until every restore is sure to hear of the site.
+    async fn try_to_pair(&self, site: &PairedSite, replace: bool) -> Result<bool> {
         let name = &site.name;
         self.transact(|tx| async move {
             let old = tx.get::<PairedSite>(name).await?;
-            if let Some(old) = old.as_ref().filter(|old| old.ca_pem != site.ca_pem) {
-                if !replace {
+            let replaced = old.as_ref().filter(|old| old.ca_pem != site.ca_pem);
+                if replaced.is_some() && !replace {
                     return Err(Error::Conflict(format!(
                         "a different site named {name} is paired already; add --replace if it was rebuilt"
                     )));
                 }
+            if !partners::keep(&tx, name).await? {
+                return Ok(false);
+            }
+            if let Some(old) = replaced {
                 trust_in(old).record_withdrawal(&tx).await?;
                 tx.delete::<Partner>(name);
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
+            }
+            if replaced.is_some() || tx.get::<GoneSite>(name).await?.is_some() {
+                tx.put(name, &ReplacedSite {});
             }
             trust_in(site).record_giving(&tx).await?;
             tx.delete::<GoneSite>(name);
             tx.delete::<ForgottenSite>(name);
             let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);
             tx.put(name, &PairedSite { cap_bits_per_s, ..site.clone() });
-            Ok(())
+            Ok(true)
         })
         .await
     }

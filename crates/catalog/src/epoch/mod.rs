@@ -7,6 +7,7 @@
 mod lease;
 #[cfg(test)]
 mod model;
+pub mod partners;
 mod pledge;
 pub(crate) mod roster;
 pub(crate) mod rounds;

@@ -24,6 +24,9 @@ pub struct Member {
 pub struct Roster {
     pub version: Version,
     pub members: BTreeMap<Name, Member>,
+    /// See [`super::partners`].
+    #[serde(default)]
+    pub partners: BTreeSet<Name>,
 }
 
 #[derive(
@@ -73,7 +76,8 @@ impl Roster {
             (name, Member { address, rack, key: None })
         };
         let storage = nodes.into_iter().filter(|node| node.has(Role::Storage));
-        Self { version: Version { epoch, number: 0 }, members: storage.map(member).collect() }
+        let members = storage.map(member).collect();
+        Self { version: Version { epoch, number: 0 }, members, partners: BTreeSet::new() }
     }
 
     /// The roster that is due, if it is another. A node enters once it has `announced` its address
@@ -92,14 +96,18 @@ impl Roster {
         let storage = nodes.into_iter().filter(|node| node.has(Role::Storage));
         let members = BTreeMap::from_iter(storage.filter_map(member));
         let version = Version { number: self.version.number + 1, ..self.version };
-        (members != self.members && !members.is_empty()).then_some(Self { version, members })
+        (members != self.members && !members.is_empty()).then(|| Self {
+            version,
+            members,
+            partners: self.partners.clone(),
+        })
     }
 
     /// The first roster of a new epoch.
     pub fn without(&self, lost: &BTreeSet<Name>, epoch: u64) -> Self {
         let mut members = self.members.clone();
         members.retain(|name, _| !lost.contains(name));
-        Self { version: Version { epoch, number: 0 }, members }
+        Self { version: Version { epoch, number: 0 }, members, partners: self.partners.clone() }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = Peer> {
