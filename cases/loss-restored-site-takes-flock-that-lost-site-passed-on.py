@@ -1,0 +1,27 @@
+# Expected to fail
+"""A flock that moved from east to west to north stays at north, if east is restored to before that and west is gone for good.
+
+East is not paired with north. In the control it is."""
+
+from chained_sites import chain, mesh
+from held_hand_over import launch_shop, write_at_both
+from partitioned_sites import jobs_end
+from sites_by_hand import main
+from verdict import need, until
+
+
+def trial(s, control):
+    (mesh if control else chain)(s, "east", "west", "north")
+    launch_shop(s)
+    s.run("site", "backup", "east", "backup.json")
+    for source, to in ("east", "west"), ("west", "north"):
+        s.run("job", "wait", s.run("move", f"{source}:shop", to)["job"])
+        jobs_end(s, to)
+    s.stop("east1", "west1"), s.restore("east1", "backup.json"), s.start("east1")
+    need(lambda: s.run("site", "unpair", "east", "west", "--force"), 60, "the unpairing")
+    if until(lambda: s.run("launch", "east:shop", "--disks-only"), 30, 1):
+        return write_at_both(s, "east", "north")
+    return True, "east does not launch it"
+
+
+main(trial)
