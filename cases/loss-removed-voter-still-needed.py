@@ -12,9 +12,10 @@ from verdict import (
 
 
 def trial(sites, control):
-    stores = {"s1": "link,storage", "s2": "storage", "s3": "storage"}
-    sites.site("east", {"c1": "catalog,link", "c2": "catalog", "c3": "catalog", **stores})
-    if not until(lambda: len(sites.voters("s1")) == 3, 30):
+    # No other node can vote, so c2 has no successor.
+    voters = {"c1": "catalog,link,storage", "c2": "catalog", "c3": "catalog"}
+    sites.site("east", {**voters, "l1": "link"})
+    if not until(lambda: len(sites.voters("l1")) == 3, 30):
         raise SetUpFailed("three voters did not form")
     images = {"a": os.urandom(2 << 20)}
     sites.load("east", "shop", images)
