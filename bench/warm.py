@@ -194,12 +194,12 @@ async def year():
     with open("year.json", "w") as file:
         write_a_year(json.loads(Path("small.json").read_text()), file)
     voters = nodes("east", "catalog")
-    run("dev down --dir lab")
-    for path in Path("lab").glob("**/east-*/**/catalog.redb"):
-        path.unlink()
+    os.kill(next(node["pid"] for node in voters if node["name"] == "east-1"), 9)
+    time.sleep(1)
     figures = {"restore_s": timed(f"site restore year.json --force --dir lab/east-1/node"),
                "restore_mb": resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss // 1000}
     os.unlink("year.json")
+    run("dev down --dir lab")
     began = time.monotonic()
     subprocess.run([binary, "dev", "up", "--dir", "lab"], capture_output=True)
     voters = nodes("east", "catalog")

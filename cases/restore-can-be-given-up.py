@@ -20,7 +20,7 @@ def trial(s, control):  # In the control no restore comes between.
     need(lambda: s.run("site", "backup", "east", "old.json"), 60, "the old voter's backup")
     s.stop("c1")
     rack.start(("h1", *SURVIVORS))
-    need(lambda: not s.restore("c1", "old.json")["awaited"], 60, "the others to answer", 1)
+    need(lambda: s.restore("c1", "old.json"), 60, "the others to answer", 1)
     s.start("c1")
     s.settle("east")
     jobs_end(s, "east")

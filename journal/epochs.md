@@ -43,7 +43,7 @@ Each of twelve guards is shown to be needed. Three of my guesses were wrong:
 
 - **Vouching only once the roster is stored.** An upgraded node whose `--dir` is on a full disk could then never make room. Only the end of a change of roster needs it stored.
 - **Counting a node from its join.** Joining the first storage node without starting it would block the next join. A node enters once it has run.
-- **Refusing every restore that lacks a quorum.** The manual of 0.7.0 stops the nodes first. So a restore whose nodes refuse connections waits, and its node fences them when it starts.
+- **A restore that waits for stopped nodes.** The manual of 0.7.0 stops the nodes first, so such a restore succeeded, and its node fenced the others when it started. If they started first, the old catalog went on confirming, and all that was dropped unreported. Now it is refused.
   With no clock it cannot tell whether a restore that it then hears of is earlier or later, so it gives up. Until it starts, the old catalog can still confirm.
 - **The first cases passed for nothing.** The firewall cut nodes, and not the `site restore` command. And once storage nodes voted, a rack with one voter could elect nobody.
 - **Refused commits ended as "may have been made",** since the client's deadline fell inside a try. The leader now refuses at once while it is short, and the client begins no try in its last second.

@@ -83,7 +83,7 @@ The last row only restates its rule. `loss-lost-catalog-forgets-work-since-the-b
 
 | Found | Change |
 |---|---|
-| With every node stopped, as 0.7.0's procedure has it, a plain restore dropped two of four confirmed snapshots that two logs held | Without `--force` a restore must hear every voter that is not called lost, and waits for no stopped node |
+| With every node stopped, as 0.7.0's procedure has it, a plain restore dropped two of four confirmed snapshots that two logs held | Without `--force` a restore must hear every voter that is not called lost |
 | Nine nodes in three racks stopped when a third voter died after a rack: for 60 s after a failure, and throughout maintenance | Of two voters that are away, one is replaced at once. Replacing every voter at once would copy the catalog at each restart |
 | Of five catalog nodes with no rack, three lost their seats to storage nodes | A node with no rack is one by itself |
 | After a power cut, one unreadable file of three could be neither waited for nor called lost | `site recover` does without that voter |

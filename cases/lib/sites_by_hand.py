@@ -5,6 +5,7 @@ from __future__ import annotations
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -212,9 +213,24 @@ class Sites:
         )
 
     def restore(self, name: str, backup: Path, lost=()):
-        """Restores on a stopped node, and drops what newer logs hold. Returns the report."""
+        """Restores on a stopped node, and drops what newer logs hold. Returns the report.
+
+        Stopped storage nodes that it asks for are run until it is done."""
         flags = ["--force", *(f"--lost={node}" for node in lost)]
-        return self.run("site", "restore", backup, "--dir", self.home / name / "node", *flags)
+        words = ["site", "restore", backup, "--dir", self.home / name / "node", *flags]
+        try:
+            return self.run(*words)
+        except Refused as error:
+            silent = re.search(r"the storage nodes (.+) do not answer", str(error))
+            asked_for = silent[1].split(", ") if silent else []
+            if not (stopped := [it for it in asked_for if self.exit_status(it) is not None]):
+                raise
+        try:
+            for other in stopped:
+                self.start(other)
+            return need(lambda: self.run(*words), 60, f"a restore with {stopped} running")
+        finally:
+            self.stop(*stopped)
 
     def recover(self, name: str, lost=()):
         flags = [f"--lost={node}" for node in lost]

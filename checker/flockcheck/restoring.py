@@ -225,14 +225,15 @@ class Disaster:
         foreign = self.backup.with_suffix(".foreign")
         await client.succeed("site", "backup", other(site), str(foreign))
         voters = client.random.sample(cluster.nodes(site, "catalog"), 3)
-        async with cluster.fault("restore a backup", site), cluster.killed(voters):
-            for saved in self.history.all(Saved):
-                if saved.site == site and saved.at > self.backed_up[0]:
-                    self.history.add(Dropped(saved.key, site, now()))
-            standby = await self.protected.show(other(site))
-            # The others take the restored catalog whatever their folders hold.
-            for node in voters[: client.random.randint(1, 3)]:
-                (node.data / "catalog/catalog.redb").unlink()
+        async with cluster.fault("restore a backup", site), cluster.killed(voters[:1]):
+            async with cluster.killed(voters[1:]):
+                for saved in self.history.all(Saved):
+                    if saved.site == site and saved.at > self.backed_up[0]:
+                        self.history.add(Dropped(saved.key, site, now()))
+                standby = await self.protected.show(other(site))
+                # The others take the restored catalog whatever their folders hold.
+                for node in voters[: client.random.randint(1, 3)]:
+                    (node.data / "catalog/catalog.redb").unlink()
             folder = ("--dir", str(voters[0].data.with_name("node")), "--force")
             await client.once("site", "restore", str(foreign), *folder, purpose="foreign backup")
             reply = await client.succeed("site", "restore", str(self.backup), *folder)

@@ -248,9 +248,10 @@ async def lost_catalog(client: Client, cluster: Cluster) -> None:
     await later.load({"a/root": data[500:]})
     voters = cluster.nodes(site, "catalog")
     async with cluster.fault("lose the catalog", site):
-        async with cluster.killed(voters):
-            for node in voters:
-                (node.data / "catalog/catalog.redb").unlink()
+        async with cluster.killed(voters[:1]):
+            async with cluster.killed(voters[1:]):
+                for node in voters:
+                    (node.data / "catalog/catalog.redb").unlink()
             folder = voters[0].data.with_name("node")
             await client.succeed("site", "restore", str(backup), "--dir", str(folder), "--force")
         await client.healthy(site)

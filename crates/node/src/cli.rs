@@ -179,12 +179,6 @@ fn describe(done: &Restoration) -> String {
             listed(&done.unread)
         );
     }
-    if !done.awaited.is_empty() {
-        text += &format!(
-            "\nStart {} after it. The restore takes effect once it has heard from enough of them.",
-            listed(&done.awaited)
-        );
-    }
     if done.has_new_roles {
         text += "\nThis node now has the catalog and link roles. Put its API in your configuration's \
                  `urls`. Unless it is a storage node, repeat `node join` on each of the others, so \

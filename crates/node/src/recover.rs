@@ -117,8 +117,7 @@ async fn begin_epoch(
         "this node cannot vote in the catalog that is left; run `site recover` on {}",
         listed(before.best().map(|(name, _)| name))
     );
-    let taken =
-        restore::take_epoch(folder, settings, endpoint, (&before, &records), lost, false).await?;
+    let taken = restore::take_epoch(folder, settings, endpoint, (&before, &records), lost).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(lost).await?;
     survey.plan(lost, false)?;

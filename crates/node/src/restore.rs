@@ -42,8 +42,6 @@ pub struct Restoration {
     pub dropped: Option<Dropped>,
     /// The voters whose logs could not be read. What only they hold is dropped too.
     pub unread: Vec<Name>,
-    /// The restore takes effect only once enough of these storage nodes run.
-    pub awaited: Vec<Name>,
     /// Those that work again, as `NAME` or `PROJECT/NAME`.
     pub credentials: Vec<String>,
     /// The networks that projects may use again, as `NETWORK/PROJECT`.
@@ -107,10 +105,7 @@ pub(crate) async fn pass_over_logs(
     if !losses.force {
         Dropped::require_none(&backup, &survey, &lost).await?;
     }
-    // Stopped nodes may hold a log. A new folder could not tell a later restore from earlier ones.
-    let may_wait = losses.force && folder.settings()?.is_some();
-    let mut taken =
-        take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, may_wait).await?;
+    let mut taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
     if !losses.force {
@@ -192,14 +187,13 @@ pub(crate) async fn take_epoch(
     endpoint: &Endpoint,
     (survey, records): (&Survey, &Dump),
     lost: &BTreeSet<Name>,
-    may_wait: bool,
 ) -> anyhow::Result<Taken> {
     // Stamps start from an epoch too, and outlast every other record of it.
     let stores = data::store_dirs(settings);
     let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
     let used = stamps.chain(survey.best().map(|(_, revision)| revision));
     let above = used.fold(collect::stamp_ahead_of(records)?, u64::max);
-    let takeover = Takeover { lost: lost.clone(), above, may_wait };
+    let takeover = Takeover { lost: lost.clone(), above };
     Ok(catalog::take_epoch(endpoint, folder.path(), records, takeover).await?)
 }
 
@@ -210,7 +204,7 @@ pub(crate) fn rebuild(
     logs: &Logs,
     mut dump: Dump,
     listing: Listing,
-    Taken { epoch, awaited, newer }: Taken,
+    Taken { epoch, newer }: Taken,
 ) -> anyhow::Result<Restoration> {
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
@@ -225,15 +219,7 @@ pub(crate) fn rebuild(
         host::after_restore(dump)
     };
     logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, epoch, adjust))?;
-    Ok(Restoration {
-        records,
-        awaited,
-        credentials,
-        grants,
-        paired_sites,
-        token,
-        ..Restoration::default()
-    })
+    Ok(Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() })
 }
 
 fn paired_sites(dump: &Dump) -> anyhow::Result<Vec<Name>> {

@@ -80,7 +80,6 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let (identity, seeds, refused) = (endpoint.identity(), folder.seeds()?, folder.refused()?);
     let router = Router::new();
     endpoint.set_revoked(refused.here);
-    catalog::finish_restore(&endpoint, folder.path()).await?;
     let stop = CancellationToken::new();
     // The host agent must not take the connections that an exit drops for clients that have left.
     let _stopping = stop.clone().drop_guard();

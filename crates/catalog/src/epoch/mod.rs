@@ -15,4 +15,4 @@ mod takeover;
 pub(crate) mod witness;
 
 pub use pledge::forget_epochs;
-pub use takeover::{EpochError, Taken, Takeover, can_serve_without, finish_restore, take_epoch};
+pub use takeover::{EpochError, Taken, Takeover, can_serve_without, take_epoch};

@@ -19,7 +19,6 @@ const MISHAPS: [u8; 2] = [0b00001, 0b11000];
 
 const ONE_CONFIRMS: &str = "no catalog confirms once one of a later epoch is in force";
 const LATER_WINS: &str = "a restore outranks all that were in force when it began";
-const NO_LATE_FENCE: &str = "a restore that waited fences none that it did not know of";
 
 /// A rule left out, to show that the search notices.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,7 +34,6 @@ enum Without {
     StoringTheNewRoster,
     FencingBeforeStoringIt,
     CountingFromThePromises,
-    GivingUpAnOvertakenRestore,
     LostMeaningOff,
 }
 
@@ -57,8 +55,6 @@ type Listed = (u8, u8, u8);
 enum Stage {
     #[default]
     Unborn,
-    /// Its epoch was chosen while the nodes were stopped.
-    Waiting,
     Fencing,
     Storing,
     InForce,
@@ -94,7 +90,6 @@ struct World {
     /// A restore relied on lost or wiped nodes that knew more than all who answered. Nothing can mend that.
     was_blind: bool,
     was_outranked: bool,
-    fenced_late: bool,
 }
 
 /// For each roster and set of nodes, whether the set serves, and with which lost nodes it fences.
@@ -186,9 +181,6 @@ impl Search {
             draws.into_iter().filter(|epoch| now.lives.iter().all(|it| it.epoch != *epoch))
         };
         let backup = (0, 0, self.first);
-        for epoch in above(0).filter(|_| life.stage == Stage::Unborn && at == 1) {
-            when(true, &|w| w.lives[at] = Life { stage: Stage::Waiting, epoch, ..life });
-        }
         let named = MISHAPS.into_iter().filter(|_| self.has_mishaps).chain([0]);
         for (lost, set) in named.flat_map(|lost| (1..=ALL).map(move |set| (lost, set))) {
             let promise = each(set).map(|node| now.promises[node]).fold(0, u8::max);
@@ -199,17 +191,12 @@ impl Search {
                     continue;
                 }
                 let fencing = Life { stage: Stage::Fencing, roster, lost, ..life };
-                let goes_on = promise == 0 || self.without == Without::GivingUpAnOvertakenRestore;
                 let is_blind =
                     !self.fences(roster, set & !now.wiped, 0) && now.forgotten.0 > promise;
                 let is_false = !self.is_truly_fenced(now, roster, set, lost);
-                when(life.stage == Stage::Waiting && goes_on && !is_false, &|w| {
-                    w.fenced_late |= now.highest_in_force() > 0;
-                    (w.lives[at], w.was_blind) = (fencing, w.was_blind || is_blind);
-                });
                 let known =
                     if self.without == Without::CountingFromThePromises { 0 } else { promise };
-                for epoch in above(known).filter(|_| life.stage == Stage::Unborn && !is_false) {
+                for epoch in above(known).filter(|_| !is_false) {
                     when(true, &|w| {
                         w.was_outranked |= epoch < now.highest_in_force();
                         w.lives[at] = Life { epoch, ..fencing };
@@ -345,7 +332,7 @@ impl Model for Search {
         for at in 0..=self.restores {
             match now.lives[at].stage {
                 Stage::Unborn if now.lives[at - 1].stage == Stage::Unborn => {}
-                Stage::Unborn | Stage::Waiting => self.begin(now, at, when),
+                Stage::Unborn => self.begin(now, at, when),
                 Stage::Failed => {}
                 Stage::Fencing | Stage::Storing => self.restore(now, at, when),
                 Stage::InForce => self.lead(now, at, when),
@@ -363,7 +350,6 @@ impl Model for Search {
                 w.was_blind || !it.an_old_one_confirms(w)
             }),
             Property::always(LATER_WINS, |_, w: &World| w.was_blind || !w.was_outranked),
-            Property::always(NO_LATE_FENCE, |_, w: &World| w.was_blind || !w.fenced_late),
             Property::sometimes("the last restore confirms", |it: &Self, w: &World| {
                 w.changes == it.changes && it.confirms(w, &w.lives[it.restores])
             }),
@@ -434,7 +420,6 @@ fn each_guard_of_the_epochs_is_needed() {
         (Without::StoringTheNewRoster, search(five, 2, 0, true), ONE_CONFIRMS),
         (Without::FencingBeforeStoringIt, search(five, 2, 1, false), ONE_CONFIRMS),
         (Without::CountingFromThePromises, search(three, 2, 0, false), LATER_WINS),
-        (Without::GivingUpAnOvertakenRestore, search(three, 2, 0, false), NO_LATE_FENCE),
         (Without::LostMeaningOff, search(three, 1, 0, true), ONE_CONFIRMS),
     ] {
         let checker = Search { without, ..search }.checker();

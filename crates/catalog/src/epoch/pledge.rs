@@ -12,7 +12,6 @@ use super::roster::{Roster, Version};
 
 const PROMISE: &str = "restored.json";
 const ROSTER: &str = "roster.json";
-pub const WAITING_RESTORE: &str = "waiting-restore.json";
 /// `site recover` writes here while the node runs.
 const LOCK: &str = "epoch.lock";
 
@@ -57,10 +56,10 @@ impl Pledge {
 
 /// For a folder that passes to a node of another site.
 pub fn forget_epochs(dir: &Path) -> io::Result<()> {
-    [PROMISE, ROSTER, WAITING_RESTORE].iter().try_for_each(|file| remove(&dir.join(file)))
+    [PROMISE, ROSTER].iter().try_for_each(|file| remove(&dir.join(file)))
 }
 
-pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         read => read.map(Some).map_err(|error| naming(path, error)),
@@ -68,7 +67,7 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
 }
 
 /// A crash leaves the old file or the new one.
-pub fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
+fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
     let replace = || {
         let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
         file.write_all(&serde_json::to_vec(value)?)?;
@@ -79,7 +78,7 @@ pub fn write(path: &Path, value: &impl Serialize) -> io::Result<()> {
     replace().map_err(|error| naming(path, error))
 }
 
-pub fn remove(path: &Path) -> io::Result<()> {
+fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path).and_then(|()| File::open(folder_of(path))?.sync_all()) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         removed => removed.map_err(|error| naming(path, error)),

@@ -2,20 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use format::Name;
 use futures::StreamExt;
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use rpc::{Endpoint, Peer};
-use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::lease::LEASE;
-use super::pledge::{self, Pledge, WAITING_RESTORE};
+use super::pledge::Pledge;
 use super::roster::{Roster, Vouchers};
 use super::rounds::{CALL_TIMEOUT, LANE};
 use super::witness::{Promise, key_of};
@@ -30,7 +27,6 @@ const END: u64 = 1 << 53;
 /// A restore that relies on lost nodes leaves room for this many that only they knew of.
 const UNKNOWN_EPOCHS_MAX: u64 = 7;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-const WARN_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub struct Takeover {
@@ -38,16 +34,12 @@ pub struct Takeover {
     pub lost: BTreeSet<Name>,
     /// The highest number that the caller knows the site to have used, such as a stamp or a term.
     pub above: u64,
-    /// If the nodes that it needs are only stopped, leave the rest to [`finish_restore`].
-    pub may_wait: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Taken {
     /// Also the first number of the new catalog's terms, revisions and counters.
     pub epoch: Epoch,
-    /// Unless this is empty, nothing is fenced until enough of these nodes run, and this one.
-    pub awaited: Vec<Name>,
     /// The storage nodes that began to vouch after the records were taken, and are not lost.
     pub newer: BTreeSet<Name>,
 }
@@ -69,13 +61,6 @@ pub enum EpochError {
     Interrupted(Vec<Name>),
     #[error("node {0} has just taken part in another restore; make only one at a time")]
     Overtaken(Name),
-    #[error(
-        "node {node} knows of a restore that this one did not, and which may be the later. Repeat \
-         `site restore` here while the other nodes run. Or to keep the site as it is, delete this \
-         node's catalog.redb and then {}",
-        file.display()
-    )]
-    MayBeOutdated { node: Name, file: PathBuf },
     #[error(transparent)]
     Records(#[from] CatalogError),
     #[error(transparent)]
@@ -98,11 +83,14 @@ pub async fn take_epoch(
     endpoint: &Endpoint,
     dir: &Path,
     records: &Dump,
-    Takeover { lost, above, may_wait }: Takeover,
+    Takeover { lost, above }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
     let recorded = restore.members_left();
     let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
+    if !restore.has_enough(&heard) {
+        return Err(EpochError::TooFew(restore.silent(&heard)));
+    }
     let newer = &restore.members_left() - &recorded;
     let remembers = |name: &Name| restore.roster.is_among(name, &heard.keys);
     let is_blind = !restore.roster.is_fenced_by(remembers, &BTreeSet::new());
@@ -110,50 +98,9 @@ pub async fn take_epoch(
     restore.epoch = epoch_after(restore.known, is_blind, rand::random()).ok_or_else(|| {
         io::Error::other("this site has used up its epochs; found another, and import the flocks")
     })?;
-    let (epoch, file) = (Epoch(restore.epoch), dir.join(WAITING_RESTORE));
-    if restore.has_enough(&heard) {
-        restore.fence(endpoint, dir).await?;
-        restore.hand_out_roster(endpoint, dir).await?;
-        pledge::remove(&file)?;
-        return Ok(Taken { epoch, awaited: Vec::new(), newer });
-    }
-    let awaited = restore.silent(&heard);
-    if !may_wait || !restore.lacks_only_stopped_nodes(&heard).await {
-        return Err(EpochError::TooFew(awaited));
-    }
-    pledge::write(&file, &restore)?;
-    Ok(Taken { epoch, awaited, newer })
-}
-
-/// Waits until a restore that was made in `dir` while the storage nodes were stopped has fenced
-/// them. A node must start no role before this returns.
-pub async fn finish_restore(endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
-    let file = dir.join(WAITING_RESTORE);
-    let Some(mut restore) = pledge::read::<Restore>(&file)? else { return Ok(()) };
-    let mut warn_at = Instant::now() + CALL_TIMEOUT;
-    loop {
-        let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
-        let is_news = |promise: u64| promise > restore.known && promise != restore.epoch;
-        if let Some((node, _)) = heard.promises.iter().find(|(_, promise)| is_news(**promise)) {
-            return Err(EpochError::MayBeOutdated { node: node.clone(), file });
-        }
-        if restore.has_enough(&heard) && restore.fence(endpoint, dir).await.is_ok() {
-            // The next step overwrites the nodes' copies of the roster that was fenced.
-            pledge::write(&file, &restore)?;
-            if restore.hand_out_roster(endpoint, dir).await.is_ok() {
-                return Ok(pledge::remove(&file)?);
-            }
-        }
-        if Instant::now() > warn_at {
-            warn_at = Instant::now() + WARN_PERIOD;
-            tracing::warn!(
-                silent = list(&restore.silent(&heard)),
-                "the restore waits for more storage nodes; start them, or repeat `site restore` \
-                 with --lost"
-            );
-        }
-        sleep(RETRY_PAUSE).await;
-    }
+    restore.fence(endpoint, dir).await?;
+    restore.hand_out_roster(endpoint, dir).await?;
+    Ok(Taken { epoch: Epoch(restore.epoch), newer })
 }
 
 /// Whether a catalog of these records could confirm changes without these nodes. If not, only a new
@@ -168,7 +115,6 @@ fn vouchers_in(records: &Dump) -> Result<Vouchers, CatalogError> {
     Ok(records.get(Vouchers::KEY)?.unwrap_or(all.into()))
 }
 
-#[derive(Serialize, Deserialize)]
 struct Restore {
     epoch: u64,
     /// The highest number that was known to be used when the epoch was chosen.
@@ -215,19 +161,6 @@ impl Restore {
         let is_silent =
             |name: &&Name| !heard.keys.contains_key(*name) && !self.lost.contains(*name);
         self.roster.members.keys().filter(is_silent).cloned().collect()
-    }
-
-    /// A machine that refuses a connection is there to be started. Safety does not depend on this.
-    async fn lacks_only_stopped_nodes(&self, heard: &Heard) -> bool {
-        let knock = async |peer: Peer| {
-            let error =
-                timeout(CALL_TIMEOUT, TcpStream::connect(&peer.address)).await.ok()?.err()?;
-            (error.kind() == io::ErrorKind::ConnectionRefused).then_some(peer.name)
-        };
-        let knocks = Vec::from_iter(self.roster.peers().map(knock));
-        let stopped = BTreeSet::from_iter(join_all(knocks).await.into_iter().flatten());
-        let will_answer = |name: &Name| heard.keys.contains_key(name) || stopped.contains(name);
-        self.roster.is_fenced_by(will_answer, &self.lost)
     }
 
     /// No roster goes with the promise. If this failed halfway, that would hide the old catalog's later ones.

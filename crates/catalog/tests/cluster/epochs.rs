@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::testing::Cluster;
-use catalog::{
-    Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, finish_restore,
-    take_epoch,
-};
+use catalog::{Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, take_epoch};
 use futures::future::join_all;
 use rpc::{Endpoint, Peer, Router};
 use tempfile::TempDir;
@@ -154,21 +151,20 @@ async fn restores_are_far_apart_however_close_in_time_and_even_if_nobody_remembe
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_that_waits_for_stopped_nodes_fences_them_unless_another_came_between() {
+async fn a_restore_is_refused_until_stopped_nodes_run_and_then_fences_them() {
     let (cluster, mut stores, backup) = site(3).await;
     stores.iter_mut().for_each(Store::stop);
-    for Store { endpoint, dir, .. } in &stores[..2] {
-        let takeover = Takeover { may_wait: true, ..Takeover::default() };
-        // A port refuses connections only once its listener's task has ended.
-        let take = async || take_epoch(endpoint, dir.path(), &backup, takeover.clone()).await;
-        until(async || take().await.is_ok_and(|taken| taken.awaited.len() == 2)).await;
+    let caller = cluster.endpoint("operator");
+    for store in &stores {
+        // A node answers until its listener's task has ended.
+        until(async || caller.connect(&store.peer).await.is_err()).await;
     }
-    for store in &mut stores {
+    let refused = stores[0].restore(&backup, &[]).await;
+    assert!(matches!(refused, Err(EpochError::TooFew(silent)) if silent.len() == 2));
+    for store in &mut stores[1..] {
         store.start(&cluster).await;
     }
-    let finish = async |it: &Store| soon(finish_restore(&it.endpoint, it.dir.path())).await;
-    finish(&stores[1]).await.unwrap();
-    assert!(matches!(finish(&stores[0]).await, Err(EpochError::MayBeOutdated { .. })));
+    until(async || stores[0].restore(&backup, &[]).await.is_ok()).await;
     assert_confirms_nothing(&cluster).await;
 }
 
