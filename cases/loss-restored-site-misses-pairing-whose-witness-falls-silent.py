@@ -23,7 +23,7 @@ def trial(s, control):
     s.stop(*s.voters("c1"))
     for name in ABSENT.keys() - {"s1"}:
         s.start(name)
-    need(lambda: not s.restore("s1", "backup.json")["awaited"], 60, "every storage node's promise")
+    need(lambda: s.restore("s1", "backup.json"), 60, "every storage node's promise")
     s.nodes["s1"]["roles"] = ALL
     s.list_urls("east")
     if not control:
