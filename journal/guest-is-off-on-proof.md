@@ -43,6 +43,16 @@ implementations are 324, and old sockets take 150. The crate's source grew by ab
 - **That one socket can serve all ended launches as before.** It cannot see which link was dialled, and so not whether a QEMU is
   older than that launch's end. A starting QEMU exits at a refusal and a reconnecting one dials again, so the second attempt gets errors.
 
+## The proof must last
+
+The first design took "off" for settled, but the assignments are withdrawn only once the flock's last guest is off, which may be minutes
+later. A host that rebooted meanwhile booted its guest, and the `stop` succeeded over it. A `Start` from a runner that woke late, or
+one that undid an earlier attempt, could do the same.
+
+Each attempt at a shut-down now first raises a count in the assignments, which costs one commit. A host refuses a `Start` with a lower
+count, and a rebooted one boots nothing until the shut-down is recorded as given up. Two cheaper options were not built. A mark in the run
+folder goes with the reboot. Asking every host again before the withdrawal only shortens the window.
+
 ## The upgrade
 
 Both sites ran on 0.7.0, and all nodes were killed and started on this build. A guest of the agent's, a hooked guest and an idle

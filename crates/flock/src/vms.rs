@@ -96,6 +96,7 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
         }
         let bootable = withdraw_unbootable(runner, &mut assigned).await?;
         let started = start(runner, &assigned, are_paused).await;
+        reprieve_if_stopping(runner, &assigned).await?;
         let error = match started.and_then(|statuses| bootable.map(|()| statuses)) {
             Ok(mut statuses) => {
                 for status in statuses.iter_mut().filter(|vm| rebooted.contains(&vm.name)) {
@@ -238,8 +239,9 @@ pub async fn resume(runner: &Runner) -> Result<()> {
         return launch(runner, &[]).await?.map(drop);
     }
     let (assigned, are_paused) = assign(runner).await?;
-    start(runner, &by_liveness(runner, &assigned).0, are_paused).await?;
-    Ok(())
+    let started = start(runner, &by_liveness(runner, &assigned).0, are_paused).await;
+    reprieve_if_stopping(runner, &assigned).await?;
+    Ok(started.map(drop)?)
 }
 
 /// Has the guests in the job's berths go on, and starts no other VM that is off.
@@ -323,6 +325,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
                 sockets: Default::default(),
                 guest: None,
                 revision: 0,
+                shut_downs: 0,
                 is_reprieved: false,
                 late_for: None,
             };
@@ -412,9 +415,6 @@ async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> R
 
 /// The part of a halt that comes before [`take_away`].
 pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
-    if how != Halt::Force && assigned.iter().any(|vm| vm.is_reprieved) {
-        reprieve(runner, assigned, false).await?;
-    }
     if !assigned.is_empty() {
         match how {
             Halt::Ask(timeout) => tokio::select! {
@@ -426,7 +426,7 @@ pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<
             Halt::AskThenForce(timeout) => {
                 // No guest is forced that another runner could have asked, in its turn.
                 relief::seek(runner).await;
-                let (reachable, _) = by_liveness(runner, assigned);
+                let (reachable, _) = by_liveness(runner, &begin_shut_down(runner, assigned).await?);
                 if !runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await {
                     relief::seek(runner).await;
                 }
@@ -453,10 +453,23 @@ async fn overridden(runner: &Runner) -> Error {
     }
 }
 
-async fn reprieve(runner: &Runner, vms: &[Assignment], is_reprieved: bool) -> Result<()> {
+async fn begin_shut_down(runner: &Runner, vms: &[Assignment]) -> Result<Vec<Assignment>> {
     let record = |tx: Txn, job: Job| async move {
         job.locked_flock(&tx).await?;
-        Ok(host::reprieve(&tx, vms, is_reprieved).await?)
+        Ok(host::begin_shut_down(&tx, vms).await?)
+    };
+    runner.update(record).await
+}
+
+/// Gives up any shut-down that these have begun. It follows their start, which keeps `after` order.
+async fn reprieve_if_stopping(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    if vms.iter().any(Assignment::is_stopping) { reprieve(runner, vms).await } else { Ok(()) }
+}
+
+async fn reprieve(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    let record = |tx: Txn, job: Job| async move {
+        job.locked_flock(&tx).await?;
+        Ok(host::reprieve(&tx, vms).await?)
     };
     runner.update(record).await
 }
@@ -493,17 +506,19 @@ async fn settle(runner: &Runner, disks: &[(DiskId, u64)]) -> Result<()> {
 
 async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Result<()> {
     let hosts = &runner.flocks.hosts;
-    let mut deadline = None;
+    let (mut deadline, mut begun) = (None, vms.to_vec());
     loop {
         // No guest is asked to go while the host of another is known to be down.
         let error = match by_liveness(runner, vms).1.first() {
             Some(vm) => {
                 HostError::Unreachable { host: vm.host.clone(), cause: "it is down".into() }
             }
-            None => match hosts.shut_down(vms, timeout).await {
-                Ok(()) => return Ok(()),
-                Err(error) => error,
-            },
+            None => {
+                // At each attempt, since the starts that undo the last may still be on their way.
+                begun = begin_shut_down(runner, vms).await?;
+                let Err(error) = hosts.shut_down(&begun, timeout).await else { return Ok(()) };
+                error
+            }
         };
         let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
         let is_last = Instant::now() >= deadline;
@@ -511,8 +526,8 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
             relief::seek(runner).await;
         }
         if !error.is_transient() || is_last {
-            hosts.undo_shut_down(&by_liveness(runner, vms).0).await;
-            runner.persist(|| reprieve(runner, vms, true)).await?;
+            hosts.undo_shut_down(&by_liveness(runner, &begun).0).await;
+            runner.persist(|| reprieve(runner, vms)).await?;
             return Err(Error::from(error).given_up());
         }
         tokio::time::sleep(HOST_RETRY_PAUSE).await;

@@ -222,13 +222,11 @@ impl Hosts {
     ) -> Result<Vec<VmStatus>, HostError> {
         let all: Vec<_> = vms.iter().collect();
         let first: BTreeSet<_> = order.iter().take(1).flatten().map(|vm| vm.id()).collect();
-        let ready = |ids: Vec<VmId>| {
-            wire::Start(ids.into_iter().map(|id| (id.clone(), first.contains(&id))).collect())
-        };
+        let ready = start_request(vms, |id| first.contains(id));
         let (reports, facts) = tokio::join!(self.ask(&all, ready), self.facts(vms));
         let mut reports = reports?;
         for wave in order.iter().skip(1) {
-            let run = |ids: Vec<VmId>| wire::Start(ids.into_iter().map(|id| (id, true)).collect());
+            let run = start_request(vms, |_| true);
             reports.extend(self.ask(wave, run).await?);
         }
         let facts = facts?;
@@ -253,9 +251,7 @@ impl Hosts {
         let began = Instant::now();
         for wave in start_order(vms).iter().rev() {
             let left = timeout.saturating_sub(began.elapsed());
-            let Err(error) =
-                self.ask(wave, |vms| wire::ShutDown { vms, timeout: left, is_forced: false }).await
-            else {
+            let Err(error) = self.ask(wave, shut_down_request(wave, left, false)).await else {
                 continue;
             };
             self.restart_asked(vms, |vm| before[&vm.id()].state != VmState::Off).await;
@@ -299,7 +295,7 @@ impl Hosts {
         let asking = async {
             loop {
                 let timeout = end.saturating_duration_since(Instant::now());
-                let request = self.ask(vms, |vms| wire::ShutDown { vms, timeout, is_forced: true });
+                let request = self.ask(vms, shut_down_request(vms, timeout, true));
                 // It takes the same connection, and is answered at once.
                 let ping = async { has_heard |= self.answers(host).await };
                 match tokio::join!(request, ping).0 {
@@ -340,7 +336,7 @@ impl Hosts {
     /// As `start`, but one host's failure holds up no other VM.
     async fn restart(&self, vms: &[Assignment]) {
         for wave in start_order(vms) {
-            let run = |ids: Vec<VmId>| wire::Start(ids.into_iter().map(|id| (id, true)).collect());
+            let run = start_request(vms, |_| true);
             if let Err(error) = self.ask(&wave, run).await {
                 tracing::warn!(%error, "cannot restart a VM after a failed shut-down");
             }
@@ -482,6 +478,29 @@ impl Hosts {
         let facts = self.site.catalog().transact(read).await?;
         Ok(hosts.into_iter().zip(facts).filter_map(|(host, facts)| Some((host, facts?))).collect())
     }
+}
+
+/// Makes the request for one host's share of `vms`.
+fn start_request(
+    vms: &[Assignment],
+    runs: impl Fn(&VmId) -> bool,
+) -> impl Fn(Vec<VmId>) -> wire::Start {
+    let how = |vm: &Assignment| wire::Starting { runs: runs(&vm.id()), shut_downs: vm.shut_downs };
+    let all = BTreeMap::from_iter(vms.iter().map(|vm| (vm.id(), how(vm))));
+    move |ids| wire::Start(share(&all, ids))
+}
+
+fn shut_down_request(
+    vms: &[&Assignment],
+    timeout: Duration,
+    is_forced: bool,
+) -> impl Fn(Vec<VmId>) -> wire::ShutDown + use<> {
+    let all = BTreeMap::from_iter(vms.iter().map(|vm| (vm.id(), vm.shut_downs)));
+    move |ids| wire::ShutDown { vms: share(&all, ids), timeout, is_forced }
+}
+
+fn share<T: Copy>(all: &BTreeMap<VmId, T>, ids: Vec<VmId>) -> Vec<(VmId, T)> {
+    ids.into_iter().map(|id| (id.clone(), all[&id])).collect()
 }
 
 /// Removes the assignments, and notes each disk's last attachment at that same instant. Any later

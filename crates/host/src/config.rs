@@ -78,3 +78,22 @@ impl Default for Config {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_packaged_start_hook_brings_a_status_hook_and_the_package_has_both() {
+        let status = |start: &str, own: Option<&str>| {
+            let (start_hook, status_hook) = (Some(start.into()), own.map(PathBuf::from));
+            Config { start_hook, status_hook, ..Config::default() }.status_program()
+        };
+        let recipe = include_str!("../../../scripts/build-deb.sh").replace(" usr/", " /usr/");
+        let default = status(PACKAGED_START_HOOK, None).unwrap();
+        assert!(recipe.contains(&format!("libvirt-start.sh {PACKAGED_START_HOOK}\n")));
+        assert!(recipe.contains(&format!("libvirt-status.sh {}\n", default.display())));
+        assert_eq!(status(PACKAGED_START_HOOK, Some("/own")), Some("/own".into()));
+        assert_eq!(status("/opt/libvirt-start", None), None);
+    }
+}

@@ -41,8 +41,8 @@ pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, reprieve, revise,
-    unassign, vm_counts,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, begin_shut_down, may_linger,
+    reprieve, revise, unassign, vm_counts,
 };
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};

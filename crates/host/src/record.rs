@@ -49,6 +49,9 @@ pub struct Assignment {
     /// Its [`leaders`](crate::leaders) in the whole flock, some of whose VMs may have no host.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub leaders: BTreeSet<Name>,
+    /// Counts the calls of [`begin_shut_down`]. A start that was decided before one cannot undo it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub shut_downs: u32,
     /// The last shut-down failed, and none has begun since. So a guest that it asked to go must run.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub is_reprieved: bool,
@@ -151,6 +154,11 @@ impl Assignment {
         VmId { launch: self.guest.as_ref().unwrap_or(&self.launch).clone(), ..self.id() }
     }
 
+    /// A shut-down has begun and has not been given up, so it may be counting on the guest being off.
+    pub fn is_stopping(&self) -> bool {
+        self.shut_downs > 0 && !self.is_reprieved
+    }
+
     pub(crate) async fn stands(&self, tx: &Txn) -> Result<bool, CatalogError> {
         let standing = tx.get::<Self>(&self.id().key()).await?;
         Ok(standing.is_some_and(|vm| vm.launch == self.launch))
@@ -186,20 +194,34 @@ pub fn revise(tx: &Txn, vm: Assignment) {
     Assignment { revision: vm.revision + 1, ..vm }.save(tx);
 }
 
-/// Records whether these launches, if they still stand, are [reprieved](Assignment::is_reprieved).
-/// That reaches a host which was away when [`Hosts::undo_shut_down`](crate::Hosts::undo_shut_down) called.
-pub async fn reprieve(
+/// Records that these launches are [stopping](Assignment::is_stopping), and returns them as
+/// [`Hosts::shut_down`](crate::Hosts::shut_down) needs them. Withdraw or [`reprieve`] them afterwards.
+pub async fn begin_shut_down(
     tx: &Txn,
     vms: &[Assignment],
-    is_reprieved: bool,
-) -> Result<(), CatalogError> {
-    let keys = Vec::from_iter(vms.iter().map(|vm| vm.id().key()));
-    for (vm, now) in vms.iter().zip(tx.get_many::<Assignment>(&keys).await?) {
-        if let Some(now) = now.filter(|now| now.launch == vm.launch) {
-            Assignment { is_reprieved, ..now }.save(tx);
-        }
+) -> Result<Vec<Assignment>, CatalogError> {
+    let mut begun = vms.to_vec();
+    for (vm, now) in begun.iter_mut().zip(standing(tx, vms).await?) {
+        let Some(now) = now else { continue };
+        vm.shut_downs = now.shut_downs + 1;
+        Assignment { shut_downs: vm.shut_downs, is_reprieved: false, ..now }.save(tx);
+    }
+    Ok(begun)
+}
+
+/// Records that these launches, if they still stand, are [reprieved](Assignment::is_reprieved).
+/// That reaches a host which was away when [`Hosts::undo_shut_down`](crate::Hosts::undo_shut_down) called.
+pub async fn reprieve(tx: &Txn, vms: &[Assignment]) -> Result<(), CatalogError> {
+    for now in standing(tx, vms).await?.into_iter().flatten() {
+        Assignment { is_reprieved: true, ..now }.save(tx);
     }
     Ok(())
+}
+
+async fn standing(tx: &Txn, vms: &[Assignment]) -> Result<Vec<Option<Assignment>>, CatalogError> {
+    let keys = Vec::from_iter(vms.iter().map(|vm| vm.id().key()));
+    let found = tx.get_many::<Assignment>(&keys).await?.into_iter().zip(vms);
+    Ok(found.map(|(now, vm)| now.filter(|now| now.launch == vm.launch)).collect())
 }
 
 /// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets

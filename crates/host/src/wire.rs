@@ -45,9 +45,17 @@ impl crate::Hosts {
     }
 }
 
-/// Serves every VM's disks and makes its QEMU ready. Guests flagged `true` also begin to run.
+/// Serves every VM's disks and makes its QEMU ready.
 #[derive(Serialize, Deserialize)]
-pub struct Start(pub Vec<(VmId, bool)>);
+pub struct Start(pub Vec<(VmId, Starting)>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Starting {
+    /// The guest also begins to run.
+    pub runs: bool,
+    /// The [`shut_downs`](crate::Assignment::shut_downs) that the sender knows of.
+    pub shut_downs: u32,
+}
 
 rpc::method!(Start, "host.start.v1" -> Result<Vec<Report>, HostError>);
 
@@ -85,7 +93,8 @@ rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<Report>, Hos
 
 #[derive(Serialize, Deserialize)]
 pub struct ShutDown {
-    pub vms: Vec<VmId>,
+    /// Each with its [`shut_downs`](crate::Assignment::shut_downs).
+    pub vms: Vec<(VmId, u32)>,
     pub timeout: Duration,
     /// The launches will be ended whatever comes of it, so no guest that obeys is booted again.
     pub is_forced: bool,

@@ -185,6 +185,7 @@ async fn reassign(
             arriving: flock.arriving().cloned(),
             guest: None,
             revision: 0,
+            shut_downs: 0,
             is_reprieved: false,
             late_for: None,
             ..vm

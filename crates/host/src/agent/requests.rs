@@ -31,9 +31,9 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
     router.handle_with(agent, |agent, _, ListStalled| async move { agent.host.disks.stalled() });
     router.handle_with(agent, |agent, _, wire::Start(vms)| async move {
-        let (ids, run): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
-        let vms = agent.open(&ids).await?.into_iter().zip(run);
-        all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
+        let (ids, hows): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
+        let vms = agent.open(&ids).await?.into_iter().zip(hows);
+        all(vms.map(|(vm, how)| async move { vm.start(how).await.map(|()| vm.report()) })).await
     });
     router.handle_with(agent, |agent, _, wire::Refit(ids)| async move {
         let vms = agent.open_revised(&ids).await?.into_iter();
@@ -47,8 +47,10 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         all(vms.map(|vm| async move { vm.check_shut_down().await.map(|()| vm.report()) })).await
     });
     router.handle_with(agent, |agent, _, wire::ShutDown { vms, timeout, is_forced }| async move {
-        let vms = agent.open(&vms).await?.into_iter();
-        all(vms.map(|vm| async move { vm.shut_down(timeout, is_forced).await })).await
+        let (ids, numbers): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
+        let vms = agent.open(&ids).await?.into_iter().zip(numbers);
+        all(vms.map(|(vm, number)| async move { vm.shut_down(number, timeout, is_forced).await }))
+            .await
     });
     router.handle_with(agent, |agent, _, wire::GetPower(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();

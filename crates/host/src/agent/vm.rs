@@ -28,7 +28,7 @@ use super::{Host, ended, moving};
 use crate::hypervisor::{Doubt, Hooks, Hypervisor, Monitor, Seen};
 use crate::paths::{LaunchDir, Mark};
 use crate::qemu::{self, Guest, Phase};
-use crate::wire::Report;
+use crate::wire::{Report, Starting};
 use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
 const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
@@ -41,6 +41,8 @@ pub struct Vm {
     revised: Mutex<Arc<Assignment>>,
     /// The last revision that the guest has been given.
     fitted: AtomicU32,
+    /// The most [shut-downs](Assignment::shut_downs) that it has heard of.
+    shut_downs: AtomicU32,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
     pub is_steered: bool,
     pub served: Arc<Served>,
@@ -99,6 +101,7 @@ impl Vm {
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
             revised: Arc::new(assignment.clone()).into(),
             fitted: AtomicU32::new(0),
+            shut_downs: assignment.shut_downs.into(),
             exported: Arc::default(),
             assignment,
             is_steered,
@@ -194,9 +197,15 @@ impl Vm {
         self.exclusively(self.attach()).await
     }
 
-    /// Serves the disks and readies the guest. With `run`, the guest also begins.
-    pub async fn start(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        self.exclusively(self.start_now(run)).await
+    /// Serves the disks and readies the guest. Refuses a request that a shut-down has overtaken.
+    pub async fn start(self: &Arc<Self>, how: Starting) -> Result<(), HostError> {
+        let start = async {
+            if how.shut_downs < self.shut_downs.load(Relaxed) {
+                return Err(HostError::NotAssigned { vm: self.name() });
+            }
+            self.start_now(how.runs).await
+        };
+        self.exclusively(start).await
     }
 
     /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
@@ -209,6 +218,9 @@ impl Vm {
                 .await;
             // One that another hypervisor was told to start is on, or is off by its own choice.
             if self.dir.has(Mark::Off) || self.dir.has(Mark::Started) {
+                self.attach().await
+            } else if self.assignment.is_stopping() && self.guest().is_none() {
+                self.stay_off().await?;
                 self.attach().await
             } else {
                 self.start_now(true).await

@@ -120,3 +120,24 @@ async fn a_guest_that_obeyed_late_is_started_once_and_only_when_it_is_off() {
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(hooked.starts(), 2);
 }
+
+#[tokio::test]
+async fn a_start_that_a_shut_down_has_overtaken_boots_nothing() {
+    let status = "[ -e on ] && echo on || echo off";
+    let (mut cluster, stale, dir) = hooked("touch on", "rm on", status).await;
+    cluster.hosts().start(&stale).await.unwrap();
+    let stale = &stale;
+    let begin = |tx: Txn| async move { host::begin_shut_down(&tx, stale).await };
+    let begun = cluster.site().catalog().transact(begin).await.unwrap();
+    cluster.hosts().shut_down(&begun, DEADLINE).await.unwrap();
+    for _ in ["the agent that shut it down", "the next"] {
+        let late = cluster.hosts().start(stale).await;
+        assert!(matches!(late, Err(HostError::NotAssigned { .. })), "{late:?}");
+        cluster.stop(0).await;
+        cluster.restart(0).await;
+        reach(&cluster, &begun[0], VmState::Off).await;
+        assert!(!dir.path().join("on").exists());
+    }
+    eventually("a start", async || cluster.hosts().start(&begun).await.ok()).await;
+    assert!(dir.path().join("on").exists());
+}

@@ -58,6 +58,7 @@ async fn assign(
         revision: 0,
         wave: 0,
         leaders: Default::default(),
+        shut_downs: 0,
         is_reprieved: false,
         late_for: None,
     };

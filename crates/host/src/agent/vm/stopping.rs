@@ -1,6 +1,7 @@
 //! Shutting a guest down. That succeeds only once its hypervisor says that it is off.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -18,6 +19,10 @@ const GRACE: Duration = Duration::from_secs(2);
 const LOOK_PAUSE_MIN: Duration = Duration::from_millis(2);
 const LOOK_PAUSE_MAX: Duration = Duration::from_millis(250);
 
+fn unnoted(error: std::io::Error) -> HostError {
+    HostError::Unavailable(error.to_string())
+}
+
 impl Vm {
     /// Fails if a shut-down could bring no proof, so that no guest of the flock is asked in vain.
     pub async fn check_shut_down(&self) -> Result<(), HostError> {
@@ -29,12 +34,13 @@ impl Vm {
     /// If it fails, a guest that obeys all the same is booted again, unless force is to follow.
     pub async fn shut_down(
         self: &Arc<Self>,
+        number: u32,
         limit: Duration,
         is_forced: bool,
     ) -> Result<(), HostError> {
+        self.shut_downs.fetch_max(number, Relaxed);
         let limit = self.await_inherited(limit).await?;
         let shut_down = async {
-            let unnoted = |error: std::io::Error| HostError::Unavailable(error.to_string());
             // There is no folder yet if the host has just rebooted and is about to boot the guest.
             paths::create_private(&self.dir.0).map_err(unnoted)?;
             self.wake_paused().boxed().await?;
@@ -55,6 +61,16 @@ impl Vm {
             Ok(())
         };
         self.exclusively(shut_down.boxed()).await
+    }
+
+    /// Marks the launch as a shut-down under way may have, before a reboot took its folder.
+    pub(super) async fn stay_off(&self) -> Result<(), HostError> {
+        paths::create_private(&self.dir.0).map_err(unnoted)?;
+        self.dir.try_set(Mark::Asked, true).map_err(unnoted)?;
+        if self.shut_gate_if_off().await.is_none() {
+            self.dir.set(Mark::Off, true);
+        }
+        Ok(())
     }
 
     /// On success the gate is shut.
