@@ -4,7 +4,8 @@ Found by a model while it fixed [a related fault](promise-forced-stop-on-cut-off
 
 **Cause.** Each host was called once.
 
-**Fix.** A host that shows as up is called again until it answers, or its step's share of the time is over.
+**Fix.** A host that shows as up at first is called again until it answers, or its step's share of the time is over. Giving up once it showed as down
+brought the fault back in four runs of eight, since a node that nobody can reach counts as down after about 16 s.
 
 **Test.** The case of this name.
 

@@ -282,7 +282,8 @@ impl Hosts {
         have_heard
     }
 
-    /// Asks a host that is up until it answers or the step ends, and returns whether it has heard.
+    /// Asks a host until it answers or the step ends, and returns whether it has heard. That it
+    /// shows as down meanwhile is no reason to give up, since a short cut does that too.
     /// The host goes on asking until `end`, which gives a slow guest the later steps' time too.
     async fn urge(
         &self,
@@ -291,7 +292,7 @@ impl Hosts {
         step_end: Instant,
         end: Instant,
     ) -> bool {
-        let (members, mut has_heard) = (self.site.catalog().members_loaded().await, false);
+        let mut has_heard = false;
         let asking = async {
             loop {
                 let timeout = end.saturating_duration_since(Instant::now());
@@ -302,7 +303,7 @@ impl Hosts {
                     Err(HostError::Unreachable { .. }) => tokio::time::sleep(ASKING_PAUSE).await,
                     answer => return answer.is_ok(),
                 }
-                if Instant::now() >= end || !members.borrow().is_running(host) {
+                if Instant::now() >= end {
                     return false;
                 }
             }
