@@ -14,7 +14,7 @@ use format::{BLOCK_BYTES, Extent, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::{Damage, Lookup, Loss, Site};
+use site::{Damage, Lookup, Loss, Reprieve, Site};
 use tree::{ReadError, Why};
 
 use super::lease::Lease;
@@ -269,7 +269,15 @@ impl Flocks {
         });
         let verify = async {
             let loss = self.catalog().get::<Loss>(Loss::KEY).await?.unwrap_or_default();
-            let (mut verified, broken) = self.verify_all(flock, &export).await?;
+            let (mut verified, mut broken) = self.verify_all(flock, &export, &[]).await?;
+            // A backup's profiles may have been collected, and none is dropped until `gc`.
+            let profiles = export.description.images().filter_map(|(_, _, image)| image.profile);
+            let lost = Vec::from_iter(profiles.filter(|profile| broken.has_lost(profile)));
+            if !lost.is_empty()
+                && self.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await?
+            {
+                (verified, broken) = self.verify_all(flock, &export, &lost).await?;
+            }
             let finding = broken.pages.values().copied().max().unwrap_or(Finding::Whole);
             if finding == Finding::OutOfReach && !self.is_known_lost(key, &export).await? {
                 verified.may_be_on = broken.may_be_on.keys().map(Name::to_string).collect();
@@ -344,7 +352,12 @@ impl Flocks {
         .await
     }
 
-    async fn verify_all(&self, flock: &Name, export: &Export) -> Result<(Verified, Broken)> {
+    async fn verify_all(
+        &self,
+        flock: &Name,
+        export: &Export,
+        lost_profiles: &[Root],
+    ) -> Result<(Verified, Broken)> {
         let mut report = Verified {
             flock: flock.to_string(),
             snapshot: export.snapshot.clone(),
@@ -353,9 +366,8 @@ impl Flocks {
         let mut roots: Vec<(String, Root)> = Vec::new();
         for (vm, disk, image) in export.description.images() {
             roots.push((format!("{vm}/{disk}"), image.root));
-            roots.extend(
-                image.profile.map(|profile| (format!("{vm}/{disk} (boot profile)"), profile)),
-            );
+            let profile = image.profile.filter(|profile| !lost_profiles.contains(profile));
+            roots.extend(profile.map(|profile| (format!("{vm}/{disk} (boot profile)"), profile)));
         }
         for spec in export.description.specs() {
             let boot = [("kernel", spec.kernel), ("initrd", spec.initrd)];
