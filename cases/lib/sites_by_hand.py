@@ -215,20 +215,19 @@ class Sites:
     def restore(self, name: str, backup: Path, lost=()):
         """Restores on a stopped node, and drops what newer logs hold. Returns the report.
 
-        Stopped storage nodes that it asks for are run until it is done."""
+        It waits for the storage nodes that it needs, and runs stopped ones until it is done."""
         flags = ["--force", *(f"--lost={node}" for node in lost)]
         words = ["site", "restore", backup, "--dir", self.home / name / "node", *flags]
         try:
             return self.run(*words)
         except Refused as error:
-            silent = re.search(r"the storage nodes (.+) do not answer", str(error))
-            asked_for = silent[1].split(", ") if silent else []
-            if not (stopped := [it for it in asked_for if self.exit_status(it) is not None]):
+            if not (silent := re.search(r"the storage nodes (.+) do not answer", str(error))):
                 raise
+        stopped = [it for it in silent[1].split(", ") if self.exit_status(it) is not None]
         try:
             for other in stopped:
                 self.start(other)
-            return need(lambda: self.run(*words), 60, f"a restore with {stopped} running")
+            return until(lambda: self.run(*words), 60) or self.run(*words)
         finally:
             self.stop(*stopped)
 

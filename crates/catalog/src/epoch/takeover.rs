@@ -34,6 +34,8 @@ pub struct Takeover {
     pub lost: BTreeSet<Name>,
     /// The highest number that the caller knows the site to have used, such as a stamp or a term.
     pub above: u64,
+    /// More addresses to try. A node may have moved since the records and the roster were written.
+    pub peers: Vec<Peer>,
 }
 
 #[derive(Clone, Debug)]
@@ -83,9 +85,10 @@ pub async fn take_epoch(
     endpoint: &Endpoint,
     dir: &Path,
     records: &Dump,
-    Takeover { lost, above }: Takeover,
+    Takeover { lost, above, peers }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
+    restore.nodes.extend(peers);
     let recorded = restore.members_left();
     let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
     if !restore.has_enough(&heard) {
