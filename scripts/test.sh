@@ -9,7 +9,7 @@ if (($#)); then exec "${tests[@]}" "$@"; fi
 
 "${tests[@]}" --no-run
 binary=target/debug/flockshift
-scripts/stages.sh $(($(nproc) / 10 + 1)) \
+scripts/stages.sh $(($(nproc) / 6 + 1)) \
   "${tests[*]}" \
   "checker/run.sh $binary --seed 1" \
   "FLOCKSHIFT_TIGHT=1 checker/run.sh $binary --seed 2" \
