@@ -20,7 +20,7 @@ line of 0.7.0 is not refused** by a later site: it cannot be told from such a pr
 ## Rehearsal
 
 `scripts/check-upgrade.sh` from 4d407d2, on five nodes and a host a site, with a real guest and an NBD writer at each and a flock
-arriving at 20 Mbit/s. With only this change: 6,742 writes, all correct, no reboot, and the slowest write took 3.0 s.
+arriving at 20 Mbit/s. With only this change: 6,742 writes, all correct, no reboot, and the slowest write took 3.0 s. With five voters, epochs and the new stop: 6,516 writes and 3.1 s.
 
 ## Found on the way
 
