@@ -29,8 +29,10 @@ def trial(s, control):
     for name in "prompt", "late":
         s.join("east", name, "host")
     s.settle("east")
-    s.stop("late", "w1")
+    s.stop("late")
     restore("first.json")
+    jobs_end(s, "east")  # Only a flock that was confirmed, not promoted, can be doubted again.
+    s.stop("w1")
     if control:
         bring_back()
     s.run("site", "unpair", "east", "west", "--force")

@@ -22,8 +22,23 @@ A pairing is a change of roster with the same members, and `site pair` waits for
 `site unpair --force` takes the name out without waiting, since a restore that misses this only asks once more.
 The nodes' own lists stay, for pairings that earlier releases made.
 
-## What is left
+## A lost site may have passed the flock on
 
 A flock moves from east to west to north, which east is not paired with. West is lost, east is restored to before the first move, and `site unpair east west --force` is given.
-East then takes the flock back beside north. This was run, and both confirmed writes. Nothing that east can reach knows of north. Asking for `promote --force` there would
-change only the command, and would burden every pair of sites. Refusing a move to a site that some earlier home is not paired with would close it, and is not built.
+East then took the flock back beside north, and both confirmed writes. Nothing that east can reach knows of north.
+
+| Option | Result |
+|---|---|
+| Say in the manual that the unpairing vouches for this too | The first choice, and wrong: it left two writers with no `promote --force` |
+| Refuse a move to a site that an earlier home is not paired with | Not built. It forbids chains, and does nothing for flocks that have moved already |
+| **Ask for `promote --force` once a site that had to answer is given up** | Chosen. It costs a command for each flock, even with only two sites, since east cannot know that there was no third |
+
+The same goes for `site pair --replace`, and for a source that would take back a severed hand-over from a lost destination. Neither has a case of its own.
+The lost site itself, known by its certificate, lifts the refusal if it is paired again. A rebuilt one does not.
+
+## What is left
+
+These come from reading the code, and were not run. Each needs a flock at a site that the restored one is not paired with.
+
+- The record of a lost site is in the catalog, so a restore forgets one that was given up after its backup. If the backup lacks that pairing, or the restore withdraws it, a site rebuilt under the name passes for the old one.
+- A restored partner does not tell the asking site which sites it has given up itself.

@@ -2,6 +2,6 @@
 
 **Cause.** The manual asks that sites which share a flock be paired, but no move checks that. Once the site between is lost, nothing that the restored one can reach knows of the home.
 
-**Open.** See [what is left](../remembering-pairings.md#what-is-left).
+**Fix.** A restored site takes no flock by itself once it has given up a site that had to answer. See [the options](../remembering-pairings.md#a-lost-site-may-have-passed-the-flock-on).
 
 **Test.** The case of this name.

@@ -171,6 +171,8 @@ pub enum Obstacle {
     Has(Name, Role),
     /// The last home that anyone knows of is gone for good, and may have passed the flock on.
     HomeLost(Name),
+    /// One of the [`Census::lost`] may have had the flock since the backup, and passed it on.
+    PartnerLost(Name),
     /// Another census is needed, and may well do.
     Changed,
 }
@@ -186,6 +188,8 @@ pub struct Census {
     pub epochs: BTreeMap<Name, Epoch>,
     /// By the operator's word.
     pub gone: BTreeSet<Name>,
+    /// Given up since this site's backup. A site that now answers to such a name may be another.
+    pub lost: BTreeSet<Name>,
 }
 
 impl Census {
@@ -222,7 +226,11 @@ impl Census {
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
         self.require_recovered(Recovery::PartnersUnknown, |site, it| self.is_restored(site, it))?;
         self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
-        if *claim == Claim::Operator && !self.replies.contains_key(&latest.home) {
+        if *claim == Claim::Restored {
+            if let Some(site) = self.must_answer().find(|site| self.lost.contains(*site)) {
+                return Err(Obstacle::PartnerLost(site.clone()));
+            }
+        } else if !self.replies.contains_key(&latest.home) {
             return Err(Obstacle::HomeLost(latest.home.clone()));
         }
         Ok(Verdict::Take(latest.clone()))
@@ -262,16 +270,20 @@ impl Census {
 
     /// The flock can only be at a site that some reply names as a home, or that is paired with one
     /// which may have forgotten passing it on.
-    fn require_all_heard(&self) -> Result<(), Obstacle> {
+    fn must_answer(&self) -> impl Iterator<Item = &Name> {
         let homes = || self.replies.values().flat_map(|reply| &reply.homes);
         let is_untraced = self.replies.values().any(|reply| reply.is_untraced);
-        let may_have_forgotten = |&(site, reply): &(&Name, &Reply)| {
+        let may_have_forgotten = move |&(site, reply): &(&Name, &Reply)| {
             is_untraced
                 || self.is_restored(site, reply)
                 || (reply.is_blank && homes().any(|home| home == (site, &0)))
         };
         let further = self.others().filter(may_have_forgotten).flat_map(|(_, it)| &it.partners);
-        self.require_heard(self.own().partners.iter().chain(homes().map(|it| it.0)).chain(further))
+        self.own().partners.iter().chain(homes().map(|it| it.0)).chain(further)
+    }
+
+    fn require_all_heard(&self) -> Result<(), Obstacle> {
+        self.require_heard(self.must_answer())
     }
 
     fn require_heard<'a>(&self, sites: impl IntoIterator<Item = &'a Name>) -> Result<(), Obstacle> {

@@ -16,7 +16,7 @@ use crate::census::{Census, Claim, Obstacle, Recovery, Reply, Role, Trace, Verdi
 use crate::handover::Term;
 use crate::partner::{self, Epochs};
 use crate::records::{Flock, Key, Remnant};
-use crate::unpair::{GoneSite, ReplacedSite};
+use crate::unpair::{GoneSite, LostSite, ReplacedSite};
 use crate::{Error, Flocks, ForgottenSite, Result, recover, retraction};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -67,6 +67,7 @@ struct View {
     trace: Trace,
     paired: BTreeSet<Name>,
     gone: BTreeSet<Name>,
+    lost: BTreeMap<Name, LostSite>,
 }
 
 impl View {
@@ -78,17 +79,19 @@ impl View {
             sites::<ForgottenSite>(tx),
             sites::<GoneSite>(tx),
         )?;
-        let (remnant, trace, succession) = tokio::try_join!(
+        let (remnant, trace, succession, lost) = tokio::try_join!(
             tx.get::<Remnant>(lineage),
             tx.get::<Trace>(lineage),
             tx.get::<Succession>(lineage),
+            tx.list::<LostSite>(""),
         )?;
         let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
         let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));
         let mut reply = Reply::new(epoch, role, term, &trace, &(&paired | &forgotten) - &gone);
         reply.homes.retain(|site, _| !gone.contains(site));
         reply.is_untraced = succession.is_some_and(|it| !it.unsettled.is_empty());
-        Ok(Self { reply, trace, paired, gone })
+        let lost = lost.into_iter().map(|(site, it)| Ok((Name::new(site)?, it)));
+        Ok(Self { reply, trace, paired, gone, lost: lost.collect::<Result<_>>()? })
     }
 }
 
@@ -119,6 +122,24 @@ pub fn settle(tx: &Txn, lineage: &str) {
     tx.delete::<Succession>(lineage);
 }
 
+/// Refuses a restored flock that this site will not take back by itself, with the way forward.
+pub async fn require_confirmable(tx: &Txn, flock: &Flock) -> Result<()> {
+    if role(flock) == Role::Restored
+        && let Some((site, _)) = tx.list::<LostSite>("").await?.iter().find(|it| it.1.was_partner)
+    {
+        return Err(Error::Conflict(partner_lost(&flock.standing.term.home, site, &flock.key)));
+    }
+    Ok(())
+}
+
+fn partner_lost(me: &Name, site: &str, key: &Key) -> String {
+    format!(
+        "this site was restored from a backup, and site {site}, which was given up, may have had {key} \
+         since and passed it on; `site pair` any site that may have it, or make sure that it runs \
+         nowhere and `promote {me}:{key} --force`"
+    )
+}
+
 fn changed(key: &Key) -> Error {
     Error::Unavailable(format!("another site is settling where {key} lives"))
 }
@@ -139,7 +160,8 @@ impl Inquiry<'_> {
         let finding =
             Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await?;
         let home = &finding.verdict.term().home;
-        if *claim == Claim::Operator
+        if *claim != Claim::Restored
+            && !makes_no_home(&finding.verdict)
             && self.flocks.catalog().get::<ReplacedSite>(home).await?.is_some()
         {
             return Err(self.explain(Obstacle::HomeLost(home.clone()), BTreeMap::new()).await);
@@ -168,8 +190,13 @@ impl Inquiry<'_> {
             if reply.epoch == Epoch::default() {
                 reply.partners.clone_from(&own.paired);
             }
+            let were_partners = own.lost.iter().filter(|(_, it)| it.was_partner);
+            let given_up = were_partners.map(|it| it.0).filter(|site| own.gone.contains(*site));
+            reply.partners.extend(given_up.cloned());
+            let lost = own.lost.keys().cloned().collect();
             let (me, epochs, gone) = (flocks.name.clone(), epochs.clone(), own.gone.clone());
-            let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs, gone };
+            let mut first =
+                Census { replies: [(me.clone(), reply)].into(), me, epochs, gone, lost };
             let mut second = first.clone();
             let silent = self.ask_all(&mut first, &own.paired, false).await;
             let verdict = match judge(&first) {
@@ -251,8 +278,10 @@ impl Inquiry<'_> {
             }
             Obstacle::Has(site, _) => format!("{key} lives at site {site}"),
             Obstacle::HomeLost(site) => format!(
-                "{key} last lived at site {site}, which was lost, so nobody can say whether it moved on"
+                "{key} last lived at site {site}, which was lost, so nobody can say whether it moved \
+                 on, and only `promote --force` takes it"
             ),
+            Obstacle::PartnerLost(site) => partner_lost(me, &site, key),
             Obstacle::Changed => return changed(key),
         })
     }
@@ -319,7 +348,13 @@ mod tests {
                 partners,
             );
             let replies = [(name("west"), view(&west).await.reply), (name("east"), east)].into();
-            let census = Census { me: name("west"), replies, epochs: [].into(), gone: [].into() };
+            let census = Census {
+                me: name("west"),
+                replies,
+                epochs: [].into(),
+                gone: [].into(),
+                lost: [].into(),
+            };
             census.require_fenced(&promoted)
         };
         assert_eq!(judge().await, Ok(()));

@@ -21,6 +21,7 @@ use crate::partner::Partner;
 use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
 use crate::take_back::{self, HandedOver};
+use crate::unpair::LostSite;
 use crate::{GoneSite, Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
@@ -306,6 +307,7 @@ pub fn after_restore(
         dump.put(&node, &Witness { heard: false });
     }
     if !is_waiting {
+        dump.list::<LostSite>()?.iter().for_each(|(site, _)| dump.delete::<LostSite>(site));
         let partners = dump.list::<Partner>()?.into_iter();
         let epochs = partners.filter_map(|(site, it)| Some((Name::new(site).ok()?, it.epoch)));
         dump.put(LastKnown::KEY, &LastKnown { epochs: epochs.collect() });

@@ -68,6 +68,36 @@ impl Record for ReplacedSite {
     const TABLE: &str = "replaced_site";
 }
 
+/// A site that was given up, and so can no longer say what became of this one's flocks. Keyed by its
+/// name. A restore drops those that were given up while its backup was sure of every flock.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct LostSite {
+    /// Otherwise it matters only where another site names it.
+    pub was_partner: bool,
+    /// By which it is known, if it returns after all.
+    ca_pem: Option<String>,
+}
+
+impl Record for LostSite {
+    const TABLE: &str = "lost_site";
+}
+
+impl LostSite {
+    /// Call it before the pairing's records change.
+    async fn note(tx: &Txn, site: &Name) -> Result<()> {
+        let (paired, forgotten, earlier) = tokio::try_join!(
+            tx.get::<PairedSite>(site),
+            tx.get::<ForgottenSite>(site),
+            tx.get::<Self>(site)
+        )?;
+        let was_partner = paired.is_some() || forgotten.is_some();
+        // The second site of a name cannot answer for the first.
+        let ca_pem = paired.filter(|_| earlier.is_none()).map(|it| it.ca_pem);
+        tx.put(site, &Self { was_partner, ca_pem });
+        Ok(())
+    }
+}
+
 /// Asks a site to end its pairing with the caller, or only whether a flock is in the way.
 #[derive(Serialize, Deserialize)]
 struct Unpair {
@@ -103,6 +133,9 @@ impl Flocks {
         };
         let end = |tx: Txn| async move {
             if force {
+                if tx.get::<GoneSite>(other).await?.is_none() {
+                    LostSite::note(&tx, other).await?;
+                }
                 tx.put(other, &GoneSite {});
                 partners::forget(&tx, other).await?;
             }
@@ -182,9 +215,14 @@ impl Flocks {
                 return Ok(false);
             }
             if let Some(old) = replaced {
+                LostSite::note(&tx, name).await?;
                 trust_in(old).record_withdrawal(&tx).await?;
                 tx.delete::<Partner>(name);
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
+            } else if let Some(lost) = tx.get::<LostSite>(name).await?
+                && lost.ca_pem.as_ref() == Some(&site.ca_pem)
+            {
+                tx.delete::<LostSite>(name);
             }
             if replaced.is_some() || tx.get::<GoneSite>(name).await?.is_some() {
                 tx.put(name, &ReplacedSite {});

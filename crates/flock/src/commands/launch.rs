@@ -13,7 +13,7 @@ use crate::records::{Entry, Flock, Job, Key, Outcome, Placed, SnapshotRef, Task,
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, LaunchRequest, Launched, Result, vms};
+use crate::{Error, Flocks, LaunchRequest, Launched, Result, inquiry, vms};
 
 impl Flocks {
     /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
@@ -108,6 +108,7 @@ fn is_running(flock: &Flock) -> bool {
 
 /// Refuses to launch a flock in place from anything but its present state.
 async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Result<Flock> {
+    inquiry::require_confirmable(tx, &flock).await?;
     let disks = flock.live()?;
     let Some(name) = snapshot else { return Ok(flock) };
     let changed = |has| {
