@@ -14,6 +14,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
 | [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
 | [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
+| [Remembering pairings](remembering-pairings.md) | Storage nodes keep the names of partners, so a restore learns of those that its backup lacks |
 | [One outcome](one-outcome.md) | Only the source decides how a job ends |
 | [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
 | [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |

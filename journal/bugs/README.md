@@ -209,6 +209,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
@@ -266,6 +267,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
+- [A plain promote takes a flock that a lost site passed on](loss-plain-promote-takes-flock-that-lost-site-passed-on.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
@@ -280,6 +282,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
+- [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
 - [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
 - [A catalog node that was given up for lost came back as a second site](loss-removed-catalog-node-returns-as-second-site.md)
 - [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
@@ -296,12 +299,16 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
+- [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
+- [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
+- [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
+- [A schedule pruned the snapshot that would have filled a salvaged clone](loss-schedule-prunes-what-fills-salvaged-holes.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
@@ -314,6 +321,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
+- [A guest that had obeyed a `stop` was booted again, and then fenced](loss-stop-fences-guest-of-rebooted-host.md)
 - [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
 - [With no hooks, `stop` fenced an idle hypervisor 18 s after an agent's restart](loss-stop-fences-idle-client-without-hooks.md)
 - [A plain `stop` did not wait for an idle guest after a fence and a restart](loss-stop-fences-idle-guest-after-fence-and-restart.md)
@@ -564,6 +572,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
+- [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
@@ -592,6 +601,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
 - [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
+- [A late report of a retired site stops a running flock](wrong-late-report-of-retired-site-stops-running-flock.md)
 - [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
@@ -636,6 +646,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
+- [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
