@@ -8,6 +8,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
 - [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
 - [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
+- [A node exited if `site recover` had its folder](crash-node-exits-while-recovery-has-its-folder.md)
 - [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)

@@ -199,8 +199,17 @@ impl Folder {
         write(&self.0.join(SETTINGS), &toml::to_string(settings)?)
     }
 
-    /// Held for as long as the node runs.
-    pub(crate) fn lock(&self) -> anyhow::Result<File> {
+    /// Held for as long as the node runs. It first waits for any command that has the folder.
+    pub(crate) fn lock_to_run(&self) -> anyhow::Result<File> {
+        Ok(self.lock()?.0)
+    }
+
+    /// Held by a command that works on a stopped node. The lock on the folder refuses a second
+    /// holder. The one on the key is waited for, and a running node does not keep it.
+    pub(crate) fn lock(&self) -> anyhow::Result<(File, File)> {
+        let key = self.0.join(KEY);
+        let turn = File::open(&key).and_then(|file| file.lock().map(|()| file));
+        let turn = turn.with_context(|| format!("cannot lock {}", key.display()))?;
         let folder = File::open(&self.0)?;
         // A process that is seen to have ended keeps its files until its last thread leaves a sync.
         let began = Instant::now();
@@ -210,7 +219,7 @@ impl Folder {
         folder.try_lock().with_context(|| {
             format!("the node in {} is running already; stop it first", self.0.display())
         })?;
-        Ok(folder)
+        Ok((folder, turn))
     }
 
     fn read(&self, file: &str) -> anyhow::Result<Option<String>> {
@@ -273,4 +282,25 @@ pub(crate) fn write(path: &Path, text: &str) -> anyhow::Result<()> {
         anyhow::Ok(File::open(parent)?.sync_all()?)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_waits_for_a_command_and_refuses_a_second_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::new(dir.path());
+        folder.key().unwrap();
+        let command = folder.lock().unwrap();
+        let _running = std::thread::scope(|scope| {
+            let node = scope.spawn(|| folder.lock_to_run());
+            std::thread::sleep(2 * LOCK_WAIT);
+            assert!(!node.is_finished());
+            drop(command);
+            node.join().unwrap().unwrap()
+        });
+        assert!(folder.lock_to_run().is_err() && folder.lock().is_err());
+    }
 }

@@ -37,8 +37,10 @@ impl std::error::Error for Removed {}
 
 /// Runs until a signal asks the node to stop, or one of its roles fails.
 pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
+    folder.required_settings()?;
+    let _running = folder.lock_to_run()?;
+    // A recovery that had the folder may have changed them.
     let settings = folder.required_settings()?;
-    let _running = folder.lock()?;
     let identity = folder.identity(&settings)?;
     data::claim(&settings, &identity.ca_pem)?;
 
