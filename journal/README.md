@@ -19,6 +19,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
 | [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
 | [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |
+| [What those rules cost](cost-of-0.8.0.md) | A repeat move completes 0.1 s later, and flushed writes are 3% fewer |
 | [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
 | [Waiting for a guest that has not dialled again](absent-guests.md) | A stop goes by which processes run and who has written, and a failed one runs the start hook |
 | [What a fence leaves of a hooked launch](fenced-guests.md) | Its folder stays, and the tickets of cut-off clients are set aside |
@@ -204,3 +205,4 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [systemd, libvirt and upgrades](real-systems.md) | They are run in an emulated Debian 13 machine, outside CI. The upgrade check allows no command to fail |
 | [Restores and half-working nodes in the checker](checker-restores-and-half-faults.md) | CI restores a backup under load, cuts and stalls nodes within a site, and counts chunks. The new runs found four bugs |
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
+| [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
