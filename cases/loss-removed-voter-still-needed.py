@@ -30,7 +30,7 @@ def trial(sites, control):
         if not done:
             return True, f"`node {words[0]}` waited or refused: {said}"
     until(lambda: sites.exit_status("c2") is not None, 10)
-    print("c2's exit status:", sites.exit_status("c2"), " voters:", sites.voters("s1"))
+    print("c2's exit status:", sites.exit_status("c2"), " voters:", sites.voters("l1"))
     print("status:", until(lambda: [sites.status("east")["problems"]], 0))
     sites.stop("c2")  # The retired machine is switched off and taken away.
     shutil.rmtree(sites.home / "c2")

@@ -20,4 +20,8 @@ took 228 s, and both cases passed. Those are different tests under different loa
 No check in CI cuts a machine's power, so none could see a missing sync on the disk either. Those that need a real file system mount one.
 The cost is that syncs are quick in CI, which narrows some races. `scripts/test.sh` by itself still uses the disk.
 
+**What the tmpfs broke.** Two tests that allow a copy 100 kB failed 4 of 32 and 2 of 24 runs. A new pair of sites spends about 400 kB on
+handshakes in its first seconds, on 0.7.0 too, and the imports now ended before those did. Both first wait for a quiet link, with their
+limits unchanged, and passed 64 of 64 and 48 of 48. The second's copies then cost 5 kB.
+
 **Not tried.** A setting for the 10 minutes after which a node is given up, and more than eight cluster tests at once.

@@ -45,6 +45,18 @@ async fn carried_reaches(lab: &Lab, bytes: u64) -> Result<()> {
     .await
 }
 
+/// The link's count once it is quiet. Newly paired link nodes spend 400 kB on dialling each other,
+/// with or without a copy.
+pub async fn after_handshakes(lab: &Lab) -> Result<u64> {
+    until("the pairing's handshakes to end", PATIENCE, async || {
+        let earlier = lab.link_bytes().await?;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        ensure!(earlier > 0 && lab.link_bytes().await? == earlier);
+        Ok(earlier)
+    })
+    .await
+}
+
 async fn launch_at_west(lab: &Lab, flock: &Flock) -> Result<Vec<String>> {
     let (snapshot, clone) = (snapshot(flock, "west"), format!("{}-clone", flock.name));
     let launch = ["launch", &snapshot, "--as", &clone, "--disks-only"];
@@ -65,7 +77,7 @@ async fn a_snapshot_that_west_holds_costs_under_100_kb() -> Result<()> {
     let flock = World::new(1, 32 * MB).flock(0, 6, 1);
     import(&lab, &flock).await?;
     Flock { name: "twin".into(), ..flock.clone() }.import(&lab, "west", &[]).await?;
-    let before = lab.link_bytes().await?;
+    let before = after_handshakes(&lab).await?;
     finish(&lab, &start_copy(&lab, &flock).await?).await?;
     let carried = lab.link_bytes().await? - before;
     ensure!(carried < 100_000, "{carried} bytes crossed");

@@ -56,6 +56,7 @@ async fn a_snapshot_that_the_destination_holds_costs_under_100_kb() -> Result<()
     let lab = &cluster(&[]).await?;
     let flock = lab::synthetic::World::new(1, 1 << 20).flock(1, 60, 1);
     flock.import(lab, "east", &["--snapshot", "s1"]).await?;
+    crate::link_bytes::after_handshakes(lab).await?;
     run(lab, "copy east:flock1@s1 west").await?;
     run(lab, "snapshot east:flock1@s2").await?;
     for command in [
