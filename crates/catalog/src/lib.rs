@@ -20,6 +20,6 @@ pub use epoch::{
     EpochError, Taken, Takeover, can_serve_without, forget_epochs, partners, take_epoch,
 };
 pub use node::{Fitness, Members, Node, NodeState, Role};
-pub use protocol::CHANGE_BYTES_MAX;
+pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, restore};

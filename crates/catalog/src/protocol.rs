@@ -216,3 +216,14 @@ pub struct PresenceDelta {
 }
 
 rpc::method!(Presence, "catalog.presence.v1" -> Result<PresenceDelta, NotLeader>);
+
+/// Whose turn comes first when the catalog is busy. Each keeps a share, so none starves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Priority {
+    /// What a guest's write waits for, such as a new segment of its journal.
+    Guest,
+    #[default]
+    Ordinary,
+    /// What nobody waits for: checkpoints of profiles, progress, collection and upkeep.
+    Background,
+}

@@ -25,7 +25,7 @@ pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
 use crate::epoch::witness::Witness;
-use crate::protocol::{Commit, NotLeader};
+use crate::protocol::{Commit, NotLeader, Priority};
 use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
@@ -38,6 +38,7 @@ const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
 #[derive(Clone)]
 pub struct Catalog {
     route: Arc<Route>,
+    priority: Priority,
     members: Arc<OnceLock<watch::Receiver<Arc<Members>>>>,
     pub(crate) witness: Arc<OnceLock<Witness>>,
 }
@@ -46,7 +47,17 @@ impl Catalog {
     /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
     pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
         let route = Arc::new(Route::new(endpoint, seeds));
-        Self { route, members: Arc::default(), witness: Arc::default() }
+        let priority = Priority::default();
+        Self { route, priority, members: Arc::default(), witness: Arc::default() }
+    }
+
+    /// A clone whose requests take their turn as `priority` when the catalog is busy.
+    pub fn with_priority(&self, priority: Priority) -> Self {
+        Self { priority, ..self.clone() }
+    }
+
+    pub fn priority(&self) -> Priority {
+        self.priority
     }
 
     /// Also looks for the leader on these catalog nodes, until the catalog has listed its own. A
