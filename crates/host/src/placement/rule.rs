@@ -1,4 +1,4 @@
-//! Which host gets which VM.
+//! The choice of hosts, given what is known of them.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
