@@ -6,11 +6,13 @@ mod label;
 mod schedule;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 pub use flock::*;
 pub use job::*;
 pub use label::*;
 pub use schedule::*;
+pub use transfer::*;
 
 /// An id that no other site or process will draw.
 pub fn random_id() -> String {

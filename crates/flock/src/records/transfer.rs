@@ -1,0 +1,217 @@
+//! What each site stores of a copy or a move.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::Record;
+use format::Name;
+use host::Mode;
+use jiff::Timestamp;
+use link::{Transfer, Wanted};
+use serde::{Deserialize, Serialize};
+
+use super::{Flock, Halt, Label, Outcome, SnapshotRef};
+use crate::handover::{Arrival, Departure, Term};
+use crate::{Description, Result, When};
+
+/// A copy or a move, at its source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub to: Name,
+    /// The flock's term when the job began, for use if the flock is deleted.
+    pub term: Term,
+    /// Nobody is waiting for the job, or its destination has answered. So its offer has no time limit.
+    pub detached: bool,
+    /// `None` for a copy.
+    pub moving: Option<Move>,
+    pub step: Step,
+    /// The round of the job's [`Cargo`], and the latest that the destination has recorded.
+    pub round: u32,
+    pub round_heard: u32,
+    /// No offer has left, and none may until this is cleared. So the destination needs none of the data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unoffered: bool,
+    /// How the job will end once the flock is running here again.
+    pub ending: Option<Outcome>,
+}
+
+impl Outgoing {
+    pub fn new(flock: &Flock, to: &Name, detached: bool, moving: Option<Move>) -> Self {
+        Self {
+            to: to.clone(),
+            term: flock.standing.term.clone(),
+            detached,
+            moving,
+            step: Step::Begin,
+            round: 0,
+            round_heard: 0,
+            is_unoffered: false,
+            ending: None,
+        }
+    }
+
+    /// Whether the destination has said that it has recorded the job.
+    pub fn was_heard(&self) -> bool {
+        let departure = self.moving.as_ref().map(|moving| &moving.departure);
+        self.round_heard > 0 || matches!(departure, Some(Departure::Given(_) | Departure::Taken))
+    }
+}
+
+/// A time, and the link node whose clock it is by.
+pub type Reading = (Timestamp, Name);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub departure: Departure,
+    pub when: When,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_pause: Option<Duration>,
+    /// From the job's creation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<Duration>,
+    /// The longest that the guests can take to shut down.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub shutdown: Duration,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowed: Option<Slowed>,
+    /// The guests have been started again once, since their last changes overran `max_pause`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_overrun: bool,
+    pub halt: Halt,
+    pub disks_only: bool,
+    /// How the flock had been launched here when it was handed over.
+    pub was: Option<Mode>,
+    /// `None` between rounds.
+    pub round_began: Option<Timestamp>,
+    /// How long each round took that has arrived whole, from before its cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rounds: Vec<Duration>,
+    pub stopped: Option<Timestamp>,
+    /// The same moment as the destination would date it, from a letter that is not held up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped_there: Option<Reading>,
+    pub launched: bool,
+    /// The destination had all of the flock when it launched it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub live: Option<Live>,
+}
+
+/// When a move began to slow its guests' writes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slowed {
+    pub since: Timestamp,
+    pub after_rounds: usize,
+}
+
+/// A move of guests with their memory.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Live {
+    pub max_pause: Duration,
+    /// The disks are ready, so the guests pause as soon as their memory is.
+    pub is_due: bool,
+    /// How long memory took when it last outdated the disks' forecast.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_by: Option<Duration>,
+    /// Sent so far.
+    pub memory_bytes: u64,
+    /// One way over the link.
+    pub trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Waiting for a turn, then choosing what to send.
+    Begin,
+    /// The guests run while their boot set or a snapshot crosses.
+    Sending,
+    /// The guests run while their memory crosses.
+    Copying,
+    Stopping,
+    /// The guests are stopped while the last changes cross, before the hand-over.
+    Finishing,
+    /// Starting the guests here again.
+    Restarting,
+    /// Nothing is left to do here but keep the data until the destination is through.
+    Following,
+    /// Telling the destination the outcome.
+    Parting,
+}
+
+/// A copy or a move, at its destination.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub from: Name,
+    /// `None` for a copy.
+    pub arrival: Option<Arrival>,
+    pub disks_only: bool,
+    /// Present while the job's hold is open.
+    pub transfer: Option<Transfer>,
+    pub round: u32,
+    pub reached: Reached,
+    /// The id of the snapshot that this round brings, unless someone has deleted it meanwhile.
+    pub target: Option<String>,
+    /// Flocks that have made disks from this round's data before it was whole, if an earlier release
+    /// opened the job. `None` while each has a record of its own instead.
+    pub dependents: Option<BTreeSet<Name>>,
+    /// When the source began to stop the guests, by this site's clock.
+    pub stopped: Option<Timestamp>,
+    /// The link node whose clock that was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timed_by: Option<Name>,
+    pub launched: Option<Result<()>>,
+    /// How this site's part ended. It is reported to the source, and never shown as the outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part: Option<Outcome>,
+    /// Present for a live move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
+    /// A salvage has begun, so the round's data may be wanted after the job has ended.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_salvaged: bool,
+}
+
+/// How far the destination has got with one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reached {
+    Recorded,
+    /// The destination has room for the flock.
+    Checked,
+    /// It holds as much of the boot set as is worth keeping the guests running for.
+    Staged,
+    /// It holds everything.
+    Committed,
+}
+
+/// What one round of a job sends. Keyed by the job, at both sites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cargo {
+    pub round: u32,
+    /// `None` for a preview of a flock that is about to move, of which the boot set is wanted.
+    pub snapshot: Option<Label>,
+    /// The rest of the preview is wanted too, until the next round replaces it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub head_start: bool,
+    pub description: Description,
+    /// Snapshots that the source keeps for the job and the destination may hold too, best first.
+    pub bases: Vec<SnapshotRef>,
+    /// Guests are stopped until it arrives.
+    pub urgent: bool,
+    pub origin: Option<SnapshotRef>,
+    pub isolated: bool,
+    /// Another hypervisor runs the flock's guests, as far as the source knows.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disks_only: bool,
+    /// The VMs that stay stopped at the destination of a move, as they were at its source.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub off: BTreeSet<Name>,
+    /// Filled in by the destination.
+    pub wanted: Vec<Wanted>,
+}
+
+impl Record for Cargo {
+    const TABLE: &str = "job_cargo";
+}
