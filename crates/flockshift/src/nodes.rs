@@ -183,6 +183,7 @@ async fn list(session: &Session, site: &Name) -> anyhow::Result<()> {
         let roles = node.roles.iter().map(word).collect::<Vec<_>>().join(",");
         let up = match (node.catching_up, node.up) {
             (true, _) => "catching up",
+            (false, true) if node.unreached => "up but unreached",
             (false, true) => "up",
             (false, false) => "down",
         };

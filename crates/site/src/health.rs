@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CatalogError, Members, Node, NodeState, Role};
+use catalog::{CatalogError, Members, Node, NodeState, Role, reach};
 use format::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rpc::Peer;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
@@ -16,6 +20,8 @@ use crate::{Loss, Site, fill};
 /// Longer than a node waits for its peers before it reports.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(4);
 const ROOM_TIMEOUT: Duration = Duration::from_millis(300);
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+const WITNESSES: usize = 4;
 const INSPECT_LANE: u8 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -54,7 +60,7 @@ pub struct Health {
     pub nodes: Vec<NodeHealth>,
 }
 
-/// The counts are zero for a node that is down or does not store chunks.
+/// The counts are zero for a node that is down or unreached, or does not store chunks.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct NodeHealth {
     #[schema(value_type = String)]
@@ -65,6 +71,9 @@ pub struct NodeHealth {
     #[schema(value_type = String)]
     pub state: NodeState,
     pub up: bool,
+    /// It is up, but cut off from the node that was asked.
+    #[serde(default)]
+    pub unreached: bool,
     /// The partitions that it owns. A draining node can be removed when this is zero.
     pub partitions: u64,
     /// The VMs that it serves as a host. A draining node can be removed when this is zero too.
@@ -100,6 +109,7 @@ impl NodeHealth {
             rack: node.rack.clone(),
             state: node.state,
             up: false,
+            unreached: false,
             partitions: 0,
             vms: 0,
             votes: false,
@@ -213,6 +223,7 @@ impl Site {
             self.inspect(storage.map(|node| &node.name), true),
             self.catalog().unready_voters()
         );
+        let unreached = Box::pin(self.unreached(&reports)).await;
         let is_up = |name: &Name| members.is_up(name);
         // After the reports, since a node records a loss before it counts a chunk as lost.
         let has_lost = reports.values().any(|report| report.work.lost_chunks > 0)
@@ -221,8 +232,8 @@ impl Site {
             Some(layout) => self.irreplaceable(layout, &nodes, &members).await?,
             None => Vec::new(),
         };
-        let mut health =
-            assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost, &awaited);
+        let heard = Heard { reports, unreached, unready_voters: unready? };
+        let mut health = assess(layout.as_ref(), &nodes, is_up, &heard, has_lost, &awaited);
         health.rebalancing |= self.awaits_a_drain(layout.as_ref(), &nodes).await?;
         if !self.catalog().is_vouched_for(&members).await? {
             let problem = "too few storage nodes are up for the catalog to take any change, even a \
@@ -232,6 +243,30 @@ impl Site {
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))
+    }
+
+    /// The storage nodes that gave no report only because this node is cut off from them.
+    async fn unreached(&self, reports: &BTreeMap<Name, Report>) -> Vec<Name> {
+        let (members, endpoint) = (self.members(), self.endpoint());
+        let is_silent = |node: &&Node| node.has(Role::Storage) && !reports.contains_key(&node.name);
+        let is_other = |node: &&Node| node.name != *endpoint.name() && members.is_up(&node.name);
+        let (silent, mut witnesses): (Vec<_>, Vec<_>) =
+            members.nodes().filter(is_other).partition(is_silent);
+        // Heartbeats reach the voters, so those most likely have a route.
+        witnesses.sort_by_key(|node| !node.can_vote());
+        let witnesses = Vec::from_iter(witnesses.into_iter().take(WITNESSES).map(Node::peer));
+        let is_cut_off = members.get(endpoint.name()).is_some_and(|me| me.fitness.lacks_storage);
+        let is_unreached = async |peer: Peer| {
+            let asks = witnesses.iter().map(|witness| reach::reaches(endpoint, witness, &peer));
+            let is_seen = FuturesUnordered::from_iter(asks).any(std::future::ready);
+            let is_up = is_cut_off || timeout(WITNESS_TIMEOUT, is_seen).await == Ok(true);
+            // One that answers and has no report is starting, or its disk hangs.
+            let answers = reach::answers(endpoint, &peer);
+            let is_unreached = is_up && timeout(WITNESS_TIMEOUT, answers).await != Ok(true);
+            is_unreached.then(|| peer.name.clone())
+        };
+        let asks = Vec::from_iter(silent.into_iter().map(|node| is_unreached(node.peer())));
+        futures::future::join_all(asks).await.into_iter().flatten().collect()
     }
 
     /// The members that are down, and that the planner will keep however long that lasts.
@@ -277,13 +312,19 @@ impl Site {
     }
 }
 
+/// What a survey learned from the nodes.
+struct Heard {
+    reports: BTreeMap<Name, Report>,
+    unreached: Vec<Name>,
+    unready_voters: Vec<Name>,
+}
+
 /// Lost chunks count only if `has_lost`: once surveyed, they are named as damage or nothing needs them.
 fn assess(
     layout: Option<&Layout>,
     nodes: &[Node],
     is_up: impl Fn(&Name) -> bool,
-    reports: &BTreeMap<Name, Report>,
-    unready_voters: &[Name],
+    Heard { reports, unreached, unready_voters }: &Heard,
     has_lost: bool,
     awaited: &[Name],
 ) -> Health {
@@ -297,9 +338,12 @@ fn assess(
         let report = reports.get(&node.name);
         let is_behind =
             |report: &Report| report.layout != layout_version || report.work.unsure_partitions > 0;
+        let unreached = unreached.contains(&node.name);
         NodeHealth {
-            up: if node.has(Role::Storage) { report.is_some() } else { is_up(&node.name) },
-            catching_up: unready_voters.contains(&node.name) || report.is_some_and(is_behind),
+            up: unreached || report.is_some() || (!node.has(Role::Storage) && is_up(&node.name)),
+            unreached,
+            catching_up: (unready_voters.contains(&node.name) && !unreached)
+                || report.is_some_and(is_behind),
             partitions: owned.get(&node.name).copied().unwrap_or(0),
             ..NodeHealth::reported(node, report.cloned().unwrap_or_default())
         }
@@ -309,13 +353,18 @@ fn assess(
 
     let wanted = crate::plan::wanted_members(layout, nodes.iter(), &is_up, &[]);
     let copies = wanted.iter().filter(|member| member.weight > 0).count().min(COPIES);
-    let fewest = layout.map_or(0, |layout| fewest_good_owners(layout, reports));
+    let fewest = layout.map_or(0, |layout| fewest_good_owners(layout, reports, unreached));
 
     let naming = |has: fn(&NodeHealth) -> bool, problem: &str| {
         names(&described, has).map(|names| format!("{names}: {problem}"))
     };
     let mut problems = Vec::new();
     problems.extend(naming(|node| !node.up, "down; start the node, or remove it if it is lost"));
+    problems.extend(naming(
+        |node| node.unreached,
+        "up, but cut off from the link node that was asked, so space and repairs there are not \
+         known; check the routes and firewall between them",
+    ));
     problems.extend(naming(|node| node.catching_up, "catching up; wait"));
     problems.extend(
         naming(
@@ -376,10 +425,16 @@ fn assess(
     }
 }
 
-/// Of any partition. A node that is only late to hear of a layout has lost nothing.
-fn fewest_good_owners(layout: &Layout, reports: &BTreeMap<Name, Report>) -> usize {
-    let is_good =
-        |name: &Name| reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0);
+/// Of any partition. A node that is only late to hear of a layout has lost nothing, nor has an unreached one.
+fn fewest_good_owners(
+    layout: &Layout,
+    reports: &BTreeMap<Name, Report>,
+    unreached: &[Name],
+) -> usize {
+    let is_good = |name: &Name| {
+        unreached.contains(name)
+            || reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0)
+    };
     let good = Vec::from_iter(layout.members.iter().map(|member| is_good(&member.name)));
     let count = |partition| layout.owners(partition).iter().filter(|&owner| good[owner]).count();
     Partition::all().map(count).min().unwrap_or(0)

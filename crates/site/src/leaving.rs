@@ -106,6 +106,8 @@ impl AllFound {
 impl Site {
     /// Whether a node that is draining has yet to say that it is empty. One that was given up need not,
     /// unless it may have a chunk that a flock lacks.
+    ///
+    /// One that left the layout under release 0.7.0 or earlier has no record, and so has not said it.
     pub(crate) async fn awaits_a_drain(
         &self,
         layout: Option<&Layout>,
@@ -116,7 +118,7 @@ impl Site {
             |node: &&Node| node.has(Role::Storage) && node.state == NodeState::Draining;
         for Node { name, .. } in nodes.iter().filter(is_leaving) {
             let needs_it = |(_, damage): &(String, Damage)| damage.may_be_on.contains_key(name);
-            if self.catalog().get::<Departure>(name).await?.is_some_and(|it| !it.is_drained)
+            if self.catalog().get::<Departure>(name).await?.is_none_or(|it| !it.is_drained)
                 && (!layout.absentees.contains_key(name)
                     || self.catalog().list("").await?.iter().any(needs_it))
             {

@@ -31,6 +31,15 @@ impl Site {
             ));
         }
         let holders = BTreeSet::from_iter(held.iter().flat_map(|&held| layout.holders(held)));
+        let is_unknown = |other: &&NodeHealth| {
+            other.unreached && (holders.contains(&other.name) || (node.votes && other.votes))
+        };
+        if let Some(NodeHealth { name, .. }) = health.nodes.iter().find(is_unknown) {
+            return Err(format!(
+                "{name} is cut off from the link node that was asked, so its copies cannot be \
+                 counted; check the routes and firewall between them"
+            ));
+        }
         let is_fit = async |name: &Name| match health.nodes.iter().find(|n| n.name == *name) {
             Some(_) if *name == node.name && !node.up => true,
             Some(other) if other.up && !other.catching_up => {

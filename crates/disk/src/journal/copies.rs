@@ -50,7 +50,12 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
     let takers = Vec::from_iter(takers.map(|node| &node.name));
     let full_count = takers.len().min(COPIES);
-    let is_short = |copies: &Copies| copies.sound.len() < full_count;
+    let unreached = health.nodes.iter().filter(|node| node.unreached);
+    let unreached = Vec::from_iter(unreached.map(|node| node.name.clone()));
+    let is_short = |copies: &Copies| {
+        let may_have = |name: &&Name| copies.sound.contains(name) || unreached.contains(name);
+        copies.listed.iter().filter(may_have).count() < full_count
+    };
     let is_leaving =
         |name: &Name| members.get(name).is_some_and(|node| node.state == NodeState::Draining);
     // A copy that its node cannot vouch for may still be the best that there is.

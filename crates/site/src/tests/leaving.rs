@@ -62,3 +62,22 @@ async fn a_drained_node_that_comes_back_with_an_unread_stretch_is_drained_no_mor
     cluster.stop(3).await;
     assert!(site.health().await.unwrap().rebalancing);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_that_an_earlier_release_began_ends_only_on_the_nodes_word() {
+    let mut cluster = Cluster::start(4).await;
+    let (site, name) = (cluster.site(), cluster.name(3));
+    site.drain(&name).await.unwrap();
+    cluster.settled().await;
+    let last = chunks(1, 1);
+    cluster.node(3).storage.store().put(&[(last[0].id(), last[0].pack())], 1).unwrap();
+    cluster.stop(3).await;
+    // Earlier releases changed the layout, and recorded no departure.
+    site.catalog().delete::<crate::leaving::Departure>(&name).await.unwrap();
+    assert!(site.health().await.unwrap().rebalancing);
+
+    cluster.restart(3).await;
+    cluster.settled().await;
+    cluster.stop(3).await;
+    assert_eq!(site.get(&ids(&last)).await.unwrap()[0].bytes(), last[0].bytes());
+}
