@@ -667,6 +667,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
+- [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
 - [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)

@@ -4,12 +4,14 @@ pub mod setbacks;
 
 use std::collections::{BTreeSet, HashMap};
 
+use catalog::Txn;
 use format::Name;
 use futures::future::{join_all, try_join_all};
+use link::PairedSite;
 use site::{Damage, Health, Loss, State};
 
 use self::setbacks::Setbacks;
-use crate::records::{Job, Progress, Reached, Run, Task};
+use crate::records::{Incoming, Job, Key, Progress, Reached, Run, Task};
 use crate::transfer::dependents;
 use crate::{Flocks, Result};
 
@@ -93,6 +95,10 @@ impl Flocks {
 
         let (mut problems, mut causes) = (Vec::new(), Vec::new());
         for (stalled, job) in &jobs {
+            if let Some(stranded) = self.describe_stranded(job).await? {
+                problems.push(stranded);
+                continue;
+            }
             let silence = partner(job).filter(|site| silent.contains(site));
             let Some(cause) = stalled.clone().or(silence.map(describe_silence)) else { continue };
             if self.has_vms_waiting(job).await? {
@@ -112,6 +118,28 @@ impl Flocks {
             format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len())
         }));
         Ok(problems)
+    }
+
+    /// The flocks that need the rest of a job whose source is no longer paired. That follows from the
+    /// records, so it does not wait for the job or a guest to run into it.
+    async fn describe_stranded(&self, job: &Job) -> Result<Option<String>> {
+        let Some(job) = &job.severed.as_ref().and_then(|_| job.narrow::<Incoming>()) else {
+            return Ok(None);
+        };
+        let (id, me, from) = (&job.id, &self.name, &job.task.from);
+        let read = |tx: Txn| async move {
+            match tx.get::<PairedSite>(from).await? {
+                Some(_) => Ok(Vec::new()),
+                None => dependents::flocks(&tx, job).await,
+            }
+        };
+        let flocks = Vec::from_iter(self.transact(read).await?.iter().map(Key::path)).join(", ");
+        Ok((!flocks.is_empty()).then(|| {
+            format!(
+                "{flocks}: stranded, since site {from} was unpaired before all of job {id} had \
+                 arrived; `site pair {me} {from}` brings the rest, and `salvage` keeps what is here"
+            )
+        }))
     }
 
     /// The layers below know a disk only by an id, which no command takes.
