@@ -9,22 +9,23 @@ from sites_by_hand import Sites
 from verdict import SetUpFailed
 
 
-def restore_earlier_profile(sites: Sites, collect: bool) -> dict[str, bytes]:
-    """Returns the images of east:shop."""
+def boot(sites: Sites, blocks: range) -> None:
+    disk = Disk(*uris(sites.run("launch", "east:shop", "--disks-only")).values())
+    for block in blocks:
+        disk.read(block * 4096, 4096)
+    disk.close()
+    sites.run("stop", "east:shop")
 
-    def boot(blocks):
-        disk = Disk(*uris(sites.run("launch", "east:shop", "--disks-only")).values())
-        for block in blocks:
-            disk.read(block * 4096, 4096)
-        disk.close()
-        sites.run("stop", "east:shop")
 
+def restore_earlier_profile(sites: Sites, collect: bool, first=lambda: None) -> dict[str, bytes]:
+    """Returns the images of east:shop. `first` runs as soon as that is imported."""
     sites.site("east", {"e1": ALL})
     images = {"vm": os.urandom(8 << 20)}
     sites.load("east", "shop", images)
-    boot(range(0, 1000, 20))
+    first()
+    boot(sites, range(0, 1000, 20))
     sites.run("site", "backup", "east", "backup.json")
-    boot(range(1000, 2000, 20))
+    boot(sites, range(1000, 2000, 20))
     if collect and not sum(sites.run("gc", "east")["chunks_freed"] for _ in range(3)):
         raise SetUpFailed("the first profile was not collected")
     sites.stop("e1")
