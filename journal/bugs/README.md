@@ -575,6 +575,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
 - [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
+- [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
+- [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
