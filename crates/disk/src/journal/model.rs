@@ -20,6 +20,8 @@ enum Broken {
     BelievesRestartedNodes,
     IgnoresTickets,
     SkipsTheSecondLook,
+    RollsBeforeTheOldIsSynced,
+    RollsBeforeTheNewIsSynced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -217,8 +219,33 @@ impl Journal {
                     w.flushed = w.acknowledged;
                 }
             }),
-            Writer::Writing(made, confirmed) => self.append_steps(steps, made, confirmed),
+            Writer::Writing(made, confirmed) => {
+                self.append_steps(steps, made, confirmed);
+                self.roll_steps(steps, made);
+            }
             Writer::Dead => {}
+        }
+    }
+
+    /// The writer has fed a second segment from `start` on, beside the listed one, and now lists it.
+    /// Until then nobody else knows of it, so that is one step.
+    fn roll_steps(&self, steps: &mut Steps, old: usize) {
+        let now = steps.from;
+        let Segment { id: ticket, start: old_start, .. } = now.made[old].segment;
+        let may_list = now.made.len() < SEGMENTS_MAX && !now.revoked && now.chain.ticket == ticket;
+        for start in old_start..=now.acknowledged {
+            let is_synced =
+                start <= now.flushed || self.broken == Broken::RollsBeforeTheOldIsSynced;
+            steps.when(may_list && (is_synced || start <= now.chain.folded), |w| {
+                let new = w.make(&[0, 1, 2], start, w.acknowledged, ticket);
+                let synced = match self.broken {
+                    Broken::RollsBeforeTheNewIsSynced => start,
+                    _ => start.max(w.flushed),
+                };
+                w.made[new].copies.iter_mut().flatten().for_each(|copy| copy.synced = synced);
+                w.chain.extend(w.made[new].segment.clone(), ticket);
+                w.writer = Writer::Writing(new, [false; NODES]);
+            });
         }
     }
 
@@ -374,8 +401,14 @@ fn no_acknowledged_entry_is_lost() {
 #[test]
 fn each_rule_is_needed() {
     use Broken::*;
-    let all =
-        [AcknowledgesWithoutOneNode, BelievesRestartedNodes, IgnoresTickets, SkipsTheSecondLook];
+    let all = [
+        AcknowledgesWithoutOneNode,
+        BelievesRestartedNodes,
+        IgnoresTickets,
+        SkipsTheSecondLook,
+        RollsBeforeTheOldIsSynced,
+        RollsBeforeTheNewIsSynced,
+    ];
     for (index, broken) in all.into_iter().enumerate() {
         let checker = Journal { broken, ..SCOPES[1] }.checker().spawn_bfs().join();
         assert!(checker.discovery("nothing acknowledged is lost").is_some(), "rule {index}");
