@@ -40,8 +40,8 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     sites.start("s1")
     token = need(lambda: sites.token("east"), 60, "the restored catalog")
     for name in ("s2", "s3"):
-        sites.rejoin(name, token)  # While it runs, since the catalog may need its vote.
         sites.stop(name)
+        sites.rejoin(name, token)
         sites.start(name)
     sites.run("node", "remove", "east", "c1", "--force")
     if not is_whole():

@@ -8,6 +8,7 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -185,6 +186,12 @@ class Sites:
     def exit_status(self, name: str) -> int | None:
         return self.nodes[name]["process"].poll()
 
+    def listens(self, name: str) -> bool:
+        host, port = self.nodes[name]["address"].rsplit(":", 1)
+        with suppress(OSError), socket.create_connection((host, int(port)), timeout=5):
+            return True
+        return False
+
     def open_log(self, name: str):
         return open(self.home / name / "log", "ab")
 
@@ -215,19 +222,21 @@ class Sites:
     def restore(self, name: str, backup: Path, lost=()):
         """Restores on a stopped node, and drops what newer logs hold. Returns the report.
 
-        It waits for the storage nodes that it needs, and runs stopped ones until it is done."""
+        Stopped storage nodes that it asks for are run until it is done."""
         flags = ["--force", *(f"--lost={node}" for node in lost)]
         words = ["site", "restore", backup, "--dir", self.home / name / "node", *flags]
         try:
             return self.run(*words)
         except Refused as error:
-            if not (silent := re.search(r"the storage nodes (.+) do not answer", str(error))):
+            silent = re.search(r"the storage nodes (.+) do not answer", str(error))
+            asked_for = silent[1].split(", ") if silent else []
+            if not (stopped := [it for it in asked_for if self.exit_status(it) is not None]):
                 raise
-        stopped = [it for it in silent[1].split(", ") if self.exit_status(it) is not None]
         try:
             for other in stopped:
                 self.start(other)
-            return until(lambda: self.run(*words), 60) or self.run(*words)
+            need(lambda: all(map(self.listens, stopped)), 60, f"{stopped} to listen")
+            return self.run(*words)
         finally:
             self.stop(*stopped)
 

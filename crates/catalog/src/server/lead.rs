@@ -218,8 +218,8 @@ impl Voter {
         Ok((roster, membership.get_joint_config().get(1).cloned()))
     }
 
-    /// Whether a majority of these answers from now on. One that answered a moment ago may have died
-    /// since, and a change of voters that its successors cannot commit stops the catalog.
+    /// Whether a majority of these answers from now on, with every newcomer. One that answered a moment
+    /// ago may have died since, and a change that the new voters cannot commit stops the catalog.
     async fn answers_now(&self, voters: &BTreeSet<u64>) -> bool {
         let (asked, mut metrics) = (Instant::now(), self.raft.metrics());
         let _ = self.raft.trigger().heartbeat().await;
@@ -227,8 +227,10 @@ impl Voter {
             let sent = metrics.heartbeat.as_ref().and_then(|beats| beats.get(id)?.as_ref());
             *id == self.id || sent.is_some_and(|sent| sent.elapsed() <= asked.elapsed())
         };
+        let seated = BTreeSet::from_iter(self.raft.voter_ids());
         let majority = metrics.wait_until(|metrics: &RaftMetrics<Types>| {
             voters.iter().filter(|id| has_answered(metrics, id)).count() > voters.len() / 2
+                && voters.difference(&seated).all(|id| has_answered(metrics, id))
         });
         matches!(timeout(LAG_TIME_MAX, majority).await, Ok(Ok(_)))
     }

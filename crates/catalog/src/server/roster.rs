@@ -91,13 +91,31 @@ impl Roster {
         let dead = self.voters.iter().filter(|id| self.health(id) == Some(Health::Dead));
         let lacking = VOTERS_MIN.min(self.seats()).saturating_sub(voters.len());
         voters.extend(dead.chain(&draining).take(lacking));
+        if let Some(early) = self.one_too_early(&voters, &wanted) {
+            voters.remove(&early);
+        }
         let has_quorum = voters.intersection(&self.caught_up).count() > voters.len() / 2;
         (voters != self.voters && has_quorum).then_some(Step::SetVoters(voters))
     }
 
+    /// Seats fill two at a time. A second voter by itself would stop the catalog by stopping, so it
+    /// only keeps a copy for as long as a third may come.
+    fn one_too_early(&self, next: &BTreeSet<Id>, wanted: &BTreeSet<Id>) -> Option<Id> {
+        let is_chosen = |id| self.candidates.get(id).is_some_and(|it| it.is_preferred);
+        let is_awaited = |id: &Id| match self.health(id) {
+            _ if next.contains(id) => false,
+            Some(Health::Away) => !next.iter().all(is_chosen),
+            _ => wanted.contains(id),
+        };
+        let is_early = next.len() > self.voters.len()
+            && next.len().is_multiple_of(2)
+            && self.candidates.keys().any(is_awaited);
+        next.difference(&self.voters).next().copied().filter(|_| is_early)
+    }
+
     /// Whether a learner is to vote once it has caught up.
     pub fn is_changing(&self) -> bool {
-        !self.wanted().is_subset(&self.voters)
+        !self.wanted().is_subset(&(&self.voters | &self.caught_up))
     }
 
     fn seats(&self) -> usize {

@@ -24,7 +24,7 @@ use super::types::{Entry, Id, id_of, standing_of, vote_for};
 use super::{Keeper, StartError, Voter, folder};
 use crate::epoch::witness::promise_in;
 use crate::protocol::{Ballot, PAGE_BYTES};
-use crate::{Catalog, Dump};
+use crate::{Catalog, Dump, Node};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 /// The first page waits for the log to be applied to a copy of the records.
@@ -46,6 +46,8 @@ struct Account {
     members: Vec<Peer>,
     /// The voters as it last heard of them from a leader.
     remembered: Vec<Peer>,
+    /// Where it would look for the nodes that can vote.
+    addresses: Vec<Peer>,
     /// See [`Catalog::latest_restore`].
     restore: u64,
 }
@@ -57,9 +59,16 @@ impl Account {
             report,
             members: members.unwrap_or_default(),
             remembered: client.map(|it| it.voters().borrow().clone()).unwrap_or_default(),
+            addresses: client
+                .map(|it| voters_addresses(it.members().borrow().nodes()))
+                .unwrap_or_default(),
             restore: client.map_or(0, |it| *it.latest_restore().borrow()),
         }
     }
+}
+
+fn voters_addresses<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Vec<Peer> {
+    nodes.into_iter().filter(|node| node.can_vote()).flat_map(Node::whereabouts).collect()
 }
 
 fn no_log() -> (Report, Vec<Peer>) {
@@ -200,6 +209,9 @@ impl Survey {
             account.remembered = voters;
             account.restore = promise_in(dir).map_err(|error| folder::storage_error(dir, error))?;
             heard_of.extend(account.members.iter().chain([&keeper.me]).cloned());
+            // Its log has a node's new address before the node moves. Its saved lists may lag.
+            let nodes = records.iter().flat_map(|it| it.list::<Node>().unwrap_or_default());
+            heard_of.extend(nodes.flat_map(|(_, node)| voters_addresses([&node])));
             survey.accounts.insert(id_of(&keeper.me.name), (keeper.me.clone(), account));
             survey.stopped = Some((keeper.clone(), records));
         }
@@ -215,6 +227,7 @@ impl Survey {
             match replies.next().await {
                 Some((id, Some(account), peer)) => {
                     heard_of.extend(account.members.iter().chain(&account.remembered).cloned());
+                    heard_of.extend(account.addresses.iter().cloned());
                     survey.accounts.insert(id, (peer, account));
                 }
                 Some((_, None, _)) => {}
@@ -225,6 +238,11 @@ impl Survey {
 
     pub fn has_asked(&self, node: &Name) -> bool {
         self.names.contains_key(&id_of(node))
+    }
+
+    /// The nodes that answered, each where it did.
+    pub fn found(&self) -> impl Iterator<Item = Peer> {
+        self.accounts.values().map(|(peer, _)| peer.clone())
     }
 
     pub fn has_answered(&self, node: &Name) -> bool {

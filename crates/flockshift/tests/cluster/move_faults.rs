@@ -270,8 +270,7 @@ async fn a_restored_catalog_does_not_bring_back_a_flock_that_has_moved_away() ->
     }
     try_join_all(voters[1..].iter().map(|node| lab.start(node))).await?;
     let folder = lab.dir().join(&voters[0]).join("node");
-    let words = ["site", "restore", text(&backup), "--dir", text(&folder)];
-    lab::wait::until("a restore", lab::harness::PATIENCE, async || lab.json(&words).await).await?;
+    lab.json(&["site", "restore", text(&backup), "--dir", text(&folder)]).await?;
     lab.start(&voters[0]).await?;
     lab.healthy(Side::East).await?;
     refused(lab, "launch east:flock1 --disks-only", "restored from a backup").await?;

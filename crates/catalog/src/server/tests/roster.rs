@@ -1,4 +1,5 @@
 use format::Name;
+use proptest::prelude::*;
 use rpc::Peer;
 
 use crate::server::roster::Health::{self, Away, Dead, Up};
@@ -141,4 +142,43 @@ fn racks_count_for_more_than_the_catalog_role() {
     assert_eq!(settle(&mut roster), [0, 1, 2, 3, 4], "nodes with no rack share none");
     (0..5).for_each(|id| roster.candidates.get_mut(&id).unwrap().rack = "r0".into());
     assert_eq!(settle(&mut roster), [0, 1, 5, 6, 7]);
+}
+
+#[test]
+fn a_lone_voter_is_joined_by_two_at_once() {
+    let mut roster = with_storage(1, 4, &[0, 3]);
+    roster.candidates.get_mut(&3).unwrap().health = Away;
+    roster.members.extend([1, 2].map(|id| (id, peer(id))));
+    roster.caught_up.insert(1);
+    assert_eq!(roster.next_step(), None, "the third is catching up");
+    roster.caught_up.insert(2);
+    assert_eq!(roster.next_step(), set(&[0, 1, 2]));
+
+    let mut roster = with_storage(1, 3, &[0]);
+    roster.candidates.get_mut(&2).unwrap().health = Away;
+    assert_eq!((settle(&mut roster), roster.members.len()), (vec![0], 2));
+    roster.candidates.get_mut(&2).unwrap().health = Dead;
+    assert_eq!(settle(&mut roster), [0, 1], "two logs are safer than one");
+}
+
+proptest! {
+    #[test]
+    fn no_seating_of_five_would_lose_fewer_voters_with_a_rack(
+        nodes in prop::collection::vec(("[a-f]?", any::<bool>()), 5..14),
+        first_voters in 1..=5_u64,
+    ) {
+        let mut roster = roster(first_voters, &vec![Some(Up); nodes.len()]);
+        for (node, (rack, is_preferred)) in roster.candidates.values_mut().zip(nodes.clone()) {
+            (node.rack, node.is_preferred) = (rack, is_preferred);
+        }
+        let lost_with_a_rack = |seated: u32| {
+            let racks = || (0..nodes.len()).filter(|at| seated >> at & 1 == 1).map(|at| &nodes[at].0);
+            let sharing = |rack| racks().filter(|it| *it == rack && !it.is_empty()).count();
+            racks().map(sharing).fold(1, usize::max)
+        };
+        let seated: u32 = settle(&mut roster).iter().map(|id| 1 << id).sum();
+        let seatings = (0..1_u32 << nodes.len()).filter(|it| it.count_ones() == 5);
+        prop_assert_eq!(seated.count_ones(), 5);
+        prop_assert_eq!(Some(lost_with_a_rack(seated)), seatings.map(lost_with_a_rack).min());
+    }
 }
