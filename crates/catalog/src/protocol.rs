@@ -108,6 +108,7 @@ rpc::method!(CaughtUp, "catalog.caught-up.v1" -> bool);
 /// Reads at revision `at`, or else at one that includes every transaction acknowledged so far.
 #[derive(Serialize, Deserialize)]
 pub struct Read {
+    pub turn: Turn,
     pub at: Option<u64>,
     pub query: Query,
 }
@@ -122,21 +123,42 @@ pub enum Query {
     },
 }
 
+impl Query {
+    /// About how many of the smallest reads it is worth.
+    pub fn cost(&self) -> usize {
+        match self {
+            Self::Keys(keys) => 1 + keys.len() / 16,
+            Self::Prefix { .. } => 2,
+        }
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
+pub struct Page<R = Row> {
     pub revision: u64,
     /// In key order, and only those that exist.
-    pub rows: Vec<(String, Row)>,
+    pub rows: Vec<(String, R)>,
     /// Keys after the last row were left out.
     pub more: bool,
 }
 
-rpc::method!(Read, "catalog.read.v1" -> Result<Result<Page, Expired>, NotLeader>);
+rpc::method!(Read, "catalog.read.v1" -> Answer<Result<Page, Expired>>);
 
-/// A transaction: applied if all that it read is unchanged. This is also the stored log entry.
+/// Tells the copies of one transaction from all others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// Drawn at random by each client.
+    pub client: u64,
+    pub number: u64,
+    /// The client will not ask again about any with a lower number.
+    pub first_open: u64,
+}
+
+/// A transaction: applied if all that it read is unchanged. The log stores it like this too.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
-    pub id: u128,
+    /// `None` if it is sent only once, or a repeat would do no harm.
+    pub origin: Option<Origin>,
     /// A revision from before this was first sent. Any earlier copy was applied after it.
     pub base: u64,
     /// Each key's version, or `None` if it was absent.
@@ -155,9 +177,15 @@ impl Commit {
             self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
         checks.map(String::len).chain(writes).map(|bytes| bytes + 16).sum()
     }
+
+    /// About how many of the smallest transactions it is worth.
+    pub fn cost(&self) -> usize {
+        let listed: u64 = self.prefixes.iter().map(|(_, rows)| rows / 1024).sum();
+        1 + self.bytes() / 4096 + (self.keys.len() + self.writes.len()) / 16 + listed as usize
+    }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Outcome {
     Applied,
     /// No copy of this transaction was or ever will be applied.
@@ -166,10 +194,16 @@ pub enum Outcome {
     Forgotten,
 }
 
-impl Method for Commit {
+#[derive(Serialize, Deserialize)]
+pub struct Submit {
+    pub turn: Turn,
+    pub commit: Commit,
+}
+
+impl Method for Submit {
     const NAME: &'static str = "catalog.commit.v1";
     /// With the entry's revision. `None` if the leader lost its place after logging the entry.
-    type Reply = Result<Option<(Outcome, u64)>, NotLeader>;
+    type Reply = Answer<Option<(Outcome, u64)>>;
 }
 
 /// A long poll for changes under a prefix.
@@ -181,9 +215,9 @@ pub struct Watch {
 
 /// The latest value of each key that changed.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Delta {
+pub struct Delta<V = Bytes> {
     pub revision: u64,
-    pub changes: Vec<(String, Option<Bytes>)>,
+    pub changes: Vec<(String, Option<V>)>,
 }
 
 rpc::method!(Watch, "catalog.watch.v1" -> Result<Result<Delta, Expired>, NotLeader>);
@@ -227,3 +261,22 @@ pub enum Priority {
     /// What nobody waits for: checkpoints of profiles, progress, collection and upkeep.
     Background,
 }
+
+impl Priority {
+    pub(crate) const COUNT: usize = 3;
+}
+
+/// Where a request stands in line.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Turn {
+    pub priority: Priority,
+    /// Its transaction has been served before.
+    pub has_begun: bool,
+}
+
+/// This copy of the request had no effect. Pause, and send it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Busy;
+
+/// To a request that takes its [`Turn`].
+pub type Answer<T> = Result<Result<T, Busy>, NotLeader>;

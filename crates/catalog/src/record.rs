@@ -1,5 +1,9 @@
 //! Typed records, and how they map to the keys and JSON values that voters store.
 
+use std::borrow::Borrow;
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -67,6 +71,14 @@ impl Epoch {
 pub(crate) fn path<R: Record>(key: &str) -> String {
     debug_assert!(!R::TABLE.contains('/'), "a table's name cannot hold a slash");
     format!("{}/{key}", R::TABLE)
+}
+
+pub(crate) fn under<'a, K: Borrow<str> + Ord, V>(
+    map: &'a BTreeMap<K, V>,
+    prefix: &'a str,
+) -> impl Iterator<Item = (&'a K, &'a V)> {
+    let from = map.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+    from.take_while(move |(key, _)| (*key).borrow().starts_with(prefix))
 }
 
 pub(crate) fn key_of<R: Record>(path: &str) -> String {

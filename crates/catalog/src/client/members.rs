@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use super::route::{PATIENCE, Route};
 use super::{mirror, restores};
 use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
-use crate::{Members, Node};
+use crate::{Members, Node, Priority};
 
 pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
     let (sender, receiver) = watch::channel(Arc::default());
@@ -27,7 +27,7 @@ pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
 }
 
 async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
-    let mut nodes = mirror::start::<Node>(route.clone(), "").await;
+    let mut nodes = mirror::start::<Node>(route.clone(), Priority::Guest, "").await;
     let records = async {
         loop {
             let nodes_now = nodes.borrow_and_update().clone();

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 
 use super::route::Route;
 use super::transact;
-use crate::protocol::{Expired, Watch};
+use crate::protocol::{Expired, Priority, Watch};
 use crate::record::{decode, key_of, path};
 use crate::{CatalogError, Record};
 
@@ -18,6 +18,7 @@ pub type Mirror<R> = watch::Receiver<Arc<BTreeMap<String, R>>>;
 /// The changes under one prefix, in order.
 struct Feed {
     route: Arc<Route>,
+    priority: Priority,
     prefix: String,
     revision: Option<u64>,
 }
@@ -46,7 +47,7 @@ impl Feed {
             let load = |tx: super::Txn| async move {
                 Ok::<_, CatalogError>((tx.list_paths(prefix).await?, tx.revision()))
             };
-            match transact(&self.route, load).await {
+            match transact(&self.route, self.priority, load).await {
                 Ok((rows, revision)) => {
                     self.revision = revision;
                     let changes =
@@ -59,11 +60,11 @@ impl Feed {
     }
 }
 
-pub async fn start<R>(route: Arc<Route>, prefix: &str) -> Mirror<R>
+pub async fn start<R>(route: Arc<Route>, priority: Priority, prefix: &str) -> Mirror<R>
 where
     R: Record + Clone + Send + Sync + 'static,
 {
-    let mut feed = Feed { route, prefix: path::<R>(prefix), revision: None };
+    let mut feed = Feed { route, priority, prefix: path::<R>(prefix), revision: None };
     let mut records = BTreeMap::new();
     apply(&mut records, feed.next().await);
     let (sender, receiver) = watch::channel(Arc::new(records));
@@ -98,11 +99,12 @@ fn apply<R: Record>(records: &mut BTreeMap<String, R>, batch: Batch) {
 
 pub async fn wait<R: Record>(
     route: &Arc<Route>,
+    priority: Priority,
     key: &str,
     mut done: impl FnMut(Option<&R>) -> bool,
 ) -> Result<Option<R>, CatalogError> {
     let path = path::<R>(key);
-    let mut feed = Feed { route: route.clone(), prefix: path.clone(), revision: None };
+    let mut feed = Feed { route: route.clone(), priority, prefix: path.clone(), revision: None };
     loop {
         let batch = feed.next().await;
         let value = match batch.changes.into_iter().find(|(changed, _)| *changed == path) {

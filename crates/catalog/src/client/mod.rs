@@ -6,8 +6,11 @@ mod mirror;
 mod proviso;
 mod restores;
 mod route;
+mod session;
+pub(crate) mod turns;
 mod txn;
 mod voters;
+mod window;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -25,7 +28,7 @@ pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
 use crate::epoch::witness::Witness;
-use crate::protocol::{Commit, NotLeader, Priority};
+use crate::protocol::{Commit, NotLeader, Priority, Turn};
 use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
@@ -38,7 +41,7 @@ const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
 #[derive(Clone)]
 pub struct Catalog {
     route: Arc<Route>,
-    priority: Priority,
+    priority: Option<Priority>,
     members: Arc<OnceLock<watch::Receiver<Arc<Members>>>>,
     pub(crate) witness: Arc<OnceLock<Witness>>,
 }
@@ -47,17 +50,16 @@ impl Catalog {
     /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
     pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
         let route = Arc::new(Route::new(endpoint, seeds));
-        let priority = Priority::default();
-        Self { route, priority, members: Arc::default(), witness: Arc::default() }
+        Self { route, priority: None, members: Arc::default(), witness: Arc::default() }
     }
 
     /// A clone whose requests take their turn as `priority` when the catalog is busy.
     pub fn with_priority(&self, priority: Priority) -> Self {
-        Self { priority, ..self.clone() }
+        Self { priority: Some(priority), ..self.clone() }
     }
 
     pub fn priority(&self) -> Priority {
-        self.priority
+        self.priority.unwrap_or_else(Priority::of_this_work)
     }
 
     /// Also looks for the leader on these catalog nodes, until the catalog has listed its own. A
@@ -71,10 +73,6 @@ impl Catalog {
     pub(crate) fn seeded(self, seed: u64) -> Self {
         *self.route.rng.lock() = rand::SeedableRng::seed_from_u64(seed);
         self
-    }
-
-    pub(crate) fn random(&self) -> u128 {
-        self.route.random()
     }
 
     /// Sends `request` to the leader, and again to each successor. Never returns.
@@ -131,8 +129,8 @@ impl Catalog {
     /// A number above all that any client got before this call, across restores too. It costs one
     /// write, never conflicts, and stays below 2^53.
     pub async fn tick(&self) -> Result<u64, CatalogError> {
-        let nothing = Commit { id: self.route.random(), ..Commit::default() };
-        let revision = txn::submit(&self.route, &nothing).await?;
+        let turn = Turn { priority: self.priority(), has_begun: false };
+        let revision = session::submit(self.route.clone(), turn, Commit::default()).await?;
         revision.ok_or(CatalogError::Unavailable)
     }
 
@@ -153,7 +151,7 @@ impl Catalog {
         Fut: Future<Output = Result<T, E>>,
         E: From<CatalogError>,
     {
-        transact(&self.route, body).await
+        transact(&self.route, self.priority(), body).await
     }
 
     /// A copy of the records under `prefix`, kept fresh until every receiver is dropped.
@@ -165,7 +163,7 @@ impl Catalog {
     where
         R: Record + Clone + Send + Sync + 'static,
     {
-        mirror::start(self.route.clone(), prefix).await
+        mirror::start(self.route.clone(), self.priority(), prefix).await
     }
 
     /// Waits until the record satisfies `done`, and returns it. Has no deadline, and rides out
@@ -175,7 +173,7 @@ impl Catalog {
         key: &str,
         done: impl FnMut(Option<&R>) -> bool,
     ) -> Result<Option<R>, CatalogError> {
-        mirror::wait(&self.route, key, done).await
+        mirror::wait(&self.route, self.priority(), key, done).await
     }
 
     /// The site's nodes and who is up. Empty until [`Members::is_loaded`].
@@ -214,7 +212,7 @@ impl Catalog {
     /// Every record at one instant, as the text of a [`crate::Dump`], a few megabytes at a time.
     pub fn backup_text(&self) -> impl Stream<Item = Result<Bytes, CatalogError>> + use<> {
         let mut text = dump::Text::default();
-        Txn::new(self.route.clone(), 0).pages(String::new()).map_ok(move |page| text.of(&page))
+        Txn::new(self.route.clone(), self.priority(), 0).pages(String::new()).map_ok(move |page| text.of(&page))
     }
 
     /// Every record at one instant, all in memory.
@@ -225,7 +223,7 @@ impl Catalog {
     }
 }
 
-async fn transact<T, E, F, Fut>(route: &Arc<Route>, mut body: F) -> Result<T, E>
+async fn transact<T, E, F, Fut>(route: &Arc<Route>, priority: Priority, mut body: F) -> Result<T, E>
 where
     F: FnMut(Txn) -> Fut,
     Fut: Future<Output = Result<T, E>>,
@@ -234,7 +232,7 @@ where
     let deadline = Instant::now() + CONTENTION_DEADLINE;
     let (mut pause, mut attempts) = (Duration::ZERO, 0);
     loop {
-        let tx = Txn::new(route.clone(), attempts);
+        let tx = Txn::new(route.clone(), priority, attempts);
         attempts += 1;
         let mut result = body(tx.clone()).await;
         if result.is_ok()
@@ -250,7 +248,7 @@ where
             return Err(CatalogError::Unavailable.into());
         }
         if !pause.is_zero() {
-            sleep(Duration::from_micros((route.random() % pause.as_micros()) as u64)).await;
+            sleep(route.some_of(pause)).await;
         }
         pause = (2 * pause).clamp(Duration::from_millis(2), CONFLICT_PAUSE_MAX);
     }

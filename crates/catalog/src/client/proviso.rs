@@ -1,16 +1,28 @@
-//! A condition on every change that a piece of work makes, whatever code makes it.
+//! What holds for every transaction of a piece of work, whatever code makes it.
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 
 use super::Txn;
-use crate::CatalogError;
+use crate::{CatalogError, Priority};
 
 type Proviso = Arc<dyn Fn(Txn) -> BoxFuture<'static, Result<(), CatalogError>> + Send + Sync>;
 
 tokio::task_local! {
     static PROVISO: Proviso;
+    static PRIORITY: Priority;
+}
+
+impl Priority {
+    /// Runs `work`, whose handles have this priority unless they were given one. Tasks that it spawns do not.
+    pub fn run<T>(self, work: impl Future<Output = T>) -> impl Future<Output = T> {
+        PRIORITY.scope(self, work)
+    }
+
+    pub(super) fn of_this_work() -> Self {
+        PRIORITY.try_with(|it| *it).unwrap_or_default()
+    }
 }
 
 /// Runs `work`. Each of its transactions that writes ends with `proviso`, and fails if that does.

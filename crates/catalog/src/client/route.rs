@@ -12,14 +12,16 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::detour::{self, Detour};
+use super::session::Session;
+use super::window::Window;
 use crate::CatalogError;
-use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Sighting, Voters};
+use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Priority, Sighting, Voters};
 
 /// How long a request rides out elections and restarts before it fails.
 pub const DEADLINE: Duration = Duration::from_secs(20);
 /// A leader that takes longer may be paused or cut off, so the other voters are asked who leads.
 pub const PATIENCE: Duration = Duration::from_millis(400);
-const LAST_TRY: Duration = Duration::from_secs(1);
+pub const LAST_TRY: Duration = Duration::from_secs(1);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Keeps a search small in a site that gives every node the catalog role.
 const CANDIDATES_MAX: usize = 8;
@@ -40,11 +42,13 @@ pub struct Route {
     /// Every node with the catalog role. This is news sooner than `voters`, and includes spares.
     pub candidates: parking_lot::Mutex<Vec<Peer>>,
     pub detour: Detour,
+    pub windows: [Window; Priority::COUNT],
+    pub session: parking_lot::Mutex<Session>,
     searching: Mutex<()>,
     rounds: AtomicU64,
     /// The highest revision that this client has heard of.
     revision: AtomicU64,
-    /// Transaction ids and retry jitter. Simulations seed it.
+    /// The client's id and retry jitter. Simulations seed it.
     pub rng: parking_lot::Mutex<StdRng>,
 }
 
@@ -60,6 +64,8 @@ impl Route {
             voters: watch::Sender::new(Voters::default()),
             candidates: parking_lot::Mutex::default(),
             detour: Detour::default(),
+            windows: Default::default(),
+            session: parking_lot::Mutex::default(),
             searching: Mutex::new(()),
             rounds: AtomicU64::new(0),
             revision: AtomicU64::new(0),
@@ -67,8 +73,13 @@ impl Route {
         }
     }
 
-    pub fn random(&self) -> u128 {
+    pub fn random(&self) -> u64 {
         self.rng.lock().random()
+    }
+
+    /// A random part of a pause, so that those who failed together do not return together.
+    pub fn some_of(&self, pause: Duration) -> Duration {
+        pause.mul_f64(self.rng.lock().random())
     }
 
     pub fn revision(&self) -> u64 {

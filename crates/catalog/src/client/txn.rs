@@ -5,7 +5,7 @@
 //! it only if none of that has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, ControlFlow};
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -14,11 +14,12 @@ use futures::future::{self, BoxFuture, WeakShared, try_join_all};
 use futures::{FutureExt, Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
 
-use super::route::{DEADLINE, PATIENCE, Route};
-use crate::protocol::{CHANGE_BYTES_MAX, Commit, Expired, Outcome, Page, Query, Read, Row};
-use crate::record::{decode, encode, key_of, path};
+use super::route::Route;
+use super::session::submit;
+use super::window::apart;
+use crate::protocol::{CHANGE_BYTES_MAX, Commit, Expired, Page, Priority, Query, Read, Row, Turn};
+use crate::record::{decode, encode, key_of, path, under};
 use crate::{CatalogError, Record, Restored};
 
 /// Keeps a request small, however long the keys are.
@@ -35,6 +36,7 @@ pub struct Txn(Arc<Shared>);
 
 struct Shared {
     route: Arc<Route>,
+    priority: Priority,
     earlier_attempts: u32,
     revision: OnceCell<u64>,
     seen: Mutex<Seen>,
@@ -62,14 +64,6 @@ pub struct Changed<R> {
     pub after: Option<R>,
 }
 
-fn under<'a, V>(
-    map: &'a BTreeMap<String, V>,
-    prefix: &'a str,
-) -> impl Iterator<Item = (&'a String, &'a V)> {
-    let from = map.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
-    from.take_while(move |(key, _)| key.starts_with(prefix))
-}
-
 impl Seen {
     fn listed(&self, key: &str) -> bool {
         self.prefixes.iter().any(|prefix| key.starts_with(prefix))
@@ -88,9 +82,9 @@ impl Seen {
 }
 
 impl Txn {
-    pub(super) fn new(route: Arc<Route>, earlier_attempts: u32) -> Self {
+    pub(super) fn new(route: Arc<Route>, priority: Priority, earlier_attempts: u32) -> Self {
         let (revision, seen) = Default::default();
-        Self(Arc::new(Shared { route, earlier_attempts, revision, seen }))
+        Self(Arc::new(Shared { route, priority, earlier_attempts, revision, seen }))
     }
 
     /// Whether it has had to start over more than once, and so had better read no more than it must.
@@ -289,16 +283,22 @@ impl Txn {
     }
 
     async fn read(&self, at: Option<u64>, query: Query) -> Result<Page, CatalogError> {
-        self.0.route.call(&Read { at, query }).await?.map_err(|Expired| {
+        let (route, turn, cost) = (self.0.route.clone(), self.turn(), query.cost());
+        let visit = async move { route.visit(turn, cost).await?.send(&Read { turn, at, query }).await };
+        apart(visit).await?.map_err(|Expired| {
             self.0.seen.lock().expired = true;
             CatalogError::Unavailable
         })
     }
 
+    fn turn(&self) -> Turn {
+        Turn { priority: self.0.priority, has_begun: self.revision().is_some() }
+    }
+
     /// Returns false if nothing was applied and the transaction should run again.
     pub(super) async fn commit(&self) -> Result<bool, CatalogError> {
         let Some(commit) = self.change()? else { return Ok(true) };
-        Ok(submit(&self.0.route, &commit).await?.is_some())
+        Ok(submit(self.0.route.clone(), self.turn(), commit).await?.is_some())
     }
 
     fn change(&self) -> Result<Option<Commit>, CatalogError> {
@@ -312,7 +312,7 @@ impl Txn {
         let version = |key: &String| (key.clone(), seen.rows.get(key).map(|row| row.version));
         let count = |prefix: &String| (prefix.clone(), under(&seen.rows, prefix).count() as u64);
         let commit = Commit {
-            id: self.0.route.random(),
+            origin: None,
             base: self.revision().unwrap_or_else(|| self.0.route.revision()),
             keys: seen.keys.iter().map(version).collect(),
             prefixes: seen.prefixes.iter().map(count).collect(),
@@ -324,29 +324,5 @@ impl Txn {
             }
             _ => Ok(Some(commit)),
         }
-    }
-}
-
-/// Sends copies until one is answered. Returns a revision that holds the writes, if they applied.
-pub async fn submit(route: &Route, commit: &Commit) -> Result<Option<u64>, CatalogError> {
-    let deadline = Instant::now() + DEADLINE;
-    let mut unanswered = false;
-    loop {
-        let (outcome, revision) =
-            match route.send(commit, PATIENCE, deadline, &mut unanswered).await {
-                Ok(Some(answer)) => answer,
-                Ok(None) => {
-                    unanswered = true;
-                    continue;
-                }
-                Err(_) if unanswered => return Err(CatalogError::Unknown),
-                Err(error) => return Err(error),
-            };
-        route.saw_revision(revision);
-        return match outcome {
-            Outcome::Applied => Ok(Some(revision)),
-            Outcome::Forgotten if unanswered => Err(CatalogError::Unknown),
-            Outcome::Conflict | Outcome::Forgotten => Ok(None),
-        };
     }
 }

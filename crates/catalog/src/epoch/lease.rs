@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::roster::{Roster, Vouchers};
 use super::rounds::Panel;
 use super::witness::Witness;
-use crate::Catalog;
+use crate::{Catalog, Priority};
 
 pub const LEASE: Duration = Duration::from_secs(6);
 const RENEW_AFTER: Duration = Duration::from_secs(1);
@@ -72,7 +72,7 @@ impl Catalog {
         };
         let through_the_leader = async {
             sleep(ALONE).await;
-            self.tick().await
+            self.with_priority(Priority::Guest).tick().await
         };
         tokio::select! {
             biased;

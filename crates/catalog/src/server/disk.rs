@@ -21,12 +21,14 @@ use super::checked::{Checked, FailedRead};
 use super::mark::Mark;
 use super::memo::Memo;
 use super::metrics::METRICS;
-use super::records::{Fates, Key, Stored};
+use super::fates::Fates;
+use super::format1;
+use super::records::{Key, Stored};
 use super::recovery::Position;
 use super::types::{Entry, LogId, Membership, Vote, ballot_of, position_of};
 use crate::protocol::Ballot;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
@@ -96,7 +98,7 @@ pub enum DiskError {
     #[error("a stored value cannot be decoded: {0}")]
     Encoding(#[from] postcard::Error),
     #[error(
-        "it is in format {0} and this release reads format {FORMAT}; run the release that wrote it"
+        "it is in format {0} and this release reads up to {FORMAT}; run the release that wrote it"
     )]
     Format(u32),
 }
@@ -154,24 +156,34 @@ fn read(database: &Database) -> Result<Contents, DiskError> {
         Err(redb::TableError::TableDoesNotExist(_)) => return Ok(Contents::default()),
         table => table.map_err(failed)?,
     };
-    match meta_value(&meta, "format")?.unwrap_or(0) {
-        FORMAT => {}
-        other => return Err(DiskError::Format(other)),
-    }
-    let mut contents = Contents {
-        vote: meta_value(&meta, "vote")?,
-        purged: meta_value(&meta, "purged")?,
-        log: Vec::new(),
-        image: Image { head: meta_value(&meta, "head")?.unwrap_or_default(), rows: Vec::new() },
-    };
-    for item in tx.open_table(LOG).map_err(failed)?.iter().map_err(failed)? {
-        contents.log.push(postcard::from_bytes(item.map_err(failed)?.1.value())?);
-    }
+    let (head, log) = read_log(&meta, &tx.open_table(LOG).map_err(failed)?)?;
+    let (vote, purged) = (meta_value(&meta, "vote")?, meta_value(&meta, "purged")?);
+    let mut contents = Contents { vote, purged, log, image: Image { head, rows: Vec::new() } };
     for item in tx.open_table(ROWS).map_err(failed)?.iter().map_err(failed)? {
         let (key, row) = item.map_err(failed)?;
         contents.image.rows.push((key.value().into(), postcard::from_bytes(row.value())?));
     }
     Ok(contents)
+}
+
+fn read_log(
+    meta: &impl ReadableTable<&'static str, &'static [u8]>,
+    log: &impl ReadableTable<u64, &'static [u8]>,
+) -> Result<(Head, Vec<Entry>), DiskError> {
+    let entries = log.iter().map_err(failed)?.map(|item| item.map_err(failed));
+    match meta_value(meta, "format")?.unwrap_or(0) {
+        FORMAT => {
+            let entries = entries.map(|item| Ok(postcard::from_bytes(item?.1.value())?));
+            let entries: Result<_, DiskError> = entries.collect();
+            Ok((meta_value(meta, "head")?.unwrap_or_default(), entries?))
+        }
+        1 => {
+            let entries: Result<Vec<_>, _> = entries.map(|it| it.map(|it| it.1.value().to_vec())).collect();
+            let head = meta.get("head").map_err(failed)?;
+            Ok(format1::convert(head.as_ref().map(|head| head.value()), &entries?)?)
+        }
+        other => Err(DiskError::Format(other)),
+    }
 }
 
 fn meta_value<T: DeserializeOwned>(
@@ -188,22 +200,26 @@ fn meta_value<T: DeserializeOwned>(
 /// Makes all of the updates durable, or none.
 pub fn write(database: &Database, updates: Vec<Update>) -> Result<(), DiskError> {
     let tx = database.begin_write().map_err(failed)?;
-    if put_meta_if_new(&tx)? {
-        tx.open_table(LOG).map_err(failed)?;
-        tx.open_table(ROWS).map_err(failed)?;
-    }
+    bring_to_format(&tx)?;
     for update in updates {
         stage(&tx, update)?;
     }
     tx.commit().map_err(failed)
 }
 
-fn put_meta_if_new(tx: &WriteTransaction) -> Result<bool, DiskError> {
-    let new = meta_value::<u32>(&tx.open_table(META).map_err(failed)?, "format")?.is_none();
-    if new {
-        put_meta(tx, "format", &FORMAT)?;
-    }
-    Ok(new)
+/// A file that is new, or in an earlier format, changes with its first update.
+fn bring_to_format(tx: &WriteTransaction) -> Result<(), DiskError> {
+    let meta = tx.open_table(META).map_err(failed)?;
+    let earlier = match meta_value(&meta, "format")? {
+        Some(FORMAT) => return Ok(()),
+        Some(_) => Some(read_log(&meta, &tx.open_table(LOG).map_err(failed)?)?),
+        None => None,
+    };
+    drop(meta);
+    let (head, log) = earlier.unwrap_or_default();
+    stage(tx, Update::Append(log))?;
+    stage(tx, Update::Checkpoint(head, Vec::new()))?;
+    put_meta(tx, "format", &FORMAT)
 }
 
 fn put_meta(tx: &WriteTransaction, name: &str, value: &impl Serialize) -> Result<(), DiskError> {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::disk::{Disk, Image, Update};
 use super::types::{Entry, LogId, Types, Vote};
-use crate::protocol::PAGE_BYTES;
+use crate::protocol::{Commit, PAGE_BYTES};
 
 #[derive(Clone)]
 pub struct Log {
@@ -28,7 +28,7 @@ struct Memory {
 
 pub fn size(entry: &Entry) -> usize {
     match &entry.payload {
-        EntryPayload::Normal(commit) => commit.bytes(),
+        EntryPayload::Normal(batch) => batch.0.iter().map(Commit::bytes).sum(),
         _ => 0,
     }
 }

@@ -17,7 +17,6 @@ use tokio::sync::watch;
 use super::disk::{Disk, Head, Image, Update};
 use super::records::Records;
 use super::types::{LogId, Membership, Types};
-use crate::protocol::Outcome;
 
 pub struct State {
     pub records: Records,
@@ -121,19 +120,20 @@ impl RaftStateMachine<Types> for Machine {
         while let Some((entry, responder)) = entries.next().await.transpose()? {
             let state = &mut *self.state.lock();
             state.applied = Some(entry.log_id);
-            state.records.skip(entry.log_id.index);
-            let outcome = match entry.payload {
-                EntryPayload::Blank => Outcome::Applied,
-                EntryPayload::Normal(commit) => {
-                    state.records.apply(entry.log_id.index, commit, |key| state.watchers.wake(key))
+            state.records.advance(entry.log_id.index);
+            let mut outcomes = Vec::new();
+            match entry.payload {
+                EntryPayload::Blank => {}
+                EntryPayload::Normal(batch) => {
+                    let apply = |it| state.records.apply(it, |key| state.watchers.wake(key));
+                    outcomes.extend(batch.0.iter().map(apply));
                 }
                 EntryPayload::Membership(membership) => {
                     state.membership = Membership::new(Some(entry.log_id), membership);
-                    Outcome::Applied
                 }
-            };
+            }
             if let Some(responder) = responder {
-                responder.send(outcome);
+                responder.send(outcomes);
             }
         }
         Ok(())

@@ -10,6 +10,8 @@ use rpc::metrics::register;
 pub struct Metrics {
     pub reads: Counter,
     pub conflicts: Counter,
+    pub refusals: Counter,
+    pub repeats: Counter,
     pub heartbeats: Counter,
     pub poll_replies: Counter,
     pub leader_changes: Counter,
@@ -33,6 +35,8 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     Metrics {
         reads: counter("catalog_reads", "Read requests"),
         conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
+        refusals: counter("catalog_refusals", "Requests that were sent back because the leader was busy"),
+        repeats: counter("catalog_repeats", "Repeated transactions that were not logged again"),
         heartbeats: counter("catalog_heartbeats", "Heartbeats from nodes"),
         poll_replies: counter("catalog_poll_replies", "Long polls answered after waiting"),
         leader_changes: counter("catalog_leader_changes", "Leaders that this node has known"),

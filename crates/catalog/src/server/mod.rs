@@ -1,7 +1,12 @@
 //! A node that keeps a copy of the catalog.
 
 mod checked;
+mod commits;
 mod disk;
+mod fates;
+mod format1;
+mod history;
+mod reads;
 mod file;
 mod folder;
 mod gated;
@@ -41,7 +46,7 @@ use openraft::SnapshotPolicy;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
 use rpc::{Endpoint, Peer, Router};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -62,10 +67,9 @@ pub use self::survey::{Plan, Survey, SurveyError};
 use self::types::{Id, Raft, ballot_of, id_of, position_of};
 use crate::Catalog;
 use crate::protocol::{Leader, Presence};
+use crate::client::turns::Turns;
 
 const HEARTBEAT_MS: u64 = 100;
-/// Further transactions wait their turn.
-const COMMITS_IN_FLIGHT_MAX: usize = 2048;
 
 /// What tests vary.
 #[derive(Clone)]
@@ -76,6 +80,9 @@ pub struct Options {
     /// A follower campaigns after silence for the end of this range plus a draw from it.
     pub election_ms: Range<u64>,
     pub checkpoint_entries: u64,
+    /// The cost of the transactions that the leader works on at once, and that of the reads. Twice as
+    /// many requests of each priority may wait.
+    pub under_way_max: usize,
     /// See [`disk::Writer::run`].
     pub simulated_sync: Option<Duration>,
     /// The file of the [`Mark`].
@@ -93,6 +100,7 @@ impl Default for Options {
             replace_after: Duration::from_secs(60),
             election_ms: 500..800,
             checkpoint_entries: 2000,
+            under_way_max: 1024,
             simulated_sync: None,
             mark: None,
             client: None,
@@ -178,7 +186,8 @@ struct Voter {
     /// See [`returning`].
     has_asked: watch::Sender<bool>,
     vouching: vouching::Vouching,
-    commit_slots: Semaphore,
+    commits: commits::Commits,
+    reads: reads::Reads,
     attendance: Mutex<Attendance>,
     presence: watch::Sender<Presence>,
     gate: Arc<Mutex<Gate>>,
@@ -223,6 +232,7 @@ async fn run(
     let gate = Arc::new(Mutex::new(gate));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
+    let [commits, reads] = [options.under_way_max; 2].map(|max| Turns::new(max, 2 * max));
     let voter = Arc::new(Voter {
         raft: raft.await.map_err(io::Error::other)?,
         id,
@@ -236,7 +246,8 @@ async fn run(
         reserve,
         leader: watch::Sender::new(None),
         vouching: Default::default(),
-        commit_slots: Semaphore::new(COMMITS_IN_FLIGHT_MAX),
+        commits: commits::Commits::new(commits),
+        reads: reads::Reads::new(reads),
         attendance: Mutex::default(),
         presence: watch::Sender::default(),
         gate,

@@ -1,83 +1,52 @@
-//! The replicated state: rows, the fate of recent transactions, and a little history. No I/O.
-//!
-//! Rows and fates are the same on every voter. History is local, and only serves reads.
+//! The replicated state: rows and the fates of transactions, with a little history. No I/O.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
-use std::ops::Bound::{Included, Unbounded};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::fates::Fates;
+use super::history::History;
 use super::listings::Listings;
 use super::packed::Packed;
 use crate::protocol::{Commit, Delta, Expired, Outcome, PAGE_BYTES, Page, Query, Row};
+use crate::record::under;
 
-/// Past this many transactions, a late copy of an old one is refused instead of recognised.
-/// Every voter must use the same value.
-const FATES_MAX: usize = 1 << 16;
-/// Past either of these, the oldest history goes, and readers that needed it start again.
-const HISTORY_CHANGES_MAX: usize = 1 << 16;
-const HISTORY_BYTES_MAX: usize = 32 << 20;
-
-/// Up to this many changes are scanned. Past it, looking up the prefix is cheaper.
-const HISTORY_SCAN_MAX: usize = if cfg!(test) { 8 } else { 512 };
+/// A larger delta counts as expired: reading afresh comes in pages.
+const DELTA_BYTES_MAX: usize = 4 * PAGE_BYTES;
 
 pub type Key = Arc<str>;
+pub type Rows = BTreeMap<Key, Stored>;
 
 /// A [`Row`] as a voter holds it. The two are encoded alike.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stored {
     pub version: u64,
     pub value: Packed,
+    /// The number in [`History`] of the change that made it, or 0 if it is from before that began.
+    #[serde(skip)]
+    pub change: u64,
 }
 
 impl Stored {
-    pub fn new(version: u64, value: Bytes) -> Self {
-        Self { version, value: Packed::new(value) }
+    pub fn new(version: u64, value: Packed) -> Self {
+        Self { version, value, change: 0 }
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Fates {
-    /// Transaction id, revision and outcome, oldest first.
-    recent: VecDeque<([u8; 16], u64, Outcome)>,
-    /// Transactions up to this revision are no longer listed.
-    forgotten: u64,
-}
-
-impl Fates {
-    /// Refuses every transaction that began before `revision`.
-    pub fn forgotten_before(revision: u64) -> Self {
-        Self { recent: VecDeque::new(), forgotten: revision }
-    }
-}
-
-struct Change {
-    revision: u64,
-    key: Key,
-    before: Option<Stored>,
-}
-
-#[derive(Default)]
 pub struct Records {
     revision: u64,
-    rows: BTreeMap<Key, Stored>,
+    rows: Rows,
     bytes: usize,
     fates: Fates,
-    fate_by_id: HashMap<[u8; 16], Outcome>,
-    history: VecDeque<Change>,
-    /// The last revision in history to change or delete each key.
-    last_changed: BTreeMap<Key, u64>,
-    history_bytes: usize,
-    /// The oldest revision that history can rebuild.
-    history_start: u64,
+    pub history: History,
     unsaved: BTreeSet<Key>,
     pub listings: Listings,
 }
 
 /// In memory.
-fn size(key: &str, row: Option<&Stored>) -> usize {
+pub fn size(key: &str, row: Option<&Stored>) -> usize {
     row.map_or(0, |row| key.len() + row.value.held_len())
 }
 
@@ -91,10 +60,10 @@ impl Records {
             revision,
             bytes: rows.iter().map(|(key, row)| size(key, Some(row))).sum(),
             rows: rows.into_iter().collect(),
-            fate_by_id: fates.recent.iter().map(|&(id, _, outcome)| (id, outcome)).collect(),
             fates,
-            history_start: revision,
-            ..Self::default()
+            history: History::starting_at(revision),
+            unsaved: BTreeSet::new(),
+            listings: Listings::default(),
         }
     }
 
@@ -102,7 +71,7 @@ impl Records {
         self.revision
     }
 
-    pub fn rows(&self) -> &BTreeMap<Key, Stored> {
+    pub fn rows(&self) -> &Rows {
         &self.rows
     }
 
@@ -115,9 +84,7 @@ impl Records {
     }
 
     pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a Key, &'a Stored)> {
-        self.rows
-            .range::<str, _>((Included(prefix), Unbounded))
-            .take_while(move |(key, _)| key.starts_with(prefix))
+        under(&self.rows, prefix)
     }
 
     /// The rows changed since the last call.
@@ -126,37 +93,27 @@ impl Records {
         keys.into_iter().map(|key| (key.clone(), self.rows.get(&key).cloned())).collect()
     }
 
-    /// Passes over an entry that holds no transaction.
-    pub fn skip(&mut self, revision: u64) {
+    /// Moves on to the next entry of the log. Its transactions all have this revision.
+    pub fn advance(&mut self, revision: u64) {
         self.revision = revision;
     }
 
-    pub fn apply(
-        &mut self,
-        revision: u64,
-        commit: Commit,
-        mut changed: impl FnMut(&str),
-    ) -> Outcome {
-        self.revision = revision;
-        let id = commit.id.to_le_bytes();
-        if commit.writes.is_empty() {
-            return Outcome::Applied;
-        }
-        if let Some(&outcome) = self.fate_by_id.get(&id) {
+    /// What became of an earlier copy, if there may have been one.
+    pub fn fate_of(&self, commit: &Commit) -> Option<Outcome> {
+        self.fates.of(commit.origin?, commit.base)
+    }
+
+    pub fn apply(&mut self, commit: &Commit, mut changed: impl FnMut(&str)) -> Outcome {
+        if let Some(outcome) = self.fate_of(commit) {
             return outcome;
         }
-        if commit.base < self.fates.forgotten {
-            return Outcome::Forgotten;
+        let outcome = if self.unchanged(commit) { Outcome::Applied } else { Outcome::Conflict };
+        if let Some(origin) = commit.origin {
+            self.fates.remember(origin, self.revision, outcome);
         }
-        // A conflict is remembered too: a key that was absent, and is absent again, would let a
-        // late copy through after the client had run the transaction anew.
-        let outcome = if self.unchanged(&commit) { Outcome::Applied } else { Outcome::Conflict };
-        self.remember(id, outcome);
-        if outcome == Outcome::Applied {
-            for (key, value) in commit.writes {
-                changed(&key);
-                self.write(key.into(), value.map(|value| Stored::new(revision, value)));
-            }
+        for (key, value) in commit.writes.iter().filter(|_| outcome == Outcome::Applied) {
+            changed(key);
+            self.write(key.as_str().into(), value.clone());
         }
         outcome
     }
@@ -175,67 +132,31 @@ impl Records {
         commit.keys.iter().all(key_holds) && commit.prefixes.iter().all(prefix_holds)
     }
 
-    fn remember(&mut self, id: [u8; 16], outcome: Outcome) {
-        self.fate_by_id.insert(id, outcome);
-        self.fates.recent.push_back((id, self.revision, outcome));
-        if self.fates.recent.len() > FATES_MAX
-            && let Some((id, revision, _)) = self.fates.recent.pop_front()
-        {
-            self.fate_by_id.remove(&id);
-            self.fates.forgotten = revision;
-        }
-    }
-
-    fn write(&mut self, key: Key, row: Option<Stored>) {
+    fn write(&mut self, key: Key, value: Option<Bytes>) {
+        let (version, change, is_deleted) =
+            (self.revision, self.history.next_change(), value.is_none());
+        let row = value.map(|value| Stored { version, value: Packed::new(value), change });
         self.bytes += size(&key, row.as_ref());
         let before = match row {
             Some(row) => self.rows.insert(key.clone(), row),
             None => self.rows.remove(&key),
         };
-        self.bytes -= size(&key, before.as_ref());
-        self.history_bytes += size(&key, before.as_ref());
-        self.unsaved.insert(key.clone());
-        self.last_changed.insert(key.clone(), self.revision);
-        self.history.push_back(Change { revision: self.revision, key, before });
-        while (self.history.len() > HISTORY_CHANGES_MAX || self.history_bytes > HISTORY_BYTES_MAX)
-            && let Some(oldest) = self.history.pop_front()
-        {
-            self.history_bytes -= size(&oldest.key, oldest.before.as_ref());
-            self.history_start = oldest.revision;
-            if self.last_changed.get(&oldest.key) == Some(&oldest.revision) {
-                self.last_changed.remove(&oldest.key);
-            }
+        if before.is_some() || !is_deleted {
+            self.bytes -= size(&key, before.as_ref());
+            self.unsaved.insert(key.clone());
+            self.history.note(version, key, before, is_deleted);
         }
     }
 
-    /// What each wanted key that has changed since `revision` held at that revision.
-    fn undo(
-        &self,
-        revision: u64,
-        wanted: impl Fn(&str) -> bool,
-    ) -> Result<BTreeMap<&Key, Option<&Stored>>, Expired> {
-        if revision < self.history_start {
-            return Err(Expired);
-        }
-        let mut before = BTreeMap::new();
-        for change in self.history.iter().rev().take_while(|change| change.revision > revision) {
-            if wanted(&change.key) {
-                before.insert(&change.key, change.before.as_ref());
-            }
-        }
-        Ok(before)
-    }
-
-    pub fn read(&mut self, revision: u64, query: &Query) -> Result<Page, Expired> {
+    pub fn read(&mut self, revision: u64, query: &Query) -> Result<Page<Stored>, Expired> {
         match query {
             Query::Keys(keys) => {
-                let before = self
-                    .undo(revision, |key| keys.binary_search_by(|k| k.as_str().cmp(key)).is_ok())?;
-                let before: BTreeMap<_, _> =
-                    before.into_iter().map(|(key, row)| (&**key, row)).collect();
-                let row =
-                    |key: &str| before.get(key).copied().unwrap_or_else(|| self.rows.get(key));
-                Ok(page(revision, keys.iter().filter_map(|key| Some((key.as_str(), row(key)?)))))
+                let mut rows = Vec::new();
+                for key in keys.iter().map(String::as_str) {
+                    let row = self.history.row_at(revision, key, self.rows.get(key))?;
+                    rows.extend(row.map(|row| (key, row)));
+                }
+                Ok(page(revision, rows.into_iter()))
             }
             Query::Prefix { prefix, after } => {
                 let first = |rows: &[(Key, Stored)]| {
@@ -258,47 +179,33 @@ impl Records {
 
     /// Every row that was under `prefix` at `revision`, in key order.
     fn list(&self, revision: u64, prefix: &str) -> Result<Vec<(Key, Stored)>, Expired> {
-        let before = self.undo(revision, |key| key.starts_with(prefix))?;
-        let kept = self.under(prefix).filter(|(key, _)| !before.contains_key(key));
-        let undone = before.iter().filter_map(|(key, row)| Some((*key, (*row)?)));
-        let mut rows =
-            Vec::from_iter(kept.chain(undone).map(|(key, row)| (key.clone(), row.clone())));
+        let changed = self.history.changed(revision, prefix, &self.rows)?.into_iter();
+        let deleted = changed.filter(|key| !self.rows.contains_key(*key)).map(|key| (key, None));
+        let mut rows = Vec::new();
+        for (key, now) in self.under(prefix).map(|(key, row)| (key, Some(row))).chain(deleted) {
+            let row = self.history.row_at(revision, key, now)?;
+            rows.extend(row.map(|row| (key.clone(), row.clone())));
+        }
         // Two sorted runs, which this sort merges in one pass.
         rows.sort_by(|a, b| a.0.cmp(&b.0));
         Ok(rows)
     }
 
-    /// After a failover every node's polls arrive at once with old revisions, so the cost must not
-    /// follow the length of history.
-    fn changed(&self, after: u64, prefix: &str) -> Result<Vec<&str>, Expired> {
-        let since =
-            self.history.len() - self.history.partition_point(|change| change.revision <= after);
-        if since <= HISTORY_SCAN_MAX || after < self.history_start {
-            return Ok(self
-                .undo(after, |key| key.starts_with(prefix))?
-                .into_keys()
-                .map(|key| &**key)
-                .collect());
+    pub fn delta(&self, after: u64, prefix: &str) -> Result<Delta<Packed>, Expired> {
+        let (mut changes, mut bytes) = (Vec::new(), 0);
+        for key in self.history.changed(after, prefix, &self.rows)? {
+            let row = self.rows.get(key);
+            bytes += size_to_send(key, row);
+            if bytes > DELTA_BYTES_MAX {
+                return Err(Expired);
+            }
+            changes.push((key.to_string(), row.map(|row| row.value.clone())));
         }
-        let from = self.last_changed.range::<str, _>((Included(prefix), Unbounded));
-        let under = from.take_while(|(key, _)| key.starts_with(prefix));
-        Ok(under.filter(|(_, revision)| **revision > after).map(|(key, _)| &**key).collect())
-    }
-
-    /// A delta too large for one reply also counts as expired: reading afresh comes in pages.
-    pub fn delta(&self, after: u64, prefix: &str) -> Result<Delta, Expired> {
-        let changed = self.changed(after, prefix)?;
-        if changed.iter().map(|key| size_to_send(key, self.rows.get(*key))).sum::<usize>()
-            > PAGE_BYTES
-        {
-            return Err(Expired);
-        }
-        let latest = |key: &str| (key.to_owned(), self.rows.get(key).map(|row| row.value.plain()));
-        Ok(Delta { revision: self.revision, changes: changed.into_iter().map(latest).collect() })
+        Ok(Delta { revision: self.revision, changes })
     }
 }
 
-fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Stored)>) -> Page {
+fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Stored)>) -> Page<Stored> {
     let mut page = Page { revision, rows: Vec::new(), more: false };
     let mut bytes = 0;
     for (key, row) in rows {
@@ -307,7 +214,22 @@ fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Stored)>) ->
             break;
         }
         bytes += size_to_send(key, Some(row));
-        page.rows.push((key.to_owned(), Row { version: row.version, value: row.value.plain() }));
+        page.rows.push((key.to_owned(), row.clone()));
     }
     page
+}
+
+/// Unpacking is most of a large read's work, so it is done without the records' lock.
+impl Page<Stored> {
+    pub fn unpack(self) -> Page {
+        let plain = |(key, Stored { version, value, .. })| (key, Row { version, value: value.plain() });
+        Page { revision: self.revision, rows: self.rows.into_iter().map(plain).collect(), more: self.more }
+    }
+}
+
+impl Delta<Packed> {
+    pub fn unpack(self) -> Delta {
+        let changes = self.changes.into_iter().map(|(key, it)| (key, it.map(|it| it.plain())));
+        Delta { revision: self.revision, changes: changes.collect() }
+    }
 }

@@ -4,33 +4,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::ReadPolicy;
 use openraft::async_runtime::watch::WatchReceiver;
 use rpc::{Call, Router, RpcError};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
 use super::metrics::METRICS;
 use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
 use crate::protocol::{
-    Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
-    NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Relay, Sighting, Voters, Watch,
+    Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
+    NotLeader, Presence, PresenceDelta, Relay, Sighting, Turn, Voters, Watch,
 };
+use crate::client::turns::{Place, Turns};
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
 const CROWD: usize = 32;
 const COALESCE: Duration = Duration::from_millis(50);
-/// A leader that cannot commit for this long gives up on the answer, and frees the request's slot.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request that has waited this long for its turn is refused, well before its client would send it again.
+const TURN_WAIT_MAX: Duration = Duration::from_millis(300);
 
 const RELAY_LANE: u8 = 33;
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
     router.handle_with(voter, |voter, _, request| async move { voter.caught_up(request).await });
-    router.handle_with(voter, |voter, _, request| async move { voter.read(request).await });
-    router.handle_with(voter, |voter, _, request| async move { voter.commit(request).await });
+    router.handle_with(voter, |voter, call, request| async move { voter.read(&call, request).await });
+    router.handle_with(voter, |voter, call, request| async move { voter.commit(&call, request).await });
     router.handle_with(
         voter,
         |voter, call, request| async move { voter.watch(&call, request).await },
@@ -41,6 +41,12 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
     });
+}
+
+pub async fn take_turn(turns: &Turns, call: &Call, turn: Turn, cost: usize) -> Result<Place, Busy> {
+    let place = turns.enter(turn, cost, Instant::now() + TURN_WAIT_MAX).await;
+    let place = place.and_then(|place| if call.closed.is_cancelled() { Err(Busy) } else { Ok(place) });
+    place.inspect_err(|Busy| _ = METRICS.refusals.inc())
 }
 
 impl Voter {
@@ -106,44 +112,6 @@ impl Voter {
         })
     }
 
-    /// Leadership is confirmed by a round of heartbeats, never by a lease and its clock. Applied
-    /// state is committed on any node, so a read at a given revision needs no confirming.
-    async fn read(&self, Read { at, query }: Read) -> Result<Result<Page, Expired>, NotLeader> {
-        METRICS.reads.inc();
-        if at.is_none() {
-            self.leading()?;
-            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
-        }
-        let records = &mut self.machine.state.lock().records;
-        let revision = at.unwrap_or(records.revision());
-        if revision > records.revision() {
-            Err(NotLeader)
-        } else {
-            Ok(records.read(revision, &query))
-        }
-    }
-
-    async fn commit(&self, commit: Commit) -> Result<Option<(Outcome, u64)>, NotLeader> {
-        let ballot = self.leading()?;
-        let _slot = self.commit_slots.acquire().await.map_err(|_| NotLeader)?;
-        // Without a recent quorum the entry would only wait in the log, and leave its fate unknown.
-        self.raft.ensure_linearizable(ReadPolicy::LeaseRead).await.map_err(|_| NotLeader)?;
-        let started = tokio::time::Instant::now();
-        self.ask_vouchers(ballot).await?;
-        let written = tokio::select! {
-            biased;
-            written = timeout(COMMIT_TIMEOUT, self.raft.client_write(commit)) => written,
-            () = self.deposed(ballot) => return Ok(None),
-        };
-        // Raft's errors do not say whether the entry was logged first, so none counts as a refusal.
-        let Ok(Ok(written)) = written else { return Ok(None) };
-        METRICS.commit_seconds.observe(started.elapsed().as_secs_f64());
-        if written.data != Outcome::Applied {
-            METRICS.conflicts.inc();
-        }
-        Ok(Some((written.data, written.log_id.index)))
-    }
-
     async fn watch(
         &self,
         call: &Call,
@@ -157,7 +125,10 @@ impl Voter {
             }
             match state.records.delta(after, &prefix) {
                 Ok(delta) if delta.changes.is_empty() => {}
-                news => return Ok(news),
+                news => {
+                    drop(state);
+                    return Ok(news.map(Delta::unpack));
+                }
             }
             let (changed, others) = state.watchers.watch(&prefix);
             (changed, others, state.records.revision())
@@ -167,10 +138,13 @@ impl Voter {
             sleep(COALESCE).await;
         }
         METRICS.poll_replies.inc();
-        let records = &self.machine.state.lock().records;
+        let state = self.machine.state.lock();
+        let records = &state.records;
         // A quiet prefix needs no history, however busy the rest has been.
         let after = if changed.has_changed().is_ok() { records.revision() } else { quiet_through };
-        Ok(records.delta(after, &prefix))
+        let delta = records.delta(after, &prefix);
+        drop(state);
+        Ok(delta.map(Delta::unpack))
     }
 
     /// Changes the attendance of this node's present time as leader, and wakes its polls.

@@ -147,9 +147,9 @@ fn replay(Image { head, rows }: Image, entries: Vec<Entry>) -> Option<(u64, Rows
     let mut records = Records::new(head.applied?.index, rows, head.fates);
     for entry in entries.into_iter().filter(|entry| Some(entry.log_id) > head.applied) {
         let revision = Some(entry.log_id.index).filter(|&next| next == records.revision() + 1)?;
-        records.skip(revision);
-        if let EntryPayload::Normal(commit) = entry.payload {
-            records.apply(revision, commit, |_| {});
+        records.advance(revision);
+        if let EntryPayload::Normal(batch) = entry.payload {
+            batch.0.iter().for_each(|commit| _ = records.apply(commit, |_| {}));
         }
     }
     let rows = records.rows().iter().map(|(key, row)| (key.clone(), row.value.clone()));

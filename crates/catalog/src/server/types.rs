@@ -1,18 +1,20 @@
 //! The types that openraft is given, and their plain equivalents.
 
 use std::fmt;
+use std::sync::Arc;
 
 use format::Name;
 use openraft::type_config::alias;
 use rpc::Peer;
+use serde::{Deserialize, Serialize};
 
 use super::recovery::{Position, Standing};
 use crate::protocol::{Ballot, Commit, Outcome, Voters};
 
 openraft::declare_raft_types!(
     pub Types:
-        D = Commit,
-        R = Outcome,
+        D = Batch,
+        R = Vec<Outcome>,
         Node = Peer,
 );
 
@@ -63,8 +65,12 @@ pub fn voters_of(membership: &Membership) -> Voters {
     Voters { revision: position_of(membership.log_id().as_ref()).index, peers }
 }
 
-impl fmt::Display for Commit {
+/// The transactions of one entry of the log, which are applied in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch(pub Arc<[Commit]>);
+
+impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "transaction {:x} of {} writes", self.id, self.writes.len())
+        write!(f, "{} transactions", self.0.len())
     }
 }

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Voter;
 use super::presence::TICK;
+use super::types::Batch;
 use crate::epoch::roster::{Roster, Vouchers};
 use crate::epoch::rounds::Panel;
 use crate::epoch::witness::Announce;
@@ -130,7 +131,7 @@ impl Voter {
         let warn = |error: &_| tracing::error!(%error, "cannot read this node's roster");
         let restores = client.first_roster(epoch).await.inspect_err(warn).ok()?;
         let roster = restores.unwrap_or(Roster::of_all(epoch, &self.all_nodes()?));
-        self.write_vouchers(client, version, &roster.into()).await
+        self.write_vouchers(version, &roster.into()).await
     }
 
     /// Ends the change that is under way, or makes one that is due. Returns the roster's size.
@@ -141,13 +142,13 @@ impl Voter {
             let both = Vouchers { roster: next, previous: Some(roster.clone()) };
             // A change that could not end would stop the catalog.
             if self.panel(client, &both).ask(client, &both).await {
-                self.write_vouchers(client, Some(version), &both).await?;
+                self.write_vouchers(Some(version), &both).await?;
             }
         }
         if let (version, both @ Vouchers { previous: Some(_), .. }) = self.record(Vouchers::KEY)?
             && self.panel(client, &both).hand_out(client, &both).await
         {
-            self.write_vouchers(client, Some(version), &both.roster.into()).await?;
+            self.write_vouchers(Some(version), &both.roster.into()).await?;
         }
         Some(roster.members.len())
     }
@@ -163,20 +164,19 @@ impl Voter {
 
     async fn write_vouchers(
         &self,
-        client: &Catalog,
         replaces: Option<u64>,
         vouchers: &Vouchers,
     ) -> Option<()> {
         let key = path::<Vouchers>(Vouchers::KEY);
         let commit = Commit {
-            id: client.random(),
+            origin: None,
             base: self.machine.state.lock().records.revision(),
             writes: vec![(key.clone(), Some(encode(&key, vouchers).ok()?))],
             keys: vec![(key, replaces)],
             prefixes: Vec::new(),
         };
-        let written = self.raft.client_write(commit).await.ok()?;
-        (written.data == Outcome::Applied).then_some(())
+        let written = self.raft.client_write(Batch([commit].into())).await.ok()?;
+        (written.data == [Outcome::Applied]).then_some(())
     }
 
     fn version<R: Record>(&self, key: &str) -> Option<u64> {

@@ -142,3 +142,14 @@ async fn joined_reads_are_all_answered_and_none_waits_for_an_unpolled_one() {
     let expected = (0..3000).map(|number| (number % 2 == 0).then_some(Count(number)));
     assert_eq!(read.await.unwrap(), Vec::from_iter(expected));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn callers_that_are_left_unpolled_do_not_fill_the_window() {
+    let cluster = Cluster::start(1).await;
+    let catalog = cluster.catalog();
+    let mut left = Vec::from_iter((0..1000).map(|_| Box::pin(catalog.put("n", &Count(0)))));
+    for put in &mut left {
+        let _ = futures::poll!(put);
+    }
+    assert_eq!(increment(&catalog, "other").await, Ok(1));
+}

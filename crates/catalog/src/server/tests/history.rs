@@ -113,6 +113,32 @@ async fn append(catalog: &Catalog, history: &RefCell<History>, length_before: us
     }
 }
 
+#[derive(Serialize, Deserialize)]
+struct Number(u32);
+
+impl Record for Number {
+    const TABLE: &'static str = "number";
+}
+
+/// Writes that read nothing, so that only the catalog's memory of them stops a late copy.
+pub async fn overwrite(catalog: Catalog, history: Rc<RefCell<History>>, key: String) {
+    let (mut confirmed, mut unknown) = (None, BTreeSet::new());
+    for number in 0.. {
+        match catalog.put(&key, &Number(number)).await {
+            Ok(()) => confirmed = Some(number),
+            Err(CatalogError::Unknown) => drop(unknown.insert(Some(number))),
+            Err(_) => {}
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        if let Ok(seen) = catalog.get(&key).await.map(|seen| seen.map(|Number(seen)| seen))
+            && seen != confirmed
+            && !unknown.contains(&seen)
+        {
+            history.borrow_mut().violations.push(format!("{seen:?} came back after {confirmed:?}"));
+        }
+    }
+}
+
 /// A mirror may lag behind other clients, but not behind itself.
 pub async fn follow(catalog: Catalog, history: Rc<RefCell<History>>) {
     let mut mirror = catalog.mirror::<List>("").await;

@@ -2,6 +2,7 @@ mod firewall;
 mod fixtures;
 mod history;
 mod model;
+mod once_model;
 mod presence;
 mod records;
 mod restore_model;

@@ -19,9 +19,10 @@ use turmoil::Sim;
 
 use super::firewall::{Firewall, Rules};
 use super::history::{self, History};
-use crate::server::records::Fates;
+use crate::server::fates::Fates;
+use crate::server::metrics::METRICS;
 use crate::server::{Options, Storage, disk, folder, run};
-use crate::{Catalog, Dump, Node, Role};
+use crate::{Catalog, Dump, Node, Priority, Role};
 
 const ROUNDS: usize = 6;
 const CLIENTS: usize = 3;
@@ -133,10 +134,11 @@ struct World {
 
 impl World {
     fn new(seed: u64) -> Self {
-        Self::behind(None, seed)
+        Self::behind(None, seed, false)
     }
 
-    fn behind(rules: Option<&Rules>, seed: u64) -> Self {
+    /// A crowded leader has room for two requests, and each client has a caller of every priority more.
+    fn behind(rules: Option<&Rules>, seed: u64, is_crowded: bool) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let nodes = [3, 5, 6, 4][seed as usize % 4];
         let mut builder = turmoil::Builder::new();
@@ -162,6 +164,7 @@ impl World {
                 election_ms: election..election + 1,
                 replace_after: Duration::from_secs(2),
                 checkpoint_entries: rng.random_range(20..200),
+                under_way_max: if is_crowded { 2 } else { Options::default().under_way_max },
                 simulated_sync: Some(Duration::from_millis(rng.random_range(1..20))),
                 ..Options::default()
             };
@@ -185,6 +188,11 @@ impl World {
             sim.client(name.clone(), async move {
                 catalog.heartbeat(Name::new(name)?, CancellationToken::new());
                 tokio::task::spawn_local(history::work(catalog.clone(), history.clone(), rng));
+                let crowd = [Priority::Guest, Priority::Ordinary, Priority::Background];
+                for (at, priority) in crowd.into_iter().enumerate().filter(|_| is_crowded) {
+                    let (catalog, key) = (catalog.with_priority(priority), format!("{client}-{at}"));
+                    tokio::task::spawn_local(history::overwrite(catalog, history.clone(), key));
+                }
                 if client == 0 {
                     history::follow(catalog, history).await;
                 }
@@ -306,6 +314,16 @@ impl Drop for ReplayOnPanic {
 
 #[test]
 fn transactions_stay_strictly_serializable_under_faults() {
+    misbehave_with_each_seed(false);
+}
+
+#[test]
+fn so_they_do_while_the_leader_refuses_requests_and_drops_repeats() {
+    misbehave_with_each_seed(true);
+    assert!(METRICS.refusals.get() > 0 && METRICS.repeats.get() > 0);
+}
+
+fn misbehave_with_each_seed(is_crowded: bool) {
     let log =
         tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
     let _log = tracing::subscriber::set_default(
@@ -315,7 +333,7 @@ fn transactions_stay_strictly_serializable_under_faults() {
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let _replay = ReplayOnPanic(seed);
-        let mut world = World::new(seed);
+        let mut world = World::behind(None, seed, is_crowded);
         world.back_up();
         world.settle();
         for _ in 0..ROUNDS {
@@ -376,7 +394,7 @@ fn writes_resume_within_two_seconds_of_losing_the_leader() {
 fn clients_go_on_when_they_cannot_connect_to_the_leader() {
     for (seed, voters_too) in [(0, false), (1, false), (0, true), (1, true)] {
         let rules = Rules::default();
-        let mut world = World::behind(Some(&rules), seed);
+        let mut world = World::behind(Some(&rules), seed, false);
         world.settle();
         let leader = world.clients[0].leader().unwrap();
         let is_cut =

@@ -1,0 +1,79 @@
+//! How the leader answers a read.
+
+use std::sync::Arc;
+
+use openraft::ReadPolicy;
+use rpc::Call;
+
+use super::Voter;
+use super::metrics::METRICS;
+use super::service::take_turn;
+use crate::protocol::{Answer, Expired, NotLeader, Page, Query, Read};
+use crate::client::turns::Turns;
+
+/// A longer list is made on another thread, so that Raft's messages and heartbeats never wait for one.
+const SHORT_LIST_MAX: usize = 256;
+const LONG_LISTS_AT_ONCE: usize = 2;
+const LONG_LISTS_WAITING_MAX: usize = 256;
+
+pub struct Reads {
+    turns: Turns,
+    long_lists: Turns,
+}
+
+impl Reads {
+    pub fn new(turns: Turns) -> Self {
+        Self { turns, long_lists: Turns::new(LONG_LISTS_AT_ONCE, LONG_LISTS_WAITING_MAX) }
+    }
+}
+
+impl Voter {
+    /// Applied state is committed on any node, so a read at a given revision needs no confirming.
+    pub(super) async fn read(
+        self: Arc<Self>,
+        call: &Call,
+        Read { turn, at, query }: Read,
+    ) -> Answer<Result<Page, Expired>> {
+        let place = match take_turn(&self.reads.turns, call, turn, query.cost()).await {
+            Ok(place) => place,
+            Err(busy) => return Ok(Err(busy)),
+        };
+        METRICS.reads.inc();
+        if at.is_none() {
+            self.confirm_lead().await?;
+        }
+        if !self.is_long(&query) {
+            return self.page_at(at, &query).map(Ok);
+        }
+        drop(place);
+        match take_turn(&self.reads.long_lists, call, turn, 1).await {
+            Ok(_place) => {
+                rpc::joined(rpc::spawn_blocking(move || self.page_at(at, &query))).await.map(Ok)
+            }
+            Err(busy) => Ok(Err(busy)),
+        }
+    }
+
+    /// Returns once the records have every transaction that was acknowledged before this call. That
+    /// rests on a round of heartbeats, never on a lease and its clock.
+    async fn confirm_lead(&self) -> Result<(), NotLeader> {
+        self.leading()?;
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| NotLeader)
+    }
+
+    fn is_long(&self, query: &Query) -> bool {
+        let Query::Prefix { prefix, .. } = query else { return false };
+        self.machine.state.lock().records.under(prefix).nth(SHORT_LIST_MAX).is_some()
+    }
+
+    fn page_at(&self, at: Option<u64>, query: &Query) -> Result<Result<Page, Expired>, NotLeader> {
+        let mut state = self.machine.state.lock();
+        let revision = at.unwrap_or(state.records.revision());
+        if revision > state.records.revision() {
+            return Err(NotLeader);
+        }
+        let page = state.records.read(revision, query);
+        drop(state);
+        Ok(page.map(Page::unpack))
+    }
+}
