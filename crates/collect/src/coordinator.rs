@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use catalog::{CatalogError, Members, Restored, Role};
+use catalog::{CatalogError, Members, Priority, Restored, Role};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use rpc::metrics::register;
@@ -179,7 +179,7 @@ impl Coordinator {
                     && self.site.has_a_node_short_of_room().await);
             if is_due && self.awaits_operator().await == Ok(false) {
                 // `publish` has reported any failure.
-                let _ = self.run().await;
+                let _ = Priority::Background.run(self.run()).await;
             }
         }
     }

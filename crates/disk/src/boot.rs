@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use catalog::Priority::Background;
 use format::profile::{Counter, Profile, Recorder};
 use format::{BLOCK_BYTES, Root};
 use link::Guide;
@@ -225,12 +226,12 @@ impl Attached {
                 gap *= 2;
                 not_before = Instant::now() + gap;
                 self.take_sample().await;
-                if self.fold(Goal::Checkpoint).await.is_ok() {
+                if Background.run(self.fold(Goal::Checkpoint)).await.is_ok() {
                     stored = read;
                 }
             }
             if booted && read == stored && !std::mem::replace(&mut taught, true) {
-                teach_parent(self).await;
+                Background.run(teach_parent(self)).await;
             }
             if finished {
                 return;

@@ -193,7 +193,11 @@ pub(crate) async fn take_epoch(
     let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
     let used = stamps.chain(survey.best().map(|(_, revision)| revision));
     let above = used.fold(collect::stamp_ahead_of(records)?, u64::max);
-    let takeover = Takeover { lost: lost.clone(), above, peers: folder.spares()? };
+    let takeover = Takeover {
+        lost: lost.clone(),
+        above,
+        peers: survey.found().chain(folder.spares()?).collect(),
+    };
     Ok(catalog::take_epoch(endpoint, folder.path(), records, takeover).await?)
 }
 

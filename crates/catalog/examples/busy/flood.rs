@@ -71,6 +71,12 @@ pub async fn run(site: &'static Site, peak: f64) {
     let recovered = (0..CALM_SECONDS as usize).rfind(is_slow).map_or(0, |second| second + 1);
     let flooded = calls.iter().filter(|call| call.began < FLOOD_SECONDS);
     let drained = flooded.map(|call| call.ended - FLOOD_SECONDS).fold(0.0, f64::max);
-    println!("  95% of new calls take under 0.5 s after {recovered} s; backlog gone after {drained:.0} s");
-    println!("  elections: {}, a host shown down: {}", site.host(0).term() - term, down.is_finished());
+    println!(
+        "  95% of new calls take under 0.5 s after {recovered} s; backlog gone after {drained:.0} s"
+    );
+    println!(
+        "  elections: {}, a host shown down: {}",
+        site.host(0).term() - term,
+        down.is_finished()
+    );
 }

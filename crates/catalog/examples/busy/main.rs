@@ -35,7 +35,11 @@ fn voters_time() -> Duration {
 }
 
 /// Has each of the `callers` repeat `work` for a while. Returns how many were done a second.
-async fn repeat<F>(what: &str, callers: usize, work: impl Fn(usize) -> F + Copy + Send + 'static) -> f64
+async fn repeat<F>(
+    what: &str,
+    callers: usize,
+    work: impl Fn(usize) -> F + Copy + Send + 'static,
+) -> f64
 where
     F: Future<Output = bool> + Send,
 {
@@ -65,7 +69,10 @@ async fn watch(site: &'static Site) {
     sleep(Duration::from_secs(5)).await;
     let before = voters_time();
     sleep(Duration::from_secs(15)).await;
-    println!("{WATCHERS} idle watchers: {:.3} cores", (voters_time() - before).as_secs_f64() / 15.0);
+    println!(
+        "{WATCHERS} idle watchers: {:.3} cores",
+        (voters_time() - before).as_secs_f64() / 15.0
+    );
     watchers.iter().for_each(tokio::task::JoinHandle::abort);
 }
 

@@ -1,6 +1,7 @@
 //! Following changes through long polls that carry only what changed.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -60,6 +61,30 @@ impl Feed {
     }
 }
 
+/// See [`crate::Catalog::changes`].
+pub struct Changes<R>(Feed, PhantomData<fn() -> R>);
+
+impl<R: Record> Changes<R> {
+    pub(super) fn new(route: Arc<Route>, priority: Priority, prefix: &str) -> Self {
+        Self(Feed { route, priority, prefix: path::<R>(prefix), revision: None }, PhantomData)
+    }
+
+    /// Waits for news, however long the catalog is away. Returns whether these are all the records, as
+    /// they are at first, and the latest of each that changed, in key order. `None` is a deletion.
+    /// Records that cannot be read are left out. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> (bool, Vec<(String, Option<R>)>) {
+        let Batch { whole, changes } = self.0.next().await;
+        (whole, changes.into_iter().filter_map(readable).collect())
+    }
+}
+
+/// Passing an unreadable record on as `None` would look like a deletion, which readers act on.
+fn readable<R: Record>((path, value): (String, Option<Bytes>)) -> Option<(String, Option<R>)> {
+    let record = value.map(|value| decode(&path, &value)).transpose();
+    let record = record.inspect_err(|error| tracing::error!(%error, "passing over a change"));
+    Some((key_of::<R>(&path), record.ok()?))
+}
+
 pub async fn start<R>(route: Arc<Route>, priority: Priority, prefix: &str) -> Mirror<R>
 where
     R: Record + Clone + Send + Sync + 'static,
@@ -87,13 +112,11 @@ fn apply<R: Record>(records: &mut BTreeMap<String, R>, batch: Batch) {
             batch.changes.binary_search_by(|(other, _)| other.cmp(&path)).is_ok()
         });
     }
-    for (path, value) in batch.changes {
-        match value.map(|value| decode(&path, &value)) {
-            None => drop(records.remove(&key_of::<R>(&path))),
-            Some(Ok(record)) => drop(records.insert(key_of::<R>(&path), record)),
-            // Dropping it would look like a deletion, which readers act on.
-            Some(Err(error)) => tracing::error!(%error, "keeping the last readable value"),
-        }
+    for (key, record) in batch.changes.into_iter().filter_map(readable) {
+        match record {
+            Some(record) => records.insert(key, record),
+            None => records.remove(&key),
+        };
     }
 }
 

@@ -23,7 +23,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-pub use self::mirror::Mirror;
+pub use self::mirror::{Changes, Mirror};
 pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
@@ -166,6 +166,11 @@ impl Catalog {
         mirror::start(self.route.clone(), self.priority(), prefix).await
     }
 
+    /// What keeps a [`Self::mirror`] fresh, for a reader that acts on each change. Does no I/O yet.
+    pub fn changes<R: Record>(&self, prefix: &str) -> Changes<R> {
+        Changes::new(self.route.clone(), self.priority(), prefix)
+    }
+
     /// Waits until the record satisfies `done`, and returns it. Has no deadline, and rides out
     /// the catalog's absence. Looks at the present value first, and may skip short-lived ones.
     pub async fn wait<R: Record>(
@@ -212,7 +217,9 @@ impl Catalog {
     /// Every record at one instant, as the text of a [`crate::Dump`], a few megabytes at a time.
     pub fn backup_text(&self) -> impl Stream<Item = Result<Bytes, CatalogError>> + use<> {
         let mut text = dump::Text::default();
-        Txn::new(self.route.clone(), self.priority(), 0).pages(String::new()).map_ok(move |page| text.of(&page))
+        Txn::new(self.route.clone(), self.priority(), 0)
+            .pages(String::new())
+            .map_ok(move |page| text.of(&page))
     }
 
     /// Every record at one instant, all in memory.

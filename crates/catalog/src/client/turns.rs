@@ -76,7 +76,8 @@ impl Lines {
     /// The last to be let in may pass the limit, so that no cost is too high.
     fn next(&mut self) -> Option<Waiter> {
         let lines = self.by_priority.iter_mut().filter(|_| self.used < self.limit);
-        let line = lines.filter_map(|it| (it.waiting() > 0).then_some(it)).min_by_key(|it| it.due)?;
+        let line =
+            lines.filter_map(|it| (it.waiting() > 0).then_some(it)).min_by_key(|it| it.due)?;
         let waiter = line.next()?;
         (self.clock, self.used) = (line.due, self.used + waiter.cost);
         line.due += line.stride * waiter.cost as u64;

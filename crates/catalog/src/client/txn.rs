@@ -284,7 +284,8 @@ impl Txn {
 
     async fn read(&self, at: Option<u64>, query: Query) -> Result<Page, CatalogError> {
         let (route, turn, cost) = (self.0.route.clone(), self.turn(), query.cost());
-        let visit = async move { route.visit(turn, cost).await?.send(&Read { turn, at, query }).await };
+        let visit =
+            async move { route.visit(turn, cost).await?.send(&Read { turn, at, query }).await };
         apart(visit).await?.map_err(|Expired| {
             self.0.seen.lock().expired = true;
             CatalogError::Unavailable

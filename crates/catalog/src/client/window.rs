@@ -8,9 +8,9 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::route::{DEADLINE, LAST_TRY, PATIENCE, Route};
+use super::turns::{Place, Turns};
 use crate::CatalogError;
 use crate::protocol::{Answer, Busy, Turn};
-use super::turns::{Place, Turns};
 
 const WINDOW_MIN: usize = 2;
 const WINDOW_MAX: usize = 256;

@@ -12,8 +12,8 @@ use super::Voter;
 use super::metrics::METRICS;
 use super::service::take_turn;
 use super::types::Batch;
-use crate::protocol::{Answer, Ballot, Busy, Commit, NotLeader, Outcome, Submit};
 use crate::client::turns::Turns;
+use crate::protocol::{Answer, Ballot, Busy, Commit, NotLeader, Outcome, Submit};
 
 /// A leader that cannot commit for this long gives up on the answer.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,7 +35,11 @@ impl Commits {
 
 impl Voter {
     /// Must run to its end, as every handler does.
-    pub(super) async fn commit(&self, call: &Call, Submit { turn, commit }: Submit) -> Answer<Logged> {
+    pub(super) async fn commit(
+        &self,
+        call: &Call,
+        Submit { turn, commit }: Submit,
+    ) -> Answer<Logged> {
         let (ballot, Commits { turns, in_hand }) = (self.leading()?, &self.commits);
         let id = commit.origin.map(|origin| (origin.client, origin.number));
         if id.is_some_and(|id| !in_hand.lock().insert(id)) {

@@ -18,11 +18,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::checked::{Checked, FailedRead};
+use super::fates::Fates;
+use super::format1;
 use super::mark::Mark;
 use super::memo::Memo;
 use super::metrics::METRICS;
-use super::fates::Fates;
-use super::format1;
 use super::records::{Key, Stored};
 use super::recovery::Position;
 use super::types::{Entry, LogId, Membership, Vote, ballot_of, position_of};
@@ -178,7 +178,8 @@ fn read_log(
             Ok((meta_value(meta, "head")?.unwrap_or_default(), entries?))
         }
         1 => {
-            let entries: Result<Vec<_>, _> = entries.map(|it| it.map(|it| it.1.value().to_vec())).collect();
+            let entries: Result<Vec<_>, _> =
+                entries.map(|it| it.map(|it| it.1.value().to_vec())).collect();
             let head = meta.get("head").map_err(failed)?;
             Ok(format1::convert(head.as_ref().map(|head| head.value()), &entries?)?)
         }

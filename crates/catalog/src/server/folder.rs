@@ -11,8 +11,8 @@ use rpc::Peer;
 use tokio_util::sync::CancellationToken;
 
 use super::disk::{self, Contents, DiskError, Head, Image, Update};
-use super::file::{self, DatabaseFile, Reserve};
 use super::fates::Fates;
+use super::file::{self, DatabaseFile, Reserve};
 use super::records::Stored;
 use super::types::{LogId, Membership, Vote, id_of};
 use crate::{CatalogError, Dump, Epoch, Restored};
@@ -81,8 +81,7 @@ pub fn first_updates(first: Peer, records: &Dump, start: u64, fates: Fates) -> V
         std::collections::BTreeMap::from([(id, first)]),
     );
     let membership = Membership::new(Some(log_id), voters.expect("the voter is among the nodes"));
-    let rows =
-        records.rows().map(|(key, value)| (key.into(), Stored::new(start, value))).collect();
+    let rows = records.rows().map(|(key, value)| (key.into(), Stored::new(start, value))).collect();
     let image = Image { head: Head { applied: Some(log_id), membership, fates }, rows };
     vec![Update::Vote(vote), Update::Replace(image), Update::Purge(log_id)]
 }

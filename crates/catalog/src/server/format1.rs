@@ -84,15 +84,17 @@ mod tests {
     #[test]
     fn repeats_stay_dropped_wherever_the_checkpoint_is() {
         let log_id = |index| LogId::new(Vote::new(1, 1).leader_id, index);
-        let log = (11..).zip([(7, 10), (7, 10), (8, 4), (9, 10), (7, 10)]).map(|(at, (id, base))| {
-            let (keys, prefixes, writes) = (Vec::new(), Vec::new(), vec![("k".into(), None)]);
-            let payload = OldPayload::Normal { id, base, keys, prefixes, writes };
-            postcard::to_stdvec(&(log_id(at), payload)).unwrap()
-        });
+        let log =
+            (11..).zip([(7, 10), (7, 10), (8, 4), (9, 10), (7, 10)]).map(|(at, (id, base))| {
+                let (keys, prefixes, writes) = (Vec::new(), Vec::new(), vec![("k".into(), None)]);
+                let payload = OldPayload::Normal { id, base, keys, prefixes, writes };
+                postcard::to_stdvec(&(log_id(at), payload)).unwrap()
+            });
         let log = Vec::from_iter(log);
         for applied in 10..=15 {
             let firsts = [(7_u128, 11), (9, 14)].into_iter().filter(|(_, at)| *at <= applied);
-            let recent = Vec::from_iter(firsts.map(|(id, at)| (id.to_le_bytes(), at, Outcome::Applied)));
+            let recent =
+                Vec::from_iter(firsts.map(|(id, at)| (id.to_le_bytes(), at, Outcome::Applied)));
             let head = (Some(log_id(applied)), Membership::default(), recent, 5_u64);
             let (_, entries) = convert(Some(&postcard::to_stdvec(&head).unwrap()), &log).unwrap();
             let counts = entries.iter().map(|entry| crate::server::log::size(entry) > 0);

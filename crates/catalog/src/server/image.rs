@@ -77,7 +77,9 @@ mod tests {
 
     #[test]
     fn pieces_are_the_whole_encoding_and_may_be_cut_anywhere() {
-        let row = |n: u64| (format!("t/{n}").into(), Stored::new(n, Packed::new(vec![n as u8; 9000].into())));
+        let row = |n: u64| {
+            (format!("t/{n}").into(), Stored::new(n, Packed::new(vec![n as u8; 9000].into())))
+        };
         let image = Image { head: Head::default(), rows: (0..1000).map(row).collect() };
         let whole = postcard::to_stdvec(&image).unwrap();
         let pieces: Vec<_> = pieces(&image).map(Result::unwrap).collect();

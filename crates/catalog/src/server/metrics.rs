@@ -35,7 +35,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     Metrics {
         reads: counter("catalog_reads", "Read requests"),
         conflicts: counter("catalog_conflicts", "Transactions that had to run again"),
-        refusals: counter("catalog_refusals", "Requests that were sent back because the leader was busy"),
+        refusals: counter(
+            "catalog_refusals",
+            "Requests that were sent back because the leader was busy",
+        ),
         repeats: counter("catalog_repeats", "Repeated transactions that were not logged again"),
         heartbeats: counter("catalog_heartbeats", "Heartbeats from nodes"),
         poll_replies: counter("catalog_poll_replies", "Long polls answered after waiting"),

@@ -8,8 +8,8 @@ use rpc::Call;
 use super::Voter;
 use super::metrics::METRICS;
 use super::service::take_turn;
-use crate::protocol::{Answer, Expired, NotLeader, Page, Query, Read};
 use crate::client::turns::Turns;
+use crate::protocol::{Answer, Expired, NotLeader, Page, Query, Read};
 
 /// A longer list is made on another thread, so that Raft's messages and heartbeats never wait for one.
 const SHORT_LIST_MAX: usize = 256;

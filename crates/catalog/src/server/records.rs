@@ -222,8 +222,13 @@ fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Stored)>) ->
 /// Unpacking is most of a large read's work, so it is done without the records' lock.
 impl Page<Stored> {
     pub fn unpack(self) -> Page {
-        let plain = |(key, Stored { version, value, .. })| (key, Row { version, value: value.plain() });
-        Page { revision: self.revision, rows: self.rows.into_iter().map(plain).collect(), more: self.more }
+        let plain =
+            |(key, Stored { version, value, .. })| (key, Row { version, value: value.plain() });
+        Page {
+            revision: self.revision,
+            rows: self.rows.into_iter().map(plain).collect(),
+            more: self.more,
+        }
     }
 }
 

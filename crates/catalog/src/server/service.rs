@@ -12,11 +12,11 @@ use super::Voter;
 use super::metrics::METRICS;
 use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
+use crate::client::turns::{Place, Turns};
 use crate::protocol::{
     Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
     NotLeader, Presence, PresenceDelta, Relay, Sighting, Turn, Voters, Watch,
 };
-use crate::client::turns::{Place, Turns};
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
 const CROWD: usize = 32;
@@ -29,8 +29,12 @@ const RELAY_LANE: u8 = 33;
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
     router.handle_with(voter, |voter, _, request| async move { voter.caught_up(request).await });
-    router.handle_with(voter, |voter, call, request| async move { voter.read(&call, request).await });
-    router.handle_with(voter, |voter, call, request| async move { voter.commit(&call, request).await });
+    router
+        .handle_with(voter, |voter, call, request| async move { voter.read(&call, request).await });
+    router.handle_with(
+        voter,
+        |voter, call, request| async move { voter.commit(&call, request).await },
+    );
     router.handle_with(
         voter,
         |voter, call, request| async move { voter.watch(&call, request).await },
@@ -45,7 +49,8 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
 
 pub async fn take_turn(turns: &Turns, call: &Call, turn: Turn, cost: usize) -> Result<Place, Busy> {
     let place = turns.enter(turn, cost, Instant::now() + TURN_WAIT_MAX).await;
-    let place = place.and_then(|place| if call.closed.is_cancelled() { Err(Busy) } else { Ok(place) });
+    let place =
+        place.and_then(|place| if call.closed.is_cancelled() { Err(Busy) } else { Ok(place) });
     place.inspect_err(|Busy| _ = METRICS.refusals.inc())
 }
 

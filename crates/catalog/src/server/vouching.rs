@@ -162,11 +162,7 @@ impl Voter {
         Panel::new(client, vouchers.rosters().flat_map(Roster::peers).map(whereabouts))
     }
 
-    async fn write_vouchers(
-        &self,
-        replaces: Option<u64>,
-        vouchers: &Vouchers,
-    ) -> Option<()> {
+    async fn write_vouchers(&self, replaces: Option<u64>, vouchers: &Vouchers) -> Option<()> {
         let key = path::<Vouchers>(Vouchers::KEY);
         let commit = Commit {
             origin: None,

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use catalog::{Catalog, CatalogError, Record, Txn};
+use catalog::{Catalog, CatalogError, Priority, Record, Txn};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,7 @@ pub async fn append(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<
 
 /// Trims by chance, which needs no counter that survives a restart.
 pub async fn trim_sometimes(catalog: &Catalog) -> Result<(), CatalogError> {
+    let catalog = catalog.with_priority(Priority::Background);
     if rand::random_ratio(1, TRIM_ODDS) { catalog.transact(trim).await } else { Ok(()) }
 }
 

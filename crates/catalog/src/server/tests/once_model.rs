@@ -47,16 +47,23 @@ struct World {
 impl World {
     fn send(&mut self, at: usize, flaw: Option<Flaw>) {
         let (client, number) = SENT[at];
-        let is_open = |it: &usize| *it == at || (!self.all[*it].is_settled && self.all[*it].sent > 0);
+        let is_open =
+            |it: &usize| *it == at || (!self.all[*it].is_settled && self.all[*it].sent > 0);
         let open = (0..SENT.len()).filter(is_open).filter(|it| SENT[*it].0 == client);
-        let first_open = open.map(|it| SENT[it].1).min().filter(|_| flaw != Some(Flaw::SettlesEarly));
+        let first_open =
+            open.map(|it| SENT[it].1).min().filter(|_| flaw != Some(Flaw::SettlesEarly));
         let origin = Origin { client, number, first_open: first_open.unwrap_or(number) };
         self.all[at].origin.get_or_insert((origin, self.revision));
         self.all[at].sent += 1;
     }
 
     /// With no `verdict` for a first copy, it is answered from the older state or not at all.
-    fn arrive(&mut self, at: usize, verdict: Option<Outcome>, flaw: Option<Flaw>) -> Option<Outcome> {
+    fn arrive(
+        &mut self,
+        at: usize,
+        verdict: Option<Outcome>,
+        flaw: Option<Flaw>,
+    ) -> Option<Outcome> {
         let (origin, base) = self.all[at].origin?;
         let base = if flaw == Some(Flaw::RenewsBase) { self.revision } else { base };
         self.all[at].arrived += 1;
@@ -73,7 +80,8 @@ impl World {
         let is_alone = (0..SENT.len()).all(|it| SENT[it].0 == SENT[at].0 || self.all[it].sent == 0);
         self.was_refused_needlessly |= outcome == Outcome::Forgotten && is_alone;
         let it = &mut self.all[at];
-        let is_sure = outcome != Outcome::Forgotten || it.sent == 1 || flaw == Some(Flaw::TrustsForgotten);
+        let is_sure =
+            outcome != Outcome::Forgotten || it.sent == 1 || flaw == Some(Flaw::TrustsForgotten);
         (it.is_settled, it.told) = (true, is_sure.then_some(outcome == Outcome::Applied));
     }
 
@@ -91,7 +99,11 @@ impl World {
             }
             with(&|world| world.all[at].is_settled |= it.sent > 0);
             let verdicts = [Some(Outcome::Applied), Some(Outcome::Conflict), None];
-            for verdict in verdicts.into_iter().take(if at == 0 { 3 } else { 1 }).filter(|_| it.arrived < it.sent) {
+            for verdict in verdicts
+                .into_iter()
+                .take(if at == 0 { 3 } else { 1 })
+                .filter(|_| it.arrived < it.sent)
+            {
                 for is_heard in [false, !it.is_settled] {
                     with(&|world| {
                         let heard = world.arrive(at, verdict, flaw).filter(|_| is_heard);

@@ -12,7 +12,8 @@ fn empty() -> Records {
 
 /// From a client that never says that any is settled.
 fn write(number: u64, base: u64, key: &str, value: Option<&'static str>) -> Commit {
-    let (origin, writes) = (Origin { client: 0, number, first_open: 0 }, (key.into(), value.map(Bytes::from)));
+    let (origin, writes) =
+        (Origin { client: 0, number, first_open: 0 }, (key.into(), value.map(Bytes::from)));
     Commit { origin: Some(origin), base, writes: vec![writes], ..Commit::default() }
 }
 

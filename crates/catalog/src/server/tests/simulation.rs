@@ -190,7 +190,8 @@ impl World {
                 tokio::task::spawn_local(history::work(catalog.clone(), history.clone(), rng));
                 let crowd = [Priority::Guest, Priority::Ordinary, Priority::Background];
                 for (at, priority) in crowd.into_iter().enumerate().filter(|_| is_crowded) {
-                    let (catalog, key) = (catalog.with_priority(priority), format!("{client}-{at}"));
+                    let (catalog, key) =
+                        (catalog.with_priority(priority), format!("{client}-{at}"));
                     tokio::task::spawn_local(history::overwrite(catalog, history.clone(), key));
                 }
                 if client == 0 {
