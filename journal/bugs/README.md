@@ -370,6 +370,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain blamed the guests for a slow catalog](promise-drain-blames-guest-for-slow-catalog.md)
+- [A drain blamed idle guests for a slow host](promise-drain-blames-idle-guest-for-slow-host.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
 - [A drain guessed a BIOS guest's boot disk](promise-drain-guesses-boot-disk.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)

@@ -1,5 +1,7 @@
 //! Sending guests' memory to other hosts, for a job that has berths at both ends.
 
+mod pace;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -7,16 +9,16 @@ use format::Name;
 use host::{Berth, HostError, Route};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::pace::{Cause, Pace, Step};
 use crate::runner::Runner;
-use crate::transfer::rounds::{self, Next};
 use crate::{Error, Flocks, Result};
 
 pub const NO_ROOM: &str =
     "the hosts have too little memory that is not promised to other VMs; add a host, or stop some";
 /// The transactions and calls of a pause. Its trips over the link are in a round's time already.
 const HAND_OVER_TIME: Duration = Duration::from_millis(100);
-/// QEMU takes a few seconds to slow a guest.
-const SLOWING_TIME: Duration = Duration::from_secs(6);
+/// Nobody has asked for a bound, and a failure would cost the guests a second pause.
+pub const DRAIN_PAUSE_MAX: Duration = Duration::from_secs(6);
 
 /// Why guests are sent, which decides what the operator can do if they would pause for too long.
 #[derive(Clone, Copy)]
@@ -33,55 +35,52 @@ impl Purpose {
         }
     }
 
-    fn advice(self) -> &'static str {
+    fn advice(self, cause: Cause) -> String {
+        let when = match cause {
+            Cause::Writes => "when the guests write less",
+            Cause::Slowness => "when the hosts and the network are less busy",
+        };
         match self {
-            Self::Move => "allow a longer --max-pause, or move when the guests write less",
-            Self::Drain => {
-                "drain again when the guests write less, or `stop` the flock and `launch` it"
-            }
+            Self::Move => format!("allow a longer --max-pause, or move {when}"),
+            Self::Drain => format!("drain again {when}, or `stop` the flock and `launch` it"),
         }
+    }
+
+    fn refusal(self, pause: Duration, cause: Cause) -> Error {
+        let (seconds, bound, advice) = (pause.as_secs_f64(), self.bound(), self.advice(cause));
+        let why = match cause {
+            Cause::Writes => "even at half speed",
+            Cause::Slowness => "the hosts, the catalog or the network answer so slowly that",
+        };
+        Error::Conflict(format!(
+            "{why} the guests would pause for {seconds:.1} s, which is more than {bound} allows. \
+             They run on; {advice}"
+        ))
     }
 }
 
-/// Sends rounds until the next would fit in `max_pause`, and returns the bytes sent.
-pub async fn send(
-    flocks: &Flocks,
-    berths: &[Berth],
-    route: &Route,
-    max_pause: Duration,
-) -> Result<u64> {
-    let purpose = if route.site.is_some() { Purpose::Move } else { Purpose::Drain };
-    let (mut times, mut slowed) = (Vec::new(), None::<Instant>);
+/// Sends rounds until the next would fit in `aim`, and returns the bytes sent. A drain settles for
+/// up to [`DRAIN_PAUSE_MAX`] if its guests' writes are not what takes the time.
+pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duration) -> Result<u64> {
+    let (purpose, limit) = match route.site {
+        Some(_) => (Purpose::Move, aim),
+        None => (Purpose::Drain, DRAIN_PAUSE_MAX),
+    };
+    let mut pace = Pace::new(aim, limit);
     loop {
         let began = Instant::now();
-        let round = flocks.hosts.send_round(berths, route, slowed.is_some());
+        let round = flocks.hosts.send_round(berths, route, pace.is_slowed());
         let (sent, hand_over) = tokio::join!(round, rehearse(flocks, berths));
-        let advised = |error| match slowed {
-            Some(_) => lost(error).and(purpose.advice()),
-            None => lost(error),
+        let advised = |error| match pace.is_slowed() {
+            true => lost(error).and(&purpose.advice(Cause::Writes)),
+            false => lost(error),
         };
-        let (sent, bound) = (sent.map_err(advised)?, max_pause.saturating_sub(hand_over));
-        let (before, took) = (times.last().copied().unwrap_or(Duration::MAX), began.elapsed());
-        tracing::debug!(?took, ?hand_over, sent.bytes, "a round of memory");
-        times.push(took);
-        match rounds::next(&times, Some(bound)) {
-            // One more round is cheap, and would shorten the pause by much.
-            Next::Stop if took > max_pause / 3 && took < before / 2 => {}
-            Next::Stop => return Ok(sent.bytes),
-            // QEMU slows a guest only between passes, so it gets as many rounds again.
-            Next::GiveUp(_) if slowed.is_none() => {
-                (times, slowed) = (vec![took], Some(Instant::now()))
-            }
-            Next::GiveUp(pause) if slowed.is_some_and(|since| since.elapsed() > SLOWING_TIME) => {
-                return Err(Error::Conflict(format!(
-                    "even at half speed the guests would pause for {:.1} s, which is more than \
-                     {} allows. They run on; {}",
-                    (pause + hand_over).as_secs_f64(),
-                    purpose.bound(),
-                    purpose.advice()
-                )));
-            }
-            Next::Round | Next::GiveUp(_) => {}
+        let (sent, took) = (sent.map_err(advised)?, began.elapsed());
+        tracing::debug!(?took, ?hand_over, ?sent, "a round of memory");
+        match pace.after(took, hand_over, sent) {
+            Step::Round => {}
+            Step::Pause => return Ok(sent.bytes),
+            Step::GiveUp(pause, cause) => return Err(purpose.refusal(pause, cause)),
         }
     }
 }
@@ -134,7 +133,7 @@ fn unanswered(purpose: Purpose) -> Error {
     Error::Failed(format!(
         "the destination did not answer in time while the guests were paused, so they run on at \
          the source; check the network, {}",
-        purpose.advice()
+        purpose.advice(Cause::Slowness)
     ))
 }
 

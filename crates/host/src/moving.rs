@@ -16,6 +16,10 @@ use crate::{Berth, Hardware, HostError, Hosts};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sent {
     pub bytes: u64,
+    /// Those that were not zeros, counted each time that they were read.
+    pub pages: u64,
+    /// The latest round folded enough of a disk's writes for their amount to set its time.
+    pub has_folded_much: bool,
 }
 
 /// Where a move's memory goes.
@@ -193,5 +197,9 @@ impl Hosts {
 }
 
 fn total(each: BTreeMap<Name, Sent>) -> Sent {
-    Sent { bytes: each.values().map(|sent| sent.bytes).sum() }
+    Sent {
+        bytes: each.values().map(|sent| sent.bytes).sum(),
+        pages: each.values().map(|sent| sent.pages).sum(),
+        has_folded_much: each.values().any(|sent| sent.has_folded_much),
+    }
 }

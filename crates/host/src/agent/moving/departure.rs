@@ -297,6 +297,7 @@ impl Pump {
     }
 
     async fn add(&mut self, record: Record) -> Result<()> {
+        self.sent.pages += u64::from(matches!(record, Record::Page(..)));
         self.packer.add(record);
         if self.packer.is_full() {
             self.dispatch(None);

@@ -143,8 +143,9 @@ async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<
     let (is_slowed, carrier) = (round.is_slowed, Carrier::new(&agent.host, &held, round));
     // What is folded now need not be while the guest is paused. A failure only costs that time.
     let disks = vm.disks().unwrap_or_default();
-    let due =
-        disks.iter().filter(|(_, disk)| folds_all || disk.unfolded_bytes() >= DRAIN_FOLD_BYTES_MIN);
+    let has_much = |disk: &disk::LiveDisk| disk.unfolded_bytes() >= DRAIN_FOLD_BYTES_MIN;
+    let has_folded_much = disks.iter().any(|(_, disk)| has_much(disk));
+    let due = disks.iter().filter(|(_, disk)| folds_all || has_much(disk));
     let folding = join_all(Vec::from_iter(due.map(|(_, disk)| disk.checkpoint())));
     let sending =
         async { departure.round(carrier, is_slowed).await.map_err(|cause| held.fault(cause)) };
@@ -153,7 +154,7 @@ async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<
             biased;
             // The pause would find it too, but only after stopping the flock's other guests.
             Ok(Some(cause)) = guest.hindrance() => Err(held.fault(cause)),
-            (sent, _) = join(sending, folding) => sent,
+            (sent, _) = join(sending, folding) => sent.map(|sent| Sent { has_folded_much, ..sent }),
         }
     };
     held.unless_void(round).await
