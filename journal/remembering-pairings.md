@@ -19,7 +19,6 @@ Only the last was built.
 | **Keep the names in the roster** | Chosen. Every restore already finds the newest roster, and its versions order a pairing against an unpairing |
 
 A pairing is a change of roster with the same members, and `site pair` waits for the leader to end it, which it looks to every 250 ms in a small site.
-`site unpair --force` takes the name out without waiting, since a restore that misses this only asks once more.
 The nodes' own lists stay, for pairings that earlier releases made.
 
 ## A lost site may have passed the flock on
@@ -36,9 +35,20 @@ East then took the flock back beside north, and both confirmed writes. Nothing t
 The same goes for `site pair --replace`, and for a source that would take back a severed hand-over from a lost destination. Neither has a case of its own.
 The lost site itself, known by its certificate, lifts the refusal if it is paired again. A rebuilt one does not.
 
-## What is left
+## A name is not a site
 
-These come from reading the code, and were not run. Each needs a flock at a site that the restored one is not paired with.
+The first record of lost sites was in the catalog alone, keyed by name, and no site told another of it. Three cases then made two writers:
+a restore forgot that a site was given up and believed the rebuilt one; a restored partner left out a site that it had given up; and a plain `promote` did not look at the record at all.
 
-- The record of a lost site is in the catalog, so a restore forgets one that was given up after its backup. If the backup lacks that pairing, or the restore withdraws it, a site rebuilt under the name passes for the old one.
-- A restored partner does not tell the asking site which sites it has given up itself.
+| Option | Result |
+|---|---|
+| Put each giving-up in the roster, and have `site unpair --force` wait for that | Not built. It misses a site that was unpaired in peace and rebuilt later, or that only a third site saw rebuilt |
+| Name homes by authority in every term | Not built. Stored terms have none, and a site that forgot the flock has no term to show |
+| **Keep every pairing for good, by authority, in the roster** | Chosen. Only a pairing has to be durable. A restore that forgets a giving-up just waits for that site again, and pairing another authority under the name gives it up |
+
+Each reply to a census carries that list, and the asking site works out which of them it cannot ask. A restore marks those that were paired in the time that it forgot, so a site that was lost before the backup costs nothing.
+`LostSite` and `ReplacedSite` went. The model has no unpairing, so the cases are the test.
+
+It errs towards `--force`: once a restored site has lost a partner of its forgotten time, no plain `promote` that must ask it goes through, even for a flock that is newer than the loss.
+
+What is left needs two sites lost: if every site that was ever paired with a lost home is lost too, nobody knows that the one rebuilt under its name is another.

@@ -45,6 +45,13 @@ def spread(sites, *names: str) -> None:
         jobs_end(sites, source)
 
 
+def pass_on(sites, *names: str) -> None:
+    """Moves the flock `shop` from each site to the next."""
+    for source, target in pairwise(names):
+        sites.run("job", "wait", sites.run("move", f"{source}:shop", target)["job"])
+        jobs_end(sites, target)
+
+
 def promotion(sites, site: str) -> dict:
     return next(job for job in sites.run("job", "ls", site)["jobs"] if job["kind"] == "promote")
 

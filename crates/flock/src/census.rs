@@ -106,6 +106,16 @@ pub enum Recovery {
     PartnersUnknown,
 }
 
+/// The last time, of those that restores have made a site forget, in which another was paired with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Gap {
+    None,
+    Earlier,
+    /// Since the site was last sure of the flocks that its latest restore put in doubt.
+    Latest,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reply {
     pub epoch: Epoch,
@@ -120,6 +130,11 @@ pub struct Reply {
     pub is_untraced: bool,
     /// Those that it is or was paired with, unless they are gone for good.
     pub partners: BTreeSet<Name>,
+    /// By its operator's word.
+    pub gone: BTreeSet<Name>,
+    /// Those that it was ever paired with and that can no longer be asked. A site that answers to such
+    /// a name is another.
+    pub lost: BTreeSet<(Name, Gap)>,
 }
 
 impl Reply {
@@ -133,7 +148,8 @@ impl Reply {
         let mut homes = trace.rivals.clone();
         homes.extend(term.iter().map(|term| (term.home.clone(), term.promotions)));
         let (recovery, is_blank) = (Recovery::Done, term.is_none() || trace.was_blank);
-        Self { epoch, recovery, role, term, homes, is_blank, is_untraced: false, partners }
+        let (gone, lost) = Default::default();
+Self { epoch, recovery, role, term, homes, is_blank, is_untraced: false, partners, gone, lost }
     }
 }
 
@@ -171,7 +187,7 @@ pub enum Obstacle {
     Has(Name, Role),
     /// The last home that anyone knows of is gone for good, and may have passed the flock on.
     HomeLost(Name),
-    /// One of the [`Census::lost`] may have had the flock since the backup, and passed it on.
+    /// One of the [`Reply::lost`] may have had the flock, and passed it on.
     PartnerLost(Name),
     /// Another census is needed, and may well do.
     Changed,
@@ -186,10 +202,6 @@ pub struct Census {
     /// The other sites' epochs when this one was last sure to be the home. A site that is still in
     /// that one, or in its first, has forgotten nothing that matters.
     pub epochs: BTreeMap<Name, Epoch>,
-    /// By the operator's word.
-    pub gone: BTreeSet<Name>,
-    /// Given up since this site's backup. A site that now answers to such a name may be another.
-    pub lost: BTreeSet<Name>,
 }
 
 impl Census {
@@ -226,12 +238,11 @@ impl Census {
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
         self.require_recovered(Recovery::PartnersUnknown, |site, it| self.is_restored(site, it))?;
         self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
-        if *claim == Claim::Restored {
-            if let Some(site) = self.must_answer().find(|site| self.lost.contains(*site)) {
-                return Err(Obstacle::PartnerLost(site.clone()));
-            }
-        } else if !self.replies.contains_key(&latest.home) {
+        if *claim != Claim::Restored && !self.speaks_for(&latest.home) {
             return Err(Obstacle::HomeLost(latest.home.clone()));
+        }
+        if let Some(site) = self.lost_holder(claim) {
+            return Err(Obstacle::PartnerLost(site.clone()));
         }
         Ok(Verdict::Take(latest.clone()))
     }
@@ -264,22 +275,45 @@ impl Census {
     fn was_refused(&self, term: &Term) -> bool {
         self.replies.get(&term.home).is_some_and(|reply| {
             let is_behind = reply.term.as_ref().is_some_and(|known| known < term);
-            is_behind && !self.is_restored(&term.home, reply)
+            is_behind && !self.is_restored(&term.home, reply) && self.speaks_for(&term.home)
         })
+    }
+
+    /// Whether a site of this name has replied, and no other is known to have had the name.
+    fn speaks_for(&self, site: &Name) -> bool {
+        let mut lost = self.replies.values().flat_map(|reply| &reply.lost);
+        self.replies.contains_key(site) && lost.all(|(name, _)| name != site)
+    }
+
+    /// A lost site that may have had the flock, though no term says so.
+    fn lost_holder(&self, claim: &Claim) -> Option<&Name> {
+        self.replies.iter().find_map(|(site, reply)| {
+            let matters = |(lost, gap): &&(Name, Gap)| match claim {
+                Claim::Restored if *site == self.me => *gap == Gap::Latest,
+                // It may have been lost between a claim of its own and the news of that.
+                Claim::Operator if reply.homes.contains_key(lost) => true,
+                _ if self.is_restored(site, reply) && *gap != Gap::None => true,
+                _ => self.kept_no_trace(site, reply),
+            };
+            reply.lost.iter().find(matters).map(|(lost, _)| lost)
+        })
+    }
+
+    fn kept_no_trace(&self, site: &Name, reply: &Reply) -> bool {
+        let mut homes = self.replies.values().flat_map(|reply| &reply.homes);
+        self.replies.values().any(|reply| reply.is_untraced)
+            || (reply.is_blank && homes.any(|home| home == (site, &0)))
     }
 
     /// The flock can only be at a site that some reply names as a home, or that is paired with one
     /// which may have forgotten passing it on.
     fn must_answer(&self) -> impl Iterator<Item = &Name> {
-        let homes = || self.replies.values().flat_map(|reply| &reply.homes);
-        let is_untraced = self.replies.values().any(|reply| reply.is_untraced);
-        let may_have_forgotten = move |&(site, reply): &(&Name, &Reply)| {
-            is_untraced
-                || self.is_restored(site, reply)
-                || (reply.is_blank && homes().any(|home| home == (site, &0)))
+        let may_have_forgotten = |&(site, reply): &(&Name, &Reply)| {
+            self.is_restored(site, reply) || self.kept_no_trace(site, reply)
         };
         let further = self.others().filter(may_have_forgotten).flat_map(|(_, it)| &it.partners);
-        self.own().partners.iter().chain(homes().map(|it| it.0)).chain(further)
+        let homes = self.replies.values().flat_map(|it| it.homes.keys().filter(|home| !it.gone.contains(*home)));
+        self.own().partners.iter().chain(homes).chain(further)
     }
 
     fn require_all_heard(&self) -> Result<(), Obstacle> {
@@ -288,7 +322,7 @@ impl Census {
 
     fn require_heard<'a>(&self, sites: impl IntoIterator<Item = &'a Name>) -> Result<(), Obstacle> {
         let is_owed =
-            |site: &&Name| !self.replies.contains_key(*site) && !self.gone.contains(*site);
+            |site: &&Name| !self.replies.contains_key(*site) && !self.own().gone.contains(*site);
         sites.into_iter().find(is_owed).map_or(Ok(()), |site| Err(Obstacle::Unheard(site.clone())))
     }
 

@@ -12,11 +12,12 @@ use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
-use crate::census::{Census, Claim, Obstacle, Recovery, Reply, Role, Trace, Verdict};
+use crate::acquaintance::{self, Acquaintance};
+use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
 use crate::handover::Term;
 use crate::partner::{self, Epochs};
 use crate::records::{Flock, Key, Remnant};
-use crate::unpair::{GoneSite, LostSite, ReplacedSite};
+use crate::unpair::GoneSite;
 use crate::{Error, Flocks, ForgottenSite, Result, recover, retraction};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -48,7 +49,10 @@ struct Question {
     is_second: bool,
 }
 
-rpc::method!(Question, "flock.census.v1" -> Result<Option<Reply>>);
+rpc::method!(Question, "flock.census.v1" -> Result<Option<Answer>>);
+
+/// The asking site works out [`Reply::lost`] from the list, since that depends on whom it can ask.
+type Answer = (Reply, Vec<Acquaintance>);
 
 pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trace)) -> Result<()> {
     let before: Trace = tx.get(lineage).await?.unwrap_or_default();
@@ -65,33 +69,44 @@ pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trac
 struct View {
     reply: Reply,
     trace: Trace,
-    paired: BTreeSet<Name>,
-    gone: BTreeSet<Name>,
-    lost: BTreeMap<Name, LostSite>,
+    /// The sites that are paired now.
+    paired: BTreeMap<Name, Acquaintance>,
+    known: Vec<Acquaintance>,
 }
 
 impl View {
     async fn read(tx: &Txn, key: &Key, lineage: &str) -> Result<Self> {
-        let (flock, epoch, paired, forgotten, gone) = tokio::try_join!(
+        let (flock, epoch, forgotten, gone) = tokio::try_join!(
             Flock::find_of(tx, key, lineage),
             partner::own_epoch(tx),
-            sites::<PairedSite>(tx),
             sites::<ForgottenSite>(tx),
             sites::<GoneSite>(tx),
         )?;
-        let (remnant, trace, succession, lost) = tokio::try_join!(
+        let (remnant, trace, succession, pairs, known) = tokio::try_join!(
             tx.get::<Remnant>(lineage),
             tx.get::<Trace>(lineage),
             tx.get::<Succession>(lineage),
-            tx.list::<LostSite>(""),
+            tx.list::<PairedSite>(""),
+            acquaintance::all(tx),
         )?;
         let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
         let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));
-        let mut reply = Reply::new(epoch, role, term, &trace, &(&paired | &forgotten) - &gone);
-        reply.homes.retain(|site, _| !gone.contains(site));
+        let paired = known.iter().filter(|it| pairs.iter().any(|(_, pair)| it.is(pair)));
+        let paired = BTreeMap::from_iter(paired.map(|it| (it.site.clone(), it.clone())));
+        let partners = paired.keys().chain(&forgotten).filter(|site| !gone.contains(*site));
+        let mut reply = Reply::new(epoch, role, term, &trace, partners.cloned().collect());
+        reply.gone = gone;
         reply.is_untraced = succession.is_some_and(|it| !it.unsettled.is_empty());
-        let lost = lost.into_iter().map(|(site, it)| Ok((Name::new(site)?, it)));
-        Ok(Self { reply, trace, paired, gone, lost: lost.collect::<Result<_>>()? })
+        Ok(Self { reply, trace, paired, known })
+    }
+
+    /// Those of some site's acquaintances that this one cannot ask, and will not wait for.
+    fn lost_among(&self, known: &[Acquaintance]) -> BTreeSet<(Name, Gap)> {
+        let is_lost = |it: &&Acquaintance| match self.paired.get(&it.site) {
+            Some(paired) => paired.key() != it.key(),
+            None => it.is_given_up || self.reply.gone.contains(&it.site),
+        };
+        known.iter().filter(is_lost).map(|it| (it.site.clone(), it.gap)).collect()
     }
 }
 
@@ -125,7 +140,7 @@ pub fn settle(tx: &Txn, lineage: &str) {
 /// Refuses a restored flock that this site will not take back by itself, with the way forward.
 pub async fn require_confirmable(tx: &Txn, flock: &Flock) -> Result<()> {
     if role(flock) == Role::Restored
-        && let Some((site, _)) = tx.list::<LostSite>("").await?.iter().find(|it| it.1.was_partner)
+        && let Some(Acquaintance { site, .. }) = acquaintance::all(tx).await?.iter().find(|it| it.is_given_up && it.gap == Gap::Latest)
     {
         return Err(Error::Conflict(partner_lost(&flock.standing.term.home, site, &flock.key)));
     }
@@ -134,9 +149,8 @@ pub async fn require_confirmable(tx: &Txn, flock: &Flock) -> Result<()> {
 
 fn partner_lost(me: &Name, site: &str, key: &Key) -> String {
     format!(
-        "this site was restored from a backup, and site {site}, which was given up, may have had {key} \
-         since and passed it on; `site pair` any site that may have it, or make sure that it runs \
-         nowhere and `promote {me}:{key} --force`"
+        "site {site}, which was given up, may have had {key} and passed it on; `site pair` any site \
+         that may have it, or make sure that it runs nowhere and `promote {me}:{key} --force`"
     )
 }
 
@@ -157,16 +171,7 @@ impl Inquiry<'_> {
             Claim::Given { .. } | Claim::Operator => BTreeMap::new(),
         };
         let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
-        let finding =
-            Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await?;
-        let home = &finding.verdict.term().home;
-        if *claim != Claim::Restored
-            && !makes_no_home(&finding.verdict)
-            && self.flocks.catalog().get::<ReplacedSite>(home).await?.is_some()
-        {
-            return Err(self.explain(Obstacle::HomeLost(home.clone()), BTreeMap::new()).await);
-        }
-        Ok(finding)
+        Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await
     }
 
     pub async fn require_fenced(&self, promoted: &Term) -> Result<Finding<()>> {
@@ -188,23 +193,19 @@ impl Inquiry<'_> {
             reply.recovery = recover::recovery(flocks.catalog(), reply.epoch).await?;
             // A site that has forgotten nothing knows whether a former partner had the flock.
             if reply.epoch == Epoch::default() {
-                reply.partners.clone_from(&own.paired);
+                reply.partners = own.paired.keys().cloned().collect();
             }
-            let were_partners = own.lost.iter().filter(|(_, it)| it.was_partner);
-            let given_up = were_partners.map(|it| it.0).filter(|site| own.gone.contains(*site));
-            reply.partners.extend(given_up.cloned());
-            let lost = own.lost.keys().cloned().collect();
-            let (me, epochs, gone) = (flocks.name.clone(), epochs.clone(), own.gone.clone());
-            let mut first =
-                Census { replies: [(me.clone(), reply)].into(), me, epochs, gone, lost };
+            reply.lost = own.lost_among(&own.known);
+            let (me, epochs) = (flocks.name.clone(), epochs.clone());
+            let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs };
             let mut second = first.clone();
-            let silent = self.ask_all(&mut first, &own.paired, false).await;
+            let silent = self.ask_all(&mut first, &own, false).await;
             let verdict = match judge(&first) {
                 Ok(verdict) => verdict,
                 Err(obstacle) => return Err(self.explain(obstacle, silent).await),
             };
             if !needs_one_round(&verdict) {
-                self.ask_all(&mut second, &own.paired, true).await;
+                self.ask_all(&mut second, &own, true).await;
             }
             if needs_one_round(&verdict) || second == first {
                 return Ok(Finding { verdict, own });
@@ -217,22 +218,22 @@ impl Inquiry<'_> {
     async fn ask_all(
         &self,
         census: &mut Census,
-        sites: &BTreeSet<Name>,
+        own: &View,
         is_second: bool,
     ) -> BTreeMap<Name, Error> {
         let replies =
-            join_all(Vec::from_iter(sites.iter().map(|it| self.ask(it, is_second)))).await;
+            join_all(Vec::from_iter(own.paired.keys().map(|it| self.ask(it, is_second)))).await;
         let mut silent = BTreeMap::new();
-        for (site, reply) in sites.iter().cloned().zip(replies) {
+        for (site, reply) in own.paired.keys().cloned().zip(replies) {
             match reply {
-                Ok(reply) => census.hear(site, reply),
+                Ok((reply, known)) => census.hear(site, Reply { lost: own.lost_among(&known), ..reply }),
                 Err(error) => drop(silent.insert(site, error)),
             }
         }
         silent
     }
 
-    async fn ask(&self, site: &Name, is_second: bool) -> Result<Reply> {
+    async fn ask(&self, site: &Name, is_second: bool) -> Result<Answer> {
         let Self { flocks, key, lineage } = *self;
         let question =
             |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), is_second };
@@ -291,7 +292,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, answer);
 }
 
-async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option<Reply>> {
+async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option<Answer>> {
     let (from, Question { epochs, flock, lineage, is_second }) =
         (&flocks.caller(&call).await?, &question);
     // First, so that the reply names every partner that the nodes have reported.
@@ -302,10 +303,10 @@ async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option
         if is_admitted && *is_second {
             update_trace(&tx, lineage, |trace| trace.note_claim(from)).await?;
         }
-        Ok(is_admitted.then_some(Reply { recovery, ..view.reply }))
+        Ok(is_admitted.then_some((Reply { recovery, ..view.reply }, view.known)))
     };
     let reply = flocks.transact(read).await?;
-    if let Some(Reply { term: Some(term), .. }) = &reply
+    if let Some((Reply { term: Some(term), .. }, _)) = &reply
         && retraction::finalise(&flocks, lineage, term).await?.is_some()
     {
         return Err(changed(flock));
@@ -352,8 +353,6 @@ mod tests {
                 me: name("west"),
                 replies,
                 epochs: [].into(),
-                gone: [].into(),
-                lost: [].into(),
             };
             census.require_fenced(&promoted)
         };

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn, partners};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
@@ -21,8 +21,7 @@ use crate::partner::Partner;
 use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
 use crate::take_back::{self, HandedOver};
-use crate::unpair::LostSite;
-use crate::{GoneSite, Result, sparing, vms};
+use crate::{GoneSite, Result, acquaintance, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,7 +31,7 @@ impl Record for ForgottenSite {
     const TABLE: &str = "forgotten_site";
 }
 
-/// Present from a restore until the first report has taken in the [`partners`] that the restore found.
+/// Present from a restore until the [`catalog::partners`] that it found have been taken in.
 #[derive(Serialize, Deserialize)]
 struct PartnersUnread {}
 
@@ -48,7 +47,7 @@ impl PartnersUnread {
             return Ok(BTreeSet::new());
         }
         tx.delete::<Self>(Self::KEY);
-        partners::list(tx).await
+        acquaintance::recall(tx).await
     }
 }
 
@@ -160,32 +159,39 @@ impl ForgottenSite {
         seen: &[Name],
     ) -> Result<(), CatalogError> {
         let report = |tx: Txn| async move {
-            let mut is_news = false;
-            let mut sites = PartnersUnread::take(&tx).await?;
-            // Any of these that the backup calls gone has been paired since.
-            sites.iter().for_each(|site| tx.delete::<GoneSite>(site));
-            sites.extend(seen.iter().cloned());
-            for site in &sites {
-                if let (None, None, None) = tokio::try_join!(
-                    tx.get::<PairedSite>(site),
-                    tx.get::<Self>(site),
-                    tx.get::<GoneSite>(site)
-                )? {
-                    tx.put(site, &Self {});
-                    let (job, hold) = sparing::begin(home, site);
-                    tx.put(&job.cut_hold(), &hold);
-                    tx.put(&job.id, &job);
-                    tx.put(&job.id, &unassigned());
-                    is_news = true;
-                }
-            }
-            if is_news {
-                doubt_again(&tx).await?;
-            }
+            Self::take_in(&tx, home, seen).await?;
             tx.put(me, &Witness { heard: true });
             Ok(())
         };
         catalog.transact(report).await
+    }
+
+    /// Records the sites that the backup lacks, of the roster's and those `seen`. Call it before any
+    /// change to a pairing, which the roster's would otherwise undo.
+    pub(crate) async fn take_in(tx: &Txn, home: &Name, seen: &[Name]) -> Result<(), CatalogError> {
+        let mut is_news = false;
+        let mut sites = PartnersUnread::take(tx).await?;
+        // Any of these that the backup calls gone has been paired since.
+        sites.iter().for_each(|site| tx.delete::<GoneSite>(site));
+        sites.extend(seen.iter().cloned());
+        for site in &sites {
+            if let (None, None, None) = tokio::try_join!(
+                tx.get::<PairedSite>(site),
+                tx.get::<Self>(site),
+                tx.get::<GoneSite>(site)
+            )? {
+                tx.put(site, &Self {});
+                let (job, hold) = sparing::begin(home, site);
+                tx.put(&job.cut_hold(), &hold);
+                tx.put(&job.id, &job);
+                tx.put(&job.id, &unassigned());
+                is_news = true;
+            }
+        }
+        if is_news {
+            doubt_again(tx).await?;
+        }
+        Ok(())
     }
 }
 
@@ -306,8 +312,8 @@ pub fn after_restore(
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
+    acquaintance::after_restore(dump, !is_waiting)?;
     if !is_waiting {
-        dump.list::<LostSite>()?.iter().for_each(|(site, _)| dump.delete::<LostSite>(site));
         let partners = dump.list::<Partner>()?.into_iter();
         let epochs = partners.filter_map(|(site, it)| Some((Name::new(site).ok()?, it.epoch)));
         dump.put(LastKnown::KEY, &LastKnown { epochs: epochs.collect() });

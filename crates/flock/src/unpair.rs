@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use catalog::{Record, Txn, partners};
+use catalog::{Record, Txn};
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
@@ -19,7 +19,7 @@ use crate::handover::Departure;
 use crate::partner::Partner;
 use crate::records::{Flock, Job, Key, Outcome, Plan, Progress, Schedule, Severed, Step, Task};
 use crate::transfer::{dependents, sever};
-use crate::{Error, Flocks, ForgottenSite, Result, Right, Until};
+use crate::{Error, Flocks, ForgottenSite, Result, Right, Until, acquaintance};
 
 /// How long a command waits for jobs to end, or for nodes to store a pairing.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -60,44 +60,6 @@ impl Record for GoneSite {
     const TABLE: &str = "gone_site";
 }
 
-/// A site of this name was given up, and the one that is paired now may know nothing of its flocks.
-#[derive(Serialize, Deserialize)]
-pub struct ReplacedSite {}
-
-impl Record for ReplacedSite {
-    const TABLE: &str = "replaced_site";
-}
-
-/// A site that was given up, and so can no longer say what became of this one's flocks. Keyed by its
-/// name. A restore drops those that were given up while its backup was sure of every flock.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub struct LostSite {
-    /// Otherwise it matters only where another site names it.
-    pub was_partner: bool,
-    /// By which it is known, if it returns after all.
-    ca_pem: Option<String>,
-}
-
-impl Record for LostSite {
-    const TABLE: &str = "lost_site";
-}
-
-impl LostSite {
-    /// Call it before the pairing's records change.
-    async fn note(tx: &Txn, site: &Name) -> Result<()> {
-        let (paired, forgotten, earlier) = tokio::try_join!(
-            tx.get::<PairedSite>(site),
-            tx.get::<ForgottenSite>(site),
-            tx.get::<Self>(site)
-        )?;
-        let was_partner = paired.is_some() || forgotten.is_some();
-        // The second site of a name cannot answer for the first.
-        let ca_pem = paired.filter(|_| earlier.is_none()).map(|it| it.ca_pem);
-        tx.put(site, &Self { was_partner, ca_pem });
-        Ok(())
-    }
-}
-
 /// Asks a site to end its pairing with the caller, or only whether a flock is in the way.
 #[derive(Serialize, Deserialize)]
 struct Unpair {
@@ -132,12 +94,9 @@ impl Flocks {
             false => Box::pin(self.unpair_there(other, deadline)).await?,
         };
         let end = |tx: Txn| async move {
+            ForgottenSite::take_in(&tx, &self.name, &[]).await?;
             if force {
-                if tx.get::<GoneSite>(other).await?.is_none() {
-                    LostSite::note(&tx, other).await?;
-                }
                 tx.put(other, &GoneSite {});
-                partners::forget(&tx, other).await?;
             }
             end(&tx, &self.name, other).await
         };
@@ -211,21 +170,14 @@ impl Flocks {
                         "a different site named {name} is paired already; add --replace if it was rebuilt"
                     )));
                 }
-            if !partners::keep(&tx, name).await? {
+            ForgottenSite::take_in(&tx, &self.name, &[]).await?;
+            if !acquaintance::pair(&tx, site).await? {
                 return Ok(false);
             }
             if let Some(old) = replaced {
-                LostSite::note(&tx, name).await?;
                 trust_in(old).record_withdrawal(&tx).await?;
                 tx.delete::<Partner>(name);
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
-            } else if let Some(lost) = tx.get::<LostSite>(name).await?
-                && lost.ca_pem.as_ref() == Some(&site.ca_pem)
-            {
-                tx.delete::<LostSite>(name);
-            }
-            if replaced.is_some() || tx.get::<GoneSite>(name).await?.is_some() {
-                tx.put(name, &ReplacedSite {});
             }
             trust_in(site).record_giving(&tx).await?;
             tx.delete::<GoneSite>(name);
@@ -320,6 +272,8 @@ async fn end(tx: &Txn, me: &Name, other: &Name) -> Result<Unpaired> {
     }
     sever::with_site(tx, other, Severed::Unpaired).await?;
     unpaired.unprotected = end_schedules(tx, other).await?;
+    let is_gone = tx.get::<GoneSite>(other).await?.is_some();
+    acquaintance::unpair(tx, other, is_gone).await?;
     if let Some(site) = tx.get::<PairedSite>(other).await? {
         trust_in(&site).record_withdrawal(tx).await?;
         tx.delete::<PairedSite>(other);
@@ -327,9 +281,9 @@ async fn end(tx: &Txn, me: &Name, other: &Name) -> Result<Unpaired> {
         unpaired.was_paired = true;
     }
     // A site that goes on may be the home of a flock that a backup has here.
-    match tx.get::<GoneSite>(other).await? {
-        Some(_) => tx.delete::<ForgottenSite>(other),
-        None => tx.put(other, &ForgottenSite {}),
+    match is_gone {
+        true => tx.delete::<ForgottenSite>(other),
+        false => tx.put(other, &ForgottenSite {}),
     }
     Ok(unpaired)
 }

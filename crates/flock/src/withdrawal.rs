@@ -10,6 +10,7 @@ use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
 use crate::Network;
+use crate::acquaintance::Acquaintance;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -49,7 +50,7 @@ impl Right {
         match self {
             Self::Grant { network, project } => format!("grant/{network}/{project}"),
             Self::Pairing { site, ca_pem } => {
-                format!("pairing/{site}/{}", Fingerprint::of_data(ca_pem.as_bytes()))
+                format!("{}{site}/{}", Withdrawal::PAIRINGS, Fingerprint::of_data(ca_pem.as_bytes()))
             }
         }
     }
@@ -71,6 +72,16 @@ impl Right {
 }
 
 impl Withdrawal {
+    /// How the keys of pairings begin.
+    pub(crate) const PAIRINGS: &str = "pairing/";
+
+    pub(crate) fn acquaintance(&self) -> Option<Acquaintance> {
+        match &self.right {
+            Right::Pairing { site, ca_pem } => Some(Acquaintance::new(site, ca_pem)),
+            Right::Grant { .. } => None,
+        }
+    }
+
     pub fn is_later_than(&self, known: Option<&Self>) -> bool {
         known.is_none_or(|known| known.number < self.number)
     }
@@ -85,6 +96,11 @@ impl Withdrawal {
             return Ok(());
         }
         dump.put(&self.right.key(), self);
+        if let Some(known) = self.acquaintance()
+            && dump.get::<Acquaintance>(&known.key())?.is_none()
+        {
+            dump.put(&known.key(), &known.doubted());
+        }
         if self.precedes(dump.get(&self.right.key())?) {
             return Ok(());
         }
@@ -110,6 +126,11 @@ impl Withdrawal {
             return Ok(());
         }
         tx.put(&self.right.key(), self);
+        if let Some(known) = self.acquaintance()
+            && tx.get::<Acquaintance>(&known.key()).await?.is_none()
+        {
+            tx.put(&known.key(), &known.doubted());
+        }
         if self.precedes(tx.get(&self.right.key()).await?) {
             return Ok(());
         }

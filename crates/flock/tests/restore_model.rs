@@ -344,7 +344,7 @@ impl Search {
     fn new_round(&self, state: &State, at: usize) -> Census {
         let replies = [(name(at), self.reply(state, at))].into();
         let epochs = state.sites[at].catalog.epochs.clone();
-        Census { me: name(at), replies, epochs, gone: BTreeSet::new(), lost: BTreeSet::new() }
+        Census { me: name(at), replies, epochs }
     }
 
     fn begin(&self, state: &mut State, at: usize, claim: Option<Claim>) -> Option<()> {

@@ -80,13 +80,21 @@ pub fn with_local_paths(command: clap::Command) -> clap::Command {
 }
 
 fn local_path(path: PathBuf) -> Result<PathBuf, &'static str> {
-    match path.to_string_lossy().split_once('/').is_some_and(|(first, _)| first.ends_with(':')) {
+    match is_remote(&path.to_string_lossy()) {
         true => {
             Err("this takes a path on this machine, not a URL; use a local or mounted folder, \
              or start with ./ if that is the name of one")
         }
         false => Ok(path),
     }
+}
+
+/// Whether it starts with a scheme or a host, as `s3:bucket` does. A time of day in a name is neither.
+fn is_remote(path: &str) -> bool {
+    let Some((before, after)) = path.split_once(':') else { return false };
+    let are_digits = |two: Option<&[u8; 2]>| two.is_some_and(|it| it.iter().all(u8::is_ascii_digit));
+    let is_time = are_digits(before.as_bytes().last_chunk()) && are_digits(after.as_bytes().first_chunk());
+    !before.contains('/') && !is_time
 }
 
 /// Seconds, or a length with units such as `2m` or `1h 30m`.

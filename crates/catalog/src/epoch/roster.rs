@@ -26,7 +26,7 @@ pub struct Roster {
     pub members: BTreeMap<Name, Member>,
     /// See [`super::partners`].
     #[serde(default)]
-    pub partners: BTreeSet<Name>,
+    pub pairings: BTreeMap<String, u64>,
 }
 
 #[derive(
@@ -77,7 +77,7 @@ impl Roster {
         };
         let storage = nodes.into_iter().filter(|node| node.has(Role::Storage));
         let members = storage.map(member).collect();
-        Self { version: Version { epoch, number: 0 }, members, partners: BTreeSet::new() }
+        Self { version: Version { epoch, number: 0 }, members, pairings: BTreeMap::new() }
     }
 
     /// The roster that is due, if it is another. A node enters once it has `announced` its address
@@ -99,7 +99,7 @@ impl Roster {
         (members != self.members && !members.is_empty()).then(|| Self {
             version,
             members,
-            partners: self.partners.clone(),
+            pairings: self.pairings.clone(),
         })
     }
 
@@ -107,7 +107,7 @@ impl Roster {
     pub fn without(&self, lost: &BTreeSet<Name>, epoch: u64) -> Self {
         let mut members = self.members.clone();
         members.retain(|name, _| !lost.contains(name));
-        Self { version: Version { epoch, number: 0 }, members, partners: self.partners.clone() }
+        Self { version: Version { epoch, number: 0 }, members, pairings: self.pairings.clone() }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = Peer> {

@@ -1,0 +1,145 @@
+//! Every site that this one has been paired with, each known by its authority and not by its name.
+//!
+//! A site that is rebuilt under a lost one's name knows nothing of that one's flocks, and so cannot
+//! answer for it in a [census](crate::census). The records are never deleted, and a restore gets back
+//! those that its backup lacks from the [`partners`] in the roster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::{CatalogError, Dump, Record, Txn, partners};
+use format::{Fingerprint, Name};
+use link::PairedSite;
+use serde::{Deserialize, Serialize};
+
+use crate::census::Gap;
+use crate::{ForgottenSite, Withdrawal};
+
+type Result<T> = std::result::Result<T, CatalogError>;
+
+/// For a site of which nodes kept only the name. No site that answers can be shown to be that one.
+const UNKNOWN: &str = "unknown";
+
+/// Keyed by the site's name and authority.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Acquaintance {
+    pub site: Name,
+    authority: String,
+    /// Rises with each `site pair`, even across restores.
+    pairing: u64,
+    pub is_given_up: bool,
+    pub gap: Gap,
+}
+
+impl Record for Acquaintance {
+    const TABLE: &str = "acquaintance";
+}
+
+impl Acquaintance {
+    pub fn new(site: &Name, ca_pem: &str) -> Self {
+        Self::known_by(site.clone(), Fingerprint::of_data(ca_pem.as_bytes()).to_string())
+    }
+
+    fn known_by(site: Name, authority: String) -> Self {
+        Self { site, authority, pairing: 0, is_given_up: false, gap: Gap::None }
+    }
+
+    /// For a site that may have been paired at some time since the backup.
+    pub fn doubted(self) -> Self {
+        Self { is_given_up: false, gap: Gap::Latest, ..self }
+    }
+
+    pub fn key(&self) -> String {
+        format!("{}/{}", self.site, self.authority)
+    }
+
+    pub fn is(&self, paired: &PairedSite) -> bool {
+        self.key() == Self::new(&paired.name, &paired.ca_pem).key()
+    }
+}
+
+/// Adds the pairings of releases up to 0.7.0, which kept no such records and ended one only to replace it.
+fn with_unrecorded(
+    recorded: Vec<(String, Acquaintance)>,
+    paired: Vec<(String, PairedSite)>,
+    withdrawals: Vec<(String, Withdrawal)>,
+) -> BTreeMap<String, Acquaintance> {
+    let replaced = withdrawals.iter().filter_map(|(_, it)| it.acquaintance());
+    let replaced = replaced.map(|it| Acquaintance { is_given_up: true, ..it });
+    let paired = paired.iter().map(|(_, it)| Acquaintance::new(&it.name, &it.ca_pem));
+    replaced.chain(paired).map(|it| (it.key(), it)).chain(recorded).collect()
+}
+
+pub async fn all(tx: &Txn) -> Result<Vec<Acquaintance>> {
+    let (recorded, paired, withdrawals, forgotten) = tokio::try_join!(
+        tx.list(""),
+        tx.list(""),
+        tx.list(Withdrawal::PAIRINGS),
+        tx.list::<ForgottenSite>("")
+    )?;
+    let mut all = Vec::from_iter(with_unrecorded(recorded, paired, withdrawals).into_values());
+    for site in forgotten.into_iter().filter_map(|(site, _)| Name::new(site).ok()) {
+        if all.iter().all(|it| it.site != site) {
+            all.push(Acquaintance::known_by(site, UNKNOWN.into()).doubted());
+        }
+    }
+    Ok(all)
+}
+
+async fn named(tx: &Txn, site: &Name) -> Result<Vec<Acquaintance>> {
+    Ok(all(tx).await?.into_iter().filter(|it| it.site == *site).collect())
+}
+
+/// Records a pairing, which gives up every other site of that name. Returns false, and records
+/// nothing, until every restore is sure to hear of them all: commit the transaction and ask again.
+pub async fn pair(tx: &Txn, site: &PairedSite) -> Result<bool> {
+    let (mut same, others): (Vec<_>, Vec<_>) =
+        named(tx, &site.name).await?.into_iter().partition(|it| it.is(site));
+    let known = same.pop().unwrap_or_else(|| Acquaintance::new(&site.name, &site.ca_pem));
+    let pairing = tx.next_number(known.pairing).await?;
+    let mut all = vec![Acquaintance { pairing, is_given_up: false, ..known }];
+    all.extend(others.into_iter().map(|it| Acquaintance { is_given_up: true, ..it }));
+    let is_kept = partners::keep(tx, all.iter().map(|it| (it.key(), it.pairing)).collect()).await?;
+    if is_kept {
+        all.iter().for_each(|it| tx.put(&it.key(), it));
+    }
+    Ok(is_kept)
+}
+
+/// Call it before the pairing's other records change.
+pub async fn unpair(tx: &Txn, site: &Name, is_given_up: bool) -> Result<()> {
+    for mut known in named(tx, site).await? {
+        known.is_given_up |= is_given_up;
+        tx.put(&known.key(), &known);
+    }
+    Ok(())
+}
+
+/// `is_sure` says that no flock in the backup waits for a census after an earlier restore.
+pub fn after_restore(dump: &mut Dump, is_sure: bool) -> Result<()> {
+    for (key, known) in with_unrecorded(dump.list()?, dump.list()?, dump.list()?) {
+        let known = match known.is_given_up {
+            false => known.doubted(),
+            true if is_sure => Acquaintance { gap: known.gap.min(Gap::Earlier), ..known },
+            true => known,
+        };
+        dump.put(&key, &known);
+    }
+    Ok(())
+}
+
+/// Takes in the pairings that the roster has and the backup lacks, and returns their sites' names.
+pub async fn recall(tx: &Txn) -> Result<BTreeSet<Name>> {
+    let mut sites = BTreeSet::new();
+    for (key, pairing) in partners::list(tx).await? {
+        let known = tx.get::<Acquaintance>(&key).await?;
+        if known.is_none_or(|known| known.pairing < pairing)
+            && let Some((site, authority)) = key.split_once('/')
+            && let Ok(site) = Name::new(site)
+        {
+            let known = Acquaintance::known_by(site.clone(), authority.into());
+            tx.put(&key, &Acquaintance { pairing, ..known.doubted() });
+            sites.insert(site);
+        }
+    }
+    Ok(sites)
+}
