@@ -149,7 +149,18 @@ impl Reply {
         homes.extend(term.iter().map(|term| (term.home.clone(), term.promotions)));
         let (recovery, is_blank) = (Recovery::Done, term.is_none() || trace.was_blank);
         let (gone, lost) = Default::default();
-Self { epoch, recovery, role, term, homes, is_blank, is_untraced: false, partners, gone, lost }
+        Self {
+            epoch,
+            recovery,
+            role,
+            term,
+            homes,
+            is_blank,
+            is_untraced: false,
+            partners,
+            gone,
+            lost,
+        }
     }
 }
 
@@ -312,7 +323,10 @@ impl Census {
             self.is_restored(site, reply) || self.kept_no_trace(site, reply)
         };
         let further = self.others().filter(may_have_forgotten).flat_map(|(_, it)| &it.partners);
-        let homes = self.replies.values().flat_map(|it| it.homes.keys().filter(|home| !it.gone.contains(*home)));
+        let homes = self
+            .replies
+            .values()
+            .flat_map(|it| it.homes.keys().filter(|home| !it.gone.contains(*home)));
         self.own().partners.iter().chain(homes).chain(further)
     }
 

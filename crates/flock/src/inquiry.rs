@@ -140,7 +140,8 @@ pub fn settle(tx: &Txn, lineage: &str) {
 /// Refuses a restored flock that this site will not take back by itself, with the way forward.
 pub async fn require_confirmable(tx: &Txn, flock: &Flock) -> Result<()> {
     if role(flock) == Role::Restored
-        && let Some(Acquaintance { site, .. }) = acquaintance::all(tx).await?.iter().find(|it| it.is_given_up && it.gap == Gap::Latest)
+        && let Some(Acquaintance { site, .. }) =
+            acquaintance::all(tx).await?.iter().find(|it| it.is_given_up && it.gap == Gap::Latest)
     {
         return Err(Error::Conflict(partner_lost(&flock.standing.term.home, site, &flock.key)));
     }
@@ -226,7 +227,9 @@ impl Inquiry<'_> {
         let mut silent = BTreeMap::new();
         for (site, reply) in own.paired.keys().cloned().zip(replies) {
             match reply {
-                Ok((reply, known)) => census.hear(site, Reply { lost: own.lost_among(&known), ..reply }),
+                Ok((reply, known)) => {
+                    census.hear(site, Reply { lost: own.lost_among(&known), ..reply })
+                }
                 Err(error) => drop(silent.insert(site, error)),
             }
         }
@@ -349,11 +352,7 @@ mod tests {
                 partners,
             );
             let replies = [(name("west"), view(&west).await.reply), (name("east"), east)].into();
-            let census = Census {
-                me: name("west"),
-                replies,
-                epochs: [].into(),
-            };
+            let census = Census { me: name("west"), replies, epochs: [].into() };
             census.require_fenced(&promoted)
         };
         assert_eq!(judge().await, Ok(()));

@@ -50,7 +50,11 @@ impl Right {
         match self {
             Self::Grant { network, project } => format!("grant/{network}/{project}"),
             Self::Pairing { site, ca_pem } => {
-                format!("{}{site}/{}", Withdrawal::PAIRINGS, Fingerprint::of_data(ca_pem.as_bytes()))
+                format!(
+                    "{}{site}/{}",
+                    Withdrawal::PAIRINGS,
+                    Fingerprint::of_data(ca_pem.as_bytes())
+                )
             }
         }
     }

@@ -391,7 +391,9 @@ impl Search {
         }
         let mut census = asking.round.clone();
         match self.without {
-            Without::WaitingForPartners => census.gone = SITES.map(name).into(),
+            Without::WaitingForPartners => {
+                census.replies.get_mut(&census.me).unwrap().gone = SITES.map(name).into()
+            }
             Without::NoticingRefusals => {
                 census.epochs = SITES.map(|it| (name(it), Epoch(u64::MAX))).into()
             }

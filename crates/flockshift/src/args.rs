@@ -92,8 +92,10 @@ fn local_path(path: PathBuf) -> Result<PathBuf, &'static str> {
 /// Whether it starts with a scheme or a host, as `s3:bucket` does. A time of day in a name is neither.
 fn is_remote(path: &str) -> bool {
     let Some((before, after)) = path.split_once(':') else { return false };
-    let are_digits = |two: Option<&[u8; 2]>| two.is_some_and(|it| it.iter().all(u8::is_ascii_digit));
-    let is_time = are_digits(before.as_bytes().last_chunk()) && are_digits(after.as_bytes().first_chunk());
+    let are_digits =
+        |two: Option<&[u8; 2]>| two.is_some_and(|it| it.iter().all(u8::is_ascii_digit));
+    let is_time =
+        are_digits(before.as_bytes().last_chunk()) && are_digits(after.as_bytes().first_chunk());
     !before.contains('/') && !is_time
 }
 
