@@ -17,7 +17,7 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
-    EpochError, Taken, Takeover, can_serve_without, forget_epochs, partners, take_epoch,
+    EpochError, Taken, Takeover, can_serve_without, forget_epochs, keepers, partners, take_epoch,
 };
 pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::{CHANGE_BYTES_MAX, Priority};

@@ -300,6 +300,7 @@ async fn claim(tx: Txn) -> Result<(History, u64), CatalogError> {
     tx.put(KEY, &history);
     // After a restore only the operator starts the first cycle.
     tx.delete::<Reprieve>(Reprieve::KEY);
+    site::LostWitnesses::dismiss(&tx).await?;
     Ok((history, generation.g))
 }
 

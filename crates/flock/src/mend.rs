@@ -385,6 +385,7 @@ impl Flocks {
         if self.catalog().get::<Reprieve>(Reprieve::KEY).await?.is_none() {
             return Ok(());
         }
+        self.transact(|tx| async move { Ok(site::LostWitnesses::dismiss(&tx).await?) }).await?;
         for (path, recorded) in &self.catalog().list::<Damage>("").await? {
             let damage = examine(self, path, Profiles::Drop).await?;
             replace(self, path, Some(recorded), &damage).await?;

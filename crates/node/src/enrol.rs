@@ -1,7 +1,7 @@
 //! Joining a site: the new node's side, and the site's.
 
 use api::{Access, Code, Problem};
-use catalog::{Catalog, CatalogError, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Node, Record, Role, Txn, keepers};
 use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -94,6 +94,9 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
     let voters = catalog.voters().borrow().clone();
     let join = |tx: Txn| async {
+        if node.has(Role::Storage) {
+            keepers::add(&tx, &node.name).await?;
+        }
         let node = match tx.get::<Node>(&node.name).await? {
             Some(known) => until_next_start(node.clone(), known),
             None => node.clone(),
@@ -101,6 +104,12 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
         record(tx, node, &public_pem, &key).await
     };
     let changed = catalog.transact(join).await?;
+    if node.has(Role::Storage) && !keepers::hand_out(&catalog).await? {
+        return Err(Code::Unavailable.because(
+            "too few storage nodes could record the new one; start them or make room in their \
+             --dir, and join again",
+        ));
+    }
     let mut seeds = catalog.voters().borrow().to_vec();
     seeds.extend(catalog.members().borrow().with_role(Role::Catalog).flat_map(Node::whereabouts));
     // A lone voter waits at its start for any other node that it has saved, in case its disk is old.

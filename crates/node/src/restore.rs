@@ -16,7 +16,6 @@ use jiff::Timestamp;
 use link::PairedSite;
 use rpc::{Endpoint, KeyId};
 use serde::Serialize;
-use site::NewerNode;
 use store::Store;
 
 use crate::certificate::SiteAuthority;
@@ -105,7 +104,7 @@ pub(crate) async fn pass_over_logs(
     if !losses.force {
         Dropped::require_none(&backup, &survey, &lost).await?;
     }
-    let mut taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost).await?;
+    let taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
     if !losses.force {
@@ -114,11 +113,6 @@ pub(crate) async fn pass_over_logs(
             .context("the old catalog is stopped now, until `site recover` or another restore")?;
     }
     let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
-    // The nodes have forgotten those that an earlier restore left out.
-    if dropped.as_ref().is_some_and(|it| it.records.contains_key(NewerNode::TABLE)) {
-        let newer = survey.records().await?.list::<NewerNode>()?.into_iter();
-        taken.newer.extend(newer.map(|(_, node)| node.name).filter(|name| !lost.contains(name)));
-    }
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
     Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing, taken)? })
@@ -197,6 +191,7 @@ pub(crate) async fn take_epoch(
         lost: lost.clone(),
         above,
         peers: survey.found().chain(folder.spares()?).collect(),
+        stores: settings.has(Role::Storage),
     };
     Ok(catalog::take_epoch(endpoint, folder.path(), records, takeover).await?)
 }
@@ -208,7 +203,7 @@ pub(crate) fn rebuild(
     logs: &Logs,
     mut dump: Dump,
     listing: Listing,
-    Taken { epoch, newer }: Taken,
+    taken: Taken,
 ) -> anyhow::Result<Restoration> {
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
@@ -217,12 +212,12 @@ pub(crate) fn rebuild(
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let adjust = |dump: &mut Dump, floor| {
-        site::after_restore(dump, floor, &newer)?;
+        site::after_restore(dump, floor, &taken)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
     };
-    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, epoch, adjust))?;
+    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, taken.epoch, adjust))?;
     Ok(Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() })
 }
 

@@ -149,6 +149,7 @@ impl Site {
             }
             crate::loss::note_emptied(&tx, name).await?;
             tx.delete::<leaving::Departure>(name);
+            catalog::keepers::forget(&tx, name).await?;
             tx.delete::<NewerNode>(name);
             tx.delete::<Node>(name);
             Ok(())
@@ -191,6 +192,7 @@ async fn remove_if_left_out(tx: Txn, name: &Name, force: bool) -> Result<bool, A
             "{name} is newer than the backup, and may have the last copies of some chunks; join it again, or use --force if it is lost for good"
         )));
     }
+    catalog::keepers::forget(&tx, name).await?;
     tx.delete::<NewerNode>(name);
     Ok(true)
 }

@@ -34,7 +34,7 @@ pub use loss::{Damage, Doubt, Loss};
 pub use plan::Settings;
 pub use proof::{Lookup, Proof};
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
-pub use restored::{NewerNode, Reprieve, after_restore};
+pub use restored::{LostWitnesses, NewerNode, Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
 pub use wire::Holder;
 

@@ -22,7 +22,7 @@ use crate::leaving::Departure;
 use crate::records::HoldRecord;
 use crate::unsettled::Settlement;
 use crate::wire::{ENTRIES_MAX, Testify};
-use crate::{NewerNode, Site};
+use crate::{LostWitnesses, NewerNode, Site};
 
 const LANE: u8 = 10;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -65,16 +65,17 @@ struct Roll {
     layout: Layout,
     settlement: Option<Settlement>,
     nodes: Vec<Name>,
-    /// Each [`NewerNode`] that has yet to join again.
-    left_out: Vec<Name>,
+    /// Each [`NewerNode`] that has yet to join again, and the [`LostWitnesses`].
+    left_out: Vec<(Name, Why)>,
 }
 
 impl Roll {
     async fn read(tx: Txn, asked: Asked) -> Result<Option<Self>, CatalogError> {
-        let (layout, nodes, newer, mut departures) = futures::try_join!(
+        let (layout, nodes, newer, witnesses, mut departures) = futures::try_join!(
             tx.get::<Layout>(Layout::KEY),
             tx.list::<Node>(""),
             tx.list::<NewerNode>(""),
+            tx.get::<LostWitnesses>(LostWitnesses::KEY),
             tx.list::<Departure>("")
         )?;
         let Some(layout) = layout else { return Ok(None) };
@@ -88,7 +89,10 @@ impl Roll {
         };
         let stores =
             |name: &Name| nodes.iter().any(|(_, it)| it.name == *name && it.has(Role::Storage));
-        let left_out = newer.into_iter().map(|(_, it)| it.name).filter(|it| !stores(it)).collect();
+        let newer = newer.into_iter().map(|(_, it)| it.name).filter(|it| !stores(it));
+        let witnesses = witnesses.unwrap_or_default().names.into_iter();
+        let left_out = witnesses.map(|it| (it, Why::LostWitness));
+        let left_out = left_out.chain(newer.map(|it| (it, Why::NotInBackup))).collect();
         let nodes = nodes.into_iter().filter_map(|(_, node)| counts(&node).then_some(node.name));
         let (nodes, settlement) = (nodes.collect(), Settlement::read(&tx, &layout));
         Ok(Some(Self { nodes, left_out, settlement: settlement.await?, layout }))
@@ -123,8 +127,7 @@ impl Roll {
             Finding::Unknown(nodes) => nodes,
         };
         let named = unheard.into_iter().map(|(at, why)| (self.nodes[at].clone(), why));
-        let left_out = self.left_out.iter().map(|name| (name.clone(), Why::NotInBackup));
-        Lookup::Unknown(named.chain(left_out).collect())
+        Lookup::Unknown(self.left_out.iter().cloned().chain(named).collect())
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{CatalogError, Dump, Node, Record, Role, Txn};
+use catalog::{CatalogError, Dump, Node, Record, Role, Taken, Txn, keepers};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
@@ -39,14 +39,39 @@ impl Record for NewerNode {
     const TABLE: &str = "newer_node";
 }
 
-/// Edits a backup whose counters will go on from `number_floor`, and after which the `newer` storage
-/// nodes first ran.
+/// Present if the restore did without nodes that may have let others join. Those could have any
+/// chunk, and nobody can name them, so nothing counts as absent until the operator's first `gc`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LostWitnesses {
+    pub names: BTreeSet<Name>,
+}
+
+impl Record for LostWitnesses {
+    const TABLE: &str = "lost_witnesses";
+}
+
+impl LostWitnesses {
+    pub const KEY: &str = "site";
+
+    pub async fn dismiss(tx: &Txn) -> Result<(), CatalogError> {
+        if tx.get::<Self>(Self::KEY).await?.is_some() {
+            tx.delete::<Self>(Self::KEY);
+            keepers::call_complete(tx).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Edits a backup whose counters will go on from `number_floor`.
 pub fn after_restore(
     dump: &mut Dump,
     number_floor: u64,
-    newer: &BTreeSet<Name>,
+    taken: &Taken,
 ) -> Result<(), CatalogError> {
-    for name in newer {
+    if !taken.lost_witnesses.is_empty() {
+        dump.put(LostWitnesses::KEY, &LostWitnesses { names: taken.lost_witnesses.clone() });
+    }
+    for name in &taken.keepers {
         if !dump.get::<Node>(name)?.is_some_and(|node| node.has(Role::Storage)) {
             dump.put(name, &NewerNode { name: name.clone() });
         }

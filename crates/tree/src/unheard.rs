@@ -19,6 +19,8 @@ pub enum Why {
     ReadErrors,
     /// The catalog was restored from before it joined.
     NotInBackup,
+    /// A restore did without it, and it may have known of nodes that the backup lacks.
+    LostWitness,
 }
 
 impl Why {
@@ -29,6 +31,9 @@ impl Why {
             Self::GivenUp => Some(" (given up)"),
             Self::ReadErrors => Some(" (whose disk gives read errors)"),
             Self::NotInBackup => Some(" (which the backup lacks, so it must join again)"),
+            Self::LostWitness => {
+                Some(" (or a node that only it knew of; join any such again, and then run `gc`)")
+            }
         }
     }
 }

@@ -4,6 +4,7 @@
 //! leader logs a commit only after enough storage nodes have vouched for its epoch since the request
 //! came. A restore first takes a higher epoch from so many that the rest are not enough.
 
+pub mod keepers;
 mod lease;
 #[cfg(test)]
 mod model;

@@ -19,6 +19,7 @@ const MISHAPS: [u8; 2] = [0b00001, 0b11000];
 
 const ONE_CONFIRMS: &str = "no catalog confirms once one of a later epoch is in force";
 const LATER_WINS: &str = "a restore outranks all that were in force when it began";
+const NONE_MISSED: &str = "the latest catalog knows of every node that may keep data";
 
 /// A rule left out, to show that the search notices.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +36,8 @@ enum Without {
     FencingBeforeStoringIt,
     CountingFromThePromises,
     LostMeaningOff,
+    HandingOutBeforeAJoin,
+    PassingOnTheKeepers,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,12 +47,14 @@ struct Search {
     restores: usize,
     changes: u8,
     has_mishaps: bool,
+    /// A sixth node may join. It need never vouch.
+    has_join: bool,
     /// Otherwise nothing else happens while a restore runs, though it may fail at any step.
     overlaps: bool,
 }
 
-/// A roster's epoch, number and members.
-type Listed = (u8, u8, u8);
+/// A roster's epoch, number and members, and whether the sixth node is among its keepers.
+type Listed = (u8, u8, u8, bool);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 enum Stage {
@@ -74,6 +79,8 @@ struct Life {
     new_keys: u8,
     leads: bool,
     was_vouched_for: bool,
+    /// The roster that a join hands out, with the previous one and who has stored it.
+    joining: Option<(Listed, Option<u8>, u8)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -90,6 +97,7 @@ struct World {
     /// A restore relied on lost or wiped nodes that knew more than all who answered. Nothing can mend that.
     was_blind: bool,
     was_outranked: bool,
+    has_joined: bool,
 }
 
 /// For each roster and set of nodes, whether the set serves, and with which lost nodes it fences.
@@ -132,9 +140,9 @@ impl World {
         self.promises[node] = life.epoch;
         life.answered |= 1 << node;
         if with_roster {
-            let (_, number, members) = life.roster;
+            let (_, number, members, keeps) = life.roster;
             let number = if life.stage == Stage::InForce { number } else { 0 };
-            self.rosters[node] = (life.epoch, number, members & !life.lost);
+            self.rosters[node] = (life.epoch, number, members & !life.lost, keeps);
         }
     }
 
@@ -149,7 +157,7 @@ impl World {
 type When<'a> = dyn FnMut(bool, &dyn Fn(&mut World)) + 'a;
 
 impl Search {
-    fn fences(&self, (_, _, members): Listed, set: u8, lost: u8) -> bool {
+    fn fences(&self, (_, _, members, _): Listed, set: u8, lost: u8) -> bool {
         match self.without {
             Without::AQuorumThatMeetsTheServingOne => quorum(members, set | lost).serves,
             Without::MostOfThoseNotLost => quorum(members, set | lost).fences_with[0],
@@ -180,7 +188,7 @@ impl Search {
             let draws = [0, 1].map(|draw| (known / 2 + 1) * 2 + draw);
             draws.into_iter().filter(|epoch| now.lives.iter().all(|it| it.epoch != *epoch))
         };
-        let backup = (0, 0, self.first);
+        let backup = (0, 0, self.first, false);
         let named = MISHAPS.into_iter().filter(|_| self.has_mishaps).chain([0]);
         for (lost, set) in named.flat_map(|lost| (1..=ALL).map(move |set| (lost, set))) {
             let promise = each(set).map(|node| now.promises[node]).fold(0, u8::max);
@@ -241,7 +249,7 @@ impl Search {
         when(!is_fencing && (is_enough || self.without == Without::StoringTheNewRoster), &|w| {
             w.was_blind |=
                 !self.fences(roster, answered & !now.wiped, 0) && now.forgotten.0 > epoch;
-            let roster = (epoch, 0, roster.2 & !lost);
+            let roster = (epoch, 0, roster.2 & !lost, roster.3);
             w.lives[at] = Life {
                 stage: Stage::InForce,
                 epoch,
@@ -253,8 +261,30 @@ impl Search {
         });
     }
 
+    fn join(&self, now: &World, at: usize, when: &mut When) {
+        let life = now.lives[at];
+        when(!life.roster.3 && self.confirms(now, &life), &|w| {
+            let roster = (life.epoch, life.roster.1 + 1, life.roster.2, true);
+            w.lives[at] = Life { roster, joining: Some((roster, life.previous, 0)), ..life };
+        });
+        let Some((roster, previous, stored)) = life.joining else { return };
+        for node in each(now.willing(life.epoch) & (roster.2 | previous.unwrap_or(0)) & !stored) {
+            when(true, &|w| {
+                (w.promises[node], w.rosters[node]) = (life.epoch, now.rosters[node].max(roster));
+                w.lives[at].joining = Some((roster, previous, stored | 1 << node));
+            });
+        }
+        let is_stored = self.serves(now, &Life { roster, previous, ..life }, stored);
+        when(is_stored || self.without == Without::HandingOutBeforeAJoin, &|w| {
+            (w.has_joined, w.lives[at].joining) = (true, None);
+        });
+    }
+
     fn lead(&self, now: &World, at: usize, when: &mut When) {
         let life = now.lives[at];
+        if self.has_join {
+            self.join(now, at, when);
+        }
         when(!life.leads, &|w| w.lives[at].leads = true);
         // It steps down, and its successor has only the log.
         when(life.leads && (life.previous.is_some() || life.was_vouched_for), &|w| {
@@ -283,7 +313,8 @@ impl Search {
             when(may_change, &|w| {
                 let previous =
                     (self.without != Without::AskingBothRosters).then_some(life.roster.2);
-                let roster = (life.epoch, life.roster.1 + 1, members);
+                let keeps = life.roster.3 && self.without != Without::PassingOnTheKeepers;
+                let roster = (life.epoch, life.roster.1 + 1, members, keeps);
                 (w.lives[at], w.changes) = (Life { roster, previous, ..life }, w.changes + 1);
             });
         }
@@ -295,7 +326,7 @@ impl Model for Search {
     type Action = World;
 
     fn init_states(&self) -> Vec<World> {
-        let (mut world, roster) = (World::default(), (0, 0, self.first));
+        let (mut world, roster) = (World::default(), (0, 0, self.first, false));
         world.lives[0] = Life { stage: Stage::InForce, roster, leads: true, ..Life::default() };
         world.rosters = [roster; NODES];
         vec![world]
@@ -350,8 +381,14 @@ impl Model for Search {
                 w.was_blind || !it.an_old_one_confirms(w)
             }),
             Property::always(LATER_WINS, |_, w: &World| w.was_blind || !w.was_outranked),
+            Property::always(NONE_MISSED, |_, w: &World| {
+                let misses = |it: &Life| {
+                    it.stage == Stage::InForce && it.epoch == w.highest_in_force() && !it.roster.3
+                };
+                w.was_blind || !w.has_joined || !w.lives.iter().any(misses)
+            }),
             Property::sometimes("the last restore confirms", |it: &Self, w: &World| {
-                w.changes == it.changes && it.confirms(w, &w.lives[it.restores])
+                (w.changes, w.has_joined) == (it.changes, it.has_join) && it.confirms(w, &w.lives[it.restores])
             }),
         ]
     }
@@ -364,6 +401,7 @@ fn search(first: u8, restores: usize, changes: u8, has_mishaps: bool) -> Search 
         restores,
         changes,
         has_mishaps,
+        has_join: false,
         overlaps: restores == 1,
     }
 }
@@ -400,6 +438,13 @@ fn of_two_restores_at_once_one_confirms() {
 }
 
 #[test]
+fn a_restore_learns_of_a_node_that_joins_around_a_change_or_a_loss() {
+    assert_safe(Search { has_join: true, ..search(ROSTERS[0], 1, 1, false) });
+    assert_safe(Search { has_join: true, ..search(ALL, 1, 0, true) });
+    assert_safe(Search { has_join: true, ..search(ROSTERS[0], 2, 0, false) });
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn of_two_restores_at_once_around_a_change_or_a_loss_one_confirms() {
     assert_safe(Search { overlaps: true, ..search(ROSTERS[0], 2, 1, false) });
@@ -409,6 +454,7 @@ fn of_two_restores_at_once_around_a_change_or_a_loss_one_confirms() {
 #[test]
 fn each_guard_of_the_epochs_is_needed() {
     let (three, five) = (ROSTERS[0], ALL);
+    let joining = |changes| Search { has_join: true, ..search(three, 1, changes, false) };
     for (without, search, property) in [
         (Without::AskingAtEachCommit, search(five, 1, 0, false), ONE_CONFIRMS),
         (Without::AQuorumThatMeetsTheServingOne, search(three, 1, 0, false), ONE_CONFIRMS),
@@ -421,6 +467,8 @@ fn each_guard_of_the_epochs_is_needed() {
         (Without::FencingBeforeStoringIt, search(five, 2, 1, false), ONE_CONFIRMS),
         (Without::CountingFromThePromises, search(three, 2, 0, false), LATER_WINS),
         (Without::LostMeaningOff, search(three, 1, 0, true), ONE_CONFIRMS),
+        (Without::HandingOutBeforeAJoin, joining(0), NONE_MISSED),
+        (Without::PassingOnTheKeepers, joining(1), NONE_MISSED),
     ] {
         let checker = Search { without, ..search }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into()));

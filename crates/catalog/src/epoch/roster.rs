@@ -24,6 +24,12 @@ pub struct Member {
 pub struct Roster {
     pub version: Version,
     pub members: BTreeMap<Name, Member>,
+    /// See [`super::keepers`].
+    #[serde(default)]
+    pub keepers: BTreeSet<Name>,
+    /// Members that a restore did without, and that may have known of more keepers.
+    #[serde(default)]
+    pub lost_witnesses: BTreeSet<Name>,
     /// See [`super::partners`].
     #[serde(default)]
     pub pairings: BTreeMap<String, u64>,
@@ -76,8 +82,9 @@ impl Roster {
             (name, Member { address, rack, key: None })
         };
         let storage = nodes.into_iter().filter(|node| node.has(Role::Storage));
-        let members = storage.map(member).collect();
-        Self { version: Version { epoch, number: 0 }, members, pairings: BTreeMap::new() }
+        let members = BTreeMap::from_iter(storage.map(member));
+        let keepers = members.keys().cloned().collect();
+        Self { version: Version { epoch, number: 0 }, members, keepers, ..Self::default() }
     }
 
     /// The roster that is due, if it is another. A node enters once it has `announced` its address
@@ -98,8 +105,9 @@ impl Roster {
         let version = Version { number: self.version.number + 1, ..self.version };
         (members != self.members && !members.is_empty()).then(|| Self {
             version,
+            keepers: self.keepers.iter().chain(members.keys()).cloned().collect(),
             members,
-            pairings: self.pairings.clone(),
+            ..self.clone()
         })
     }
 
@@ -107,7 +115,8 @@ impl Roster {
     pub fn without(&self, lost: &BTreeSet<Name>, epoch: u64) -> Self {
         let mut members = self.members.clone();
         members.retain(|name, _| !lost.contains(name));
-        Self { version: Version { epoch, number: 0 }, members, pairings: self.pairings.clone() }
+        let keepers = &self.keepers - lost;
+        Self { version: Version { epoch, number: 0 }, members, keepers, ..self.clone() }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = Peer> {

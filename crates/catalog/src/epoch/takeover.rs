@@ -36,14 +36,18 @@ pub struct Takeover {
     pub above: u64,
     /// More addresses to try. A node may have moved since the records and the roster were written.
     pub peers: Vec<Peer>,
+    /// Whether this node will be a storage node, whatever the records say.
+    pub stores: bool,
 }
 
 #[derive(Clone, Debug)]
 pub struct Taken {
     /// Also the first number of the new catalog's terms, revisions and counters.
     pub epoch: Epoch,
-    /// The storage nodes that began to vouch after the records were taken, and are not lost.
-    pub newer: BTreeSet<Name>,
+    /// Every node that may keep data and is not lost, unless only `lost_witnesses` knew of it.
+    pub keepers: BTreeSet<Name>,
+    /// Lost or replaced nodes that could have let another join without any that answered.
+    pub lost_witnesses: BTreeSet<Name>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -85,25 +89,25 @@ pub async fn take_epoch(
     endpoint: &Endpoint,
     dir: &Path,
     records: &Dump,
-    Takeover { lost, above, peers }: Takeover,
+    Takeover { lost, above, peers, stores }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
     restore.nodes.extend(peers);
-    let recorded = restore.members_left();
     let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
     if !restore.has_enough(&heard) {
         return Err(EpochError::TooFew(restore.silent(&heard)));
     }
-    let newer = &restore.members_left() - &recorded;
-    let remembers = |name: &Name| restore.roster.is_among(name, &heard.keys);
-    let is_blind = !restore.roster.is_fenced_by(remembers, &BTreeSet::new());
+    let is_blind = restore.is_blind(&heard);
     restore.known = heard.promises.values().copied().fold(restore.known, u64::max);
     restore.epoch = epoch_after(restore.known, is_blind, rand::random()).ok_or_else(|| {
         io::Error::other("this site has used up its epochs; found another, and import the flocks")
     })?;
     restore.fence(endpoint, dir).await?;
+    restore.roster.keepers.extend(stores.then(|| endpoint.name().clone()));
     restore.hand_out_roster(endpoint, dir).await?;
-    Ok(Taken { epoch: Epoch(restore.epoch), newer })
+    let Roster { keepers, lost_witnesses, .. } =
+        restore.roster.without(&restore.lost, restore.epoch);
+    Ok(Taken { epoch: Epoch(restore.epoch), keepers, lost_witnesses })
 }
 
 /// Whether a catalog of these records could confirm changes without these nodes. If not, only a new
@@ -152,8 +156,9 @@ impl Restore {
         })
     }
 
-    fn members_left(&self) -> BTreeSet<Name> {
-        self.roster.members.keys().filter(|name| !self.lost.contains(*name)).cloned().collect()
+    /// Whether the members that are lost, replaced or silent may know more than all who answered.
+    fn is_blind(&self, heard: &Heard) -> bool {
+        !self.roster.is_fenced_by(|name| self.roster.is_among(name, &heard.keys), &BTreeSet::new())
     }
 
     fn has_enough(&self, heard: &Heard) -> bool {
@@ -170,6 +175,12 @@ impl Restore {
     async fn fence(&mut self, endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
         let promise = Promise { epoch: self.epoch, roster: None };
         let heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
+        if self.is_blind(&heard) {
+            let (roster, silent) = (&self.roster, self.silent(&heard));
+            let is_gone = |it: &&Name| !roster.is_among(it, &heard.keys) && !silent.contains(it);
+            let gone = Vec::from_iter(roster.members.keys().filter(is_gone).cloned());
+            self.roster.lost_witnesses.extend(gone);
+        }
         // A machine that has taken over a lost one's name has promised now, so it can vouch.
         for (name, member) in &mut self.roster.members {
             member.key = heard.keys.get(name).copied().or(member.key);
