@@ -66,7 +66,20 @@ A model that had not written this found three ways round it. Each was a node tha
 
 Giving no proof between a restore and its first `gc` would be simpler. But that is when the operator must learn which snapshots were collected.
 
-Left, by the code: a restore misses a newer node that neither its own node nor any that answers has heard of. A drain that 0.7.0 took as far as the new layout has no record to wait for, though its removal is still checked.
+Left, by the code: a drain that 0.7.0 took as far as the new layout has no record to wait for, though its removal is still checked.
+
+## Nodes that nobody had heard of
+
+A restore took the newer nodes from the roster's members, which left three ways to miss one. The last two called a whole snapshot lost when tried.
+
+| How | Fix | Shown by |
+|---|---|---|
+| A node stored chunks before it had entered the roster | The roster also lists **keepers**. A join succeeds only once a quorum, which every restore meets, has stored the name | The model of epochs, without the hand-out |
+| The restored catalog dropped newer nodes from its roster, so a second restore missed them unless it could read the first one's log | A keeper stays until `node remove` or `--lost`. The copying of that log's records is deleted | `wrong-second-restore-forgets-newer-nodes` |
+| Only lost or replaced nodes knew, as when a site's first machine is rebuilt | No quorum can help. Such a restore gives no proof until the first `gc` | `wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost` |
+
+A node could instead refuse writes until it finds itself in a stored roster. That needs a gate for chunks, another for journals, and a file so that it
+can serve with the catalog down. The join is one place, and has an operator to tell if the disks are full.
 
 ## Costs
 

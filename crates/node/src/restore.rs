@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
-use catalog::{Dump, Node, Record, Role, Survey, Taken, Takeover};
+use catalog::{Dump, Node, Role, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
 use jiff::Timestamp;

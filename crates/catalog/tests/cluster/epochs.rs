@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::testing::Cluster;
-use catalog::{Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, take_epoch};
+use catalog::{Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, keepers, take_epoch};
+use format::Name;
 use futures::future::join_all;
 use rpc::{Endpoint, Peer, Router};
 use tempfile::TempDir;
@@ -122,6 +123,27 @@ async fn a_restore_fences_the_nodes_that_joined_after_its_backup_or_else_changes
         store.start(&cluster).await;
     }
     assert_confirms_nothing(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_restore_names_a_node_that_has_joined_and_never_vouched() {
+    let (cluster, mut stores, backup) = site(5).await;
+    let (catalog, late) = (cluster.catalog(), &Name::new("late").unwrap());
+    stores[..2].iter_mut().for_each(Store::stop);
+    catalog.transact(|tx| async move { keepers::add(&tx, late).await }).await.unwrap();
+    assert_eq!(keepers::hand_out(&catalog).await, Ok(true));
+    stores[3..].iter_mut().for_each(Store::stop);
+    until(async || keepers::hand_out(&catalog).await == Ok(false)).await;
+    stores[1].start(&cluster).await;
+    for _ in 0..2 {
+        let taken = stores[0].restore(&backup, &[]).await.unwrap();
+        assert!(taken.keepers.contains(late) && taken.lost_witnesses.is_empty(), "{taken:?}");
+    }
+    stores[2].stop();
+    let caller = cluster.endpoint("operator");
+    until(async || caller.connect(&stores[2].peer).await.is_err()).await;
+    let blind = stores[0].restore(&backup, &stores[2..]).await.unwrap();
+    assert!(blind.lost_witnesses.iter().eq(stores[2..].iter().map(|store| &store.peer.name)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
