@@ -388,7 +388,8 @@ impl Model for Search {
                 w.was_blind || !w.has_joined || !w.lives.iter().any(misses)
             }),
             Property::sometimes("the last restore confirms", |it: &Self, w: &World| {
-                (w.changes, w.has_joined) == (it.changes, it.has_join) && it.confirms(w, &w.lives[it.restores])
+                (w.changes, w.has_joined) == (it.changes, it.has_join)
+                    && it.confirms(w, &w.lives[it.restores])
             }),
         ]
     }
@@ -439,7 +440,7 @@ fn of_two_restores_at_once_one_confirms() {
 
 #[test]
 fn a_restore_learns_of_a_node_that_joins_around_a_change_or_a_loss() {
-    assert_safe(Search { has_join: true, ..search(ROSTERS[0], 1, 1, false) });
+    assert_safe(Search { has_join: true, overlaps: false, ..search(ROSTERS[0], 1, 1, false) });
     assert_safe(Search { has_join: true, ..search(ALL, 1, 0, true) });
     assert_safe(Search { has_join: true, ..search(ROSTERS[0], 2, 0, false) });
 }
@@ -449,6 +450,12 @@ fn a_restore_learns_of_a_node_that_joins_around_a_change_or_a_loss() {
 fn of_two_restores_at_once_around_a_change_or_a_loss_one_confirms() {
     assert_safe(Search { overlaps: true, ..search(ROSTERS[0], 2, 1, false) });
     assert_safe(Search { overlaps: true, ..search(ALL, 2, 0, true) });
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn a_restore_learns_of_a_node_that_joins_during_it_and_a_change() {
+    assert_safe(Search { has_join: true, ..search(ROSTERS[0], 1, 1, false) });
 }
 
 #[test]

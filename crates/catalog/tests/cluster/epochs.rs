@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::testing::Cluster;
-use catalog::{Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, keepers, take_epoch};
+use catalog::{
+    Catalog, CatalogError, Dump, EpochError, Node, Role, Taken, Takeover, keepers, take_epoch,
+};
 use format::Name;
 use futures::future::join_all;
 use rpc::{Endpoint, Peer, Router};
