@@ -202,6 +202,12 @@ fn describe_out_of_reach(flock: &str, damage: &Damage) -> Option<String> {
             "{names}: some chunks were out of reach; wait while they are checked"
         ));
     }
+    if nodes.values().all(|why| *why == tree::Why::LostWitness) {
+        return Some(format!(
+            "{names}: some chunks are out of reach, and may be on nodes that the restore could not \
+             learn of; `node join` any that joined after the backup, and then run `gc`"
+        ));
+    }
     let cure = match nodes.values().any(|why| *why == tree::Why::NotInBackup) {
         true => "start each and `node join` any that the backup lacks",
         false => "start each or mend its disk",
