@@ -2,11 +2,13 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// A peer that vanishes without closing is noticed by the kernel after this long, which ends the
@@ -50,7 +52,7 @@ impl Network for LongTcp {
         let stream = TcpStream::connect(address).await?;
         // The listener warns if this machine has no BBR.
         _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
-        tuned(stream)
+        Ok(Box::new(Acknowledging(tuned(stream)?)))
     }
 
     /// Accepted connections inherit the listener's congestion control.
@@ -59,14 +61,14 @@ impl Network for LongTcp {
         if let Err(error) = SockRef::from(&listener).set_tcp_congestion(b"bbr") {
             tracing::warn!(%error, "packet loss will slow transfers: load the module tcp_bbr");
         }
-        Ok(Box::new(listener))
+        Ok(Box::new(Acknowledging(listener)))
     }
 }
 
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        tuned(TcpStream::connect(address).await?)
+        Ok(Box::new(tuned(TcpStream::connect(address).await?)?))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -95,7 +97,7 @@ async fn bind(address: &str) -> io::Result<TcpListener> {
 #[async_trait]
 impl Listener for TcpListener {
     async fn accept(&self) -> io::Result<Box<dyn Stream>> {
-        tuned(TcpListener::accept(self).await?.0)
+        Ok(Box::new(tuned(TcpListener::accept(self).await?.0)?))
     }
 
     fn address(&self) -> io::Result<SocketAddr> {
@@ -103,11 +105,56 @@ impl Listener for TcpListener {
     }
 }
 
-fn tuned(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+/// Acknowledges whatever it reads at once. A port forwarder holds a short message back until its
+/// last is acknowledged, and the kernel's usual delay would then pass for a queue on the link.
+struct Acknowledging<T>(T);
+
+#[async_trait]
+impl Listener for Acknowledging<TcpListener> {
+    async fn accept(&self) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(Acknowledging(tuned(self.0.accept().await?.0)?)))
+    }
+
+    fn address(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+impl AsyncRead for Acknowledging<TcpStream> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.0).poll_read(context, buffer))?;
+        // The option does not last.
+        Poll::Ready(self.0.set_quickack(true))
+    }
+}
+
+impl AsyncWrite for Acknowledging<TcpStream> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+fn tuned(stream: TcpStream) -> io::Result<TcpStream> {
     let socket = SockRef::from(&stream);
     socket.set_tcp_nodelay(true)?;
     let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_AFTER).with_interval(KEEPALIVE_EVERY);
     socket.set_tcp_keepalive(&keepalive)?;
     socket.set_tcp_user_timeout(Some(SILENCE_MAX))?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }

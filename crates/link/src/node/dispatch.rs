@@ -211,7 +211,8 @@ impl LinkNode {
         let leased = async { self.crew.call_unless_silent(nodes.first()?, &renew).await? }.await;
         pairing.dispatcher.change(|Schedule { credits, .. }, now| {
             let part = if report.has_work() { 1.0 / nodes.len().max(1) as f64 } else { 0.0 };
-            credits.on_lease(now, leased.unwrap_or_else(|| credits.rate.own_lease(now, part)));
+            let own = || credits.rate.own_lease(now, part, report.demand * nodes.len() as f64);
+            credits.on_lease(now, leased.unwrap_or_else(own));
         });
     }
 }

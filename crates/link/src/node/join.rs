@@ -23,10 +23,9 @@ use crate::remote::Remote;
 use crate::schedule::Want;
 use crate::wire::{Overtake, Turn};
 
-/// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
-const STALL_MAX: Duration = Duration::from_millis(2500);
-/// Or this long while pieces trickle in, as they do when guests' replies make TCP lose packets.
-const TRICKLE_MAX: Duration = Duration::from_secs(15);
+/// A guest waits this long for a slower class to bring a chunk, and then has it sent again, unless
+/// that would be no quicker.
+const STALL_MAX: Duration = Duration::from_millis(1800);
 
 pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 
@@ -34,6 +33,8 @@ pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 pub struct Request {
     pub remote: Arc<Remote>,
     pub turn: Turn,
+    /// Whether its piece comes as guests' replies do, and so as fast.
+    pub is_prompt: bool,
     pub ids: Vec<Fingerprint>,
 }
 
@@ -97,32 +98,31 @@ impl Flights {
                 let tries = urgent
                     .iter()
                     .map(|id| tries.entry(*id).or_insert_with(|| first_try(*id)).clone());
-                Some((request.remote.clone(), join_all(Vec::from_iter(tries))))
+                Some((request.clone(), join_all(Vec::from_iter(tries))))
             }
             Stage::Unstoppable | Stage::Hurried => None,
         };
-        let remote = asked.as_ref().map(|(remote, _)| remote.clone());
-        let is_crowded =
-            || window.is_crowded() || remote.as_ref().is_some_and(|it| it.is_behind_queue());
+        let request = asked.as_ref().map(|(request, _)| request.clone());
+        let remote = request.as_ref().map(|request| &request.remote);
+        let is_crowded = || window.is_crowded() || remote.is_some_and(|it| it.is_behind_queue());
         let early = async {
-            let Some((remote, tries)) = asked else { return std::future::pending().await };
+            let Some((request, tries)) = asked else { return std::future::pending().await };
             let tries = tries.map(|tries| tries.into_iter().collect::<Option<Vec<_>>>());
             tokio::select! {
                 Some(chunks) = tries => chunks,
-                false = remote.falls_silent().map(|()| is_crowded()) => Vec::new(),
+                false = request.remote.falls_silent().map(|()| is_crowded()) => Vec::new(),
                 else => std::future::pending().await,
             }
         };
         let stall = async {
-            let began = tokio::time::Instant::now();
-            let is_trickling = || {
-                began.elapsed() < TRICKLE_MAX
-                    && remote.as_ref().is_some_and(|it| it.are_pieces_coming(STALL_MAX))
+            let is_no_slower = |Request { remote, is_prompt, .. }: &Request| {
+                remote.queue() > STALL_MAX / 4
+                    || (*is_prompt && remote.are_prompt_pieces_coming(STALL_MAX / 2))
             };
             tokio::time::sleep(STALL_MAX).await;
-            // A second copy would only queue behind the first. A trip whose source is lost ends by itself.
-            while is_crowded() || is_trickling() {
-                tokio::time::sleep(STALL_MAX).await;
+            // A trip whose source is lost ends by itself.
+            while window.is_crowded() || request.as_deref().is_some_and(is_no_slower) {
+                tokio::time::sleep(STALL_MAX / 4).await;
             }
             tracing::debug!(flight, "a guest gives up waiting for a trip");
         };
@@ -163,7 +163,7 @@ impl Drop for Listing {
 }
 
 async fn overtake(request: Arc<Request>, window: Arc<Window>, id: Fingerprint) -> Option<Chunk> {
-    let Request { remote, turn, ids } = &*request;
+    let Request { remote, turn, ids, .. } = &*request;
     let position = ids.iter().position(|other| *other == id)? as u16;
     let overtake = Overtake { gate: remote.gate, turn: *turn, position, id };
     let pass = window.push_in(Want::by_id(id).bytes as u64);

@@ -100,6 +100,7 @@ impl Lane {
             Some(Request {
                 remote: remote.clone(),
                 turn,
+                is_prompt: outlook.is_crowded,
                 ids: flight.wants.iter().map(|want| want.id).collect(),
             })
         });
@@ -108,7 +109,8 @@ impl Lane {
 
         let stream = Some(in_stream(errand, &flight.wants, &outlook, turn, disk));
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
-        let asked = timed(class, "ask", remote.carry(prompt, false, outlook.link_bytes, &ask));
+        let asked = remote.carry(prompt, outlook.is_crowded, outlook.link_bytes, &ask);
+        let asked = timed(class, "ask", asked);
         // One refused request breaks the stream for the rest, and any of them may be reported.
         let why_broken = || match remote.refusal.lock().clone() {
             Some(refusal) => pairing.unreachable(refusal),

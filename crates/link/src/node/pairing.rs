@@ -81,6 +81,9 @@ impl Pairing {
             schedule.bulk_depth = room::depth(site, Class::Bulk);
         });
         self.remotes.upkeep();
+        if self.dispatcher.change(|schedule, now| schedule.credits.is_crowded(now)) {
+            self.remotes.keep_spare_ready();
+        }
         self.lanes.iter().flatten().for_each(Lane::shed);
     }
 }

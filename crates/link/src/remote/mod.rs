@@ -102,10 +102,13 @@ impl Remote {
         self.health.lock().least_round_trip.unwrap_or_default()
     }
 
-    /// Whether the latest probe met a queue, whoever built it.
+    /// The queue that the latest probe met, whoever built it.
+    pub fn queue(&self) -> Duration {
+        self.round_trip().unwrap_or_default().saturating_sub(self.least_round_trip())
+    }
+
     pub fn is_behind_queue(&self) -> bool {
-        let Health { round_trip, least_round_trip, .. } = *self.health.lock();
-        round_trip.zip(least_round_trip).is_some_and(|(now, least)| now > least + QUEUE_TIME_MIN)
+        self.queue() > QUEUE_TIME_MIN
     }
 
     pub fn is_silent(&self) -> bool {
@@ -323,6 +326,17 @@ impl Remotes {
 
     pub fn len(&self) -> usize {
         self.list.lock().len()
+    }
+
+    /// Opens the connections to the node that would be next. On a crowded link their handshakes
+    /// take seconds, which guests would otherwise wait out when the partner fails.
+    pub fn keep_spare_ready(&self) {
+        let spare = self.list.lock().iter().filter(|remote| !remote.is_down()).nth(1).cloned();
+        if let Some(spare) = spare {
+            tokio::spawn(
+                async move { tokio::join!(spare.probe(), spare.sound(), spare.keep_ready()) },
+            );
+        }
     }
 
     /// Probes those that are down and that this node would rather use, and closes idle connections.

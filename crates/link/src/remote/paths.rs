@@ -4,8 +4,8 @@
 //! set does not begin with a slow start. Until one is open it takes the **prompt** one, which is QUIC
 //! and always is.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +23,10 @@ const PATHS_MAX: usize = 16;
 const LOAD_BYTES_USUAL: u64 = 256 << 10;
 /// They send no keep-alives, so they are closed before a firewall would forget them.
 const IDLE_MAX: Duration = Duration::from_secs(240);
+/// A connection that owes replies and has been silent this long is pinged.
+const PING_AFTER: Duration = Duration::from_secs(1);
+/// It is given up once the peer has answered this many probes beside it, one for each ping.
+const UNANSWERED_PINGS_MAX: u32 = 4;
 
 pub struct Path {
     connection: Connection,
@@ -81,12 +85,9 @@ impl Remote {
         (self.call_over(&path.connection, request).await, path.count())
     }
 
-    /// Whether replies are due, and every connection that owes some has brought bytes within `time`.
-    pub fn are_pieces_coming(&self, time: Duration) -> bool {
-        let paths = self.paths.lock();
-        let all = paths.open.iter().chain(&paths.prompt);
-        let loaded = all.filter(|path| path.load_bytes.load(Relaxed) > 0);
-        loaded.map(|path| path.connection.idle_for()).max().is_some_and(|idle| idle < time)
+    /// Whether the prompt connection has brought bytes within `time`.
+    pub fn are_prompt_pieces_coming(&self, time: Duration) -> bool {
+        self.paths.lock().prompt.as_ref().is_some_and(|path| path.connection.idle_for() < time)
     }
 
     fn lightest_path(self: &Arc<Self>) -> Option<Arc<Path>> {
@@ -103,9 +104,14 @@ impl Remote {
             let remote = self.clone();
             tokio::spawn(async move {
                 let connection = remote.watch(None, remote.wan.connect(&remote.peer)).await;
+                let path = connection.ok().map(|connection| remote.path(connection));
                 let mut paths = remote.paths.lock();
-                paths.open.extend(connection.map(|connection| remote.path(connection)));
+                paths.open.extend(path.clone());
                 paths.opening -= 1;
+                if let Some(path) = path {
+                    let watch = close_if_forgotten(Arc::downgrade(&remote), Arc::downgrade(&path));
+                    tokio::spawn(path.closed.clone().run_until_cancelled_owned(watch));
+                }
             });
         }
         lightest
@@ -128,8 +134,32 @@ impl Remote {
     }
 
     pub(super) fn close_idle_paths(&self) {
+        self.close_paths_idle_for(IDLE_MAX);
+    }
+
+    fn close_paths_idle_for(&self, time: Duration) {
         let paths = self.paths.lock();
-        let idle = paths.open.iter().filter(|path| path.connection.idle_for() > IDLE_MAX);
+        let idle = paths.open.iter().filter(|path| path.connection.idle_for() > time);
         idle.for_each(|path| path.connection.close());
+    }
+}
+
+/// A firewall that forgets a connection drops its packets, and passes those of new ones. It mostly
+/// forgets them all, so the others that have been as silent are closed too.
+async fn close_if_forgotten(remote: Weak<Remote>, path: Weak<Path>) -> Option<()> {
+    let mut unanswered = 0;
+    loop {
+        tokio::time::sleep(PING_AFTER).await;
+        let (remote, path) = (remote.upgrade()?, path.upgrade()?);
+        if path.load_bytes.load(Relaxed) == 0 || path.connection.idle_for() < PING_AFTER {
+            unanswered = 0;
+        } else if unanswered == UNANSWERED_PINGS_MAX {
+            remote.close_paths_idle_for(PING_AFTER * UNANSWERED_PINGS_MAX);
+            unanswered = 0;
+        } else {
+            tokio::spawn(async move { path.connection.call(&Probe).await });
+            // A full queue drops packets too, and TCP then waits ever longer to send them again.
+            unanswered += u32::from(remote.probe().await.is_some() && !remote.is_behind_queue());
+        }
     }
 }

@@ -9,6 +9,11 @@ pub const PROBE_EVERY_S: f64 = 0.02;
 const CAP_DEBT_S_MAX: f64 = 2.0;
 /// A shorter spell with nothing at the gate is only a gap between tasks.
 const STARVED_S_MIN: f64 = 0.15;
+/// Guests' reads crowd the link while they take this share of it, and for this long after.
+const CROWDING_SHARE: f64 = 0.25;
+const CROWDING_S: f64 = 3.0;
+/// Above this many bytes a second, their bounded windows build no queue to speak of.
+const CROWDED_RATE_MAX: f64 = 30e6;
 
 /// Leave to ask for one piece of about this many bytes on the link.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,6 +43,7 @@ pub struct Credits {
     unreported_bytes: u64,
     /// The bytes a second of guests' reads, and when that was.
     demand: (f64, f64),
+    crowded_until: f64,
     /// Infinite while a report is on its way.
     renew_at: f64,
     probe_at: f64,
@@ -84,6 +90,9 @@ impl Credits {
 
     pub fn on_lease(&mut self, now: f64, lease: Lease) {
         self.renew_at = now;
+        if lease.estimate.share < CROWDED_RATE_MAX.min(lease.demand / CROWDING_SHARE) {
+            self.crowded_until = now + CROWDING_S;
+        }
         if lease.part > 0.0 {
             if !std::mem::replace(&mut self.is_leased, true) {
                 self.rate.resume(lease);
@@ -153,6 +162,10 @@ impl Credits {
         self.demand =
             (rate * ((at - now) / CARRIED_MEMORY_S).exp() + bytes as f64 / CARRIED_MEMORY_S, now);
         self.demand.0
+    }
+
+    pub fn is_crowded(&self, now: f64) -> bool {
+        now < self.crowded_until
     }
 
     /// Under a lower cap the link never fills, and would pass for a fast one.

@@ -67,6 +67,8 @@ pub struct Lease {
     pub estimate: Estimate,
     /// See [`Parts::peak`].
     pub peak: f64,
+    /// The sum of the busy nodes' [`Report::demand`].
+    pub demand: f64,
     pub drain_in_s: f64,
 }
 
@@ -121,6 +123,7 @@ impl Parts {
             },
             estimate: self.estimate,
             peak: self.peak,
+            demand,
             drain_in_s: self.drain_at - now,
         }
     }

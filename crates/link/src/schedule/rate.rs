@@ -25,6 +25,9 @@ const PIECE_S: f64 = 0.004;
 const PIECE_BYTES: (f64, f64) = (6.0 * 1024.0, 2.0 * 1024.0 * 1024.0);
 /// About one coded chunk, which is never divided.
 const CHUNK_BYTES: f64 = 16.0 * 1024.0;
+/// Chunks come whole, so what the link carries is judged over at least this many of a node's bytes.
+/// One chunk in a moment, at a node with a small part, would pass for a link many times as fast.
+const JUDGED_BYTES: f64 = 256.0 * 1024.0;
 const SLACK_S: (f64, f64) = (0.05, 0.6);
 const SLACK_START_S: f64 = 0.08;
 /// What should be waiting at the gate. It is claimed already, so a guest cannot hurry it.
@@ -126,6 +129,8 @@ pub struct Rate {
     sending: f64,
     /// The most that the link has carried. It fades only while the link shows that it carries less.
     peak: f64,
+    /// The mean over about the last [`JUDGED_BYTES`].
+    carried: f64,
     slack: f64,
     /// For how long the source has had nothing ready when the link had room.
     pub starved_s: f64,
@@ -168,6 +173,7 @@ impl Default for Rate {
             share: RATE_START,
             sending: RATE_START,
             peak: 0.0,
+            carried: 0.0,
             slack: SLACK_START_S,
             starved_s: 0.0,
             linger_s: 0.0,
@@ -235,11 +241,12 @@ impl Rate {
     }
 
     /// For when the site's first link node does not answer.
-    pub fn own_lease(&self, now: f64, part: f64) -> Lease {
+    pub fn own_lease(&self, now: f64, part: f64, demand: f64) -> Lease {
         Lease {
             part,
             estimate: self.estimate(),
             peak: self.site_peak,
+            demand,
             drain_in_s: self.drain_at - now,
         }
     }
@@ -272,7 +279,7 @@ impl Rate {
         (self.share, self.sending, self.starting) =
             (estimate.share, estimate.share, estimate.starting);
         (self.demand_bytes, self.queue, self.part_felt) = (None, 0.0, part);
-        (self.peak, self.delivered_bytes) = (estimate.peak, 0.0);
+        (self.peak, self.carried, self.delivered_bytes) = (estimate.peak, estimate.share, 0.0);
         if self.starting {
             self.slack = SLACK_START_S;
         }
@@ -331,6 +338,8 @@ impl Rate {
         if demanded < self.share {
             sample.carried_bytes += demanded / part;
         }
+        self.carried +=
+            (sample.carried_bytes - self.carried * step_s) / self.judged_s().max(step_s);
         // Behind a long queue it is the link that holds the window, and not a slow source.
         let is_queued = self.queue > self.round_trip / 4.0 + self.target();
         sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);
@@ -351,7 +360,10 @@ impl Rate {
     fn adjust(&mut self, now: f64, step_s: f64) {
         let recent = || self.samples.iter().skip(1);
         let span_s = (now - self.samples[0].at).max(REACTION_S);
-        let carried = recent().map(|sample| sample.carried_bytes).sum::<f64>() / span_s;
+        if self.starting || span_s >= self.judged_s() {
+            self.carried = recent().map(|sample| sample.carried_bytes).sum::<f64>() / span_s;
+        }
+        let carried = self.carried;
         let (ever_limited, always_limited) =
             (recent().any(|sample| sample.limited), recent().all(|sample| sample.limited));
         let is_draining = recent().all(|sample| sample.queue < self.samples[0].queue);
@@ -419,6 +431,10 @@ impl Rate {
             self.sending /= 2.0;
         }
         tracing::debug!(self.share, carried, self.queue, target, self.slack, ever_limited, "paced");
+    }
+
+    fn judged_s(&self) -> f64 {
+        JUDGED_BYTES / (self.share * self.part.max(self.part_felt))
     }
 
     /// A long queue comes of a link that has shrunk, which no longer carries what we send, or of

@@ -50,8 +50,10 @@ impl Rig {
                 Action::Finish(run, outcome) => self.finished.push((run, outcome)),
                 Action::Pace(Pace::Renew(report)) => {
                     let credits = &mut self.schedule.credits;
-                    credits
-                        .on_lease(NOW, credits.rate.own_lease(NOW, f64::from(report.has_work())));
+                    credits.on_lease(
+                        NOW,
+                        credits.rate.own_lease(NOW, f64::from(report.has_work()), 0.0),
+                    );
                 }
                 Action::Pace(Pace::Probe(_)) => {}
             }

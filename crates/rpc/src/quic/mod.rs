@@ -34,6 +34,9 @@ const CALLS_MAX: u32 = 4096;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const QUIET_TIME_MAX: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_secs(20);
+/// A lost packet of a handshake is sent again after three of these, and then ever later. With the
+/// usual 333 ms, a few losses in a full queue outlast the handshake's time.
+const ROUND_TRIP_GUESS: Duration = Duration::from_millis(80);
 /// More frequent probes of the packet size would be most of what an idle link carries.
 const REDISCOVER_AFTER: Duration = Duration::from_secs(24 * 3600);
 
@@ -218,6 +221,7 @@ fn transport() -> Arc<TransportConfig> {
     discovery.interval(REDISCOVER_AFTER);
     config
         .congestion_controller_factory(Arc::new(window::Factory))
+        .initial_rtt(ROUND_TRIP_GUESS)
         .max_concurrent_bidi_streams(CALLS_MAX.into())
         .max_concurrent_uni_streams(0u32.into())
         .stream_receive_window((window::FIRST_BYTES as u32 * 2).into())
