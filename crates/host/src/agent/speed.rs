@@ -10,6 +10,7 @@ use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats, ProcResult};
 
 use super::Host;
+use crate::placement::Room;
 use crate::record::Speed;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -95,13 +96,20 @@ impl Meter {
     }
 }
 
-/// Keeps the host's [`Speed`] in the catalog. Never returns.
+/// Keeps the host's [`Speed`] and [`Room`] in the catalog. Never returns.
 pub async fn report(host: &Host) {
     if !host.config.measures_speed {
         return std::future::pending().await;
     }
     let (mut meter, mut stored) = (Meter::default(), None::<f64>);
+    let mut stored_room = None;
     loop {
+        // A restored catalog has an old one, and a new term.
+        let room = (host.site.catalog().term(), Room::measure());
+        if stored_room != Some(room) && host.site.catalog().put(&host.me, &room.1).await.is_ok() {
+            room.1.shortage.inspect(|shortage| tracing::warn!("this host {shortage}"));
+            stored_room = Some(room);
+        }
         if let Ok(share) = Counters::read().map(|now| meter.update(now))
             && stored.is_none_or(|stored| (share - stored).abs() >= CHANGE_MIN)
             && host.site.catalog().put(&host.me, &Speed(share)).await.is_ok()

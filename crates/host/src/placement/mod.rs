@@ -1,36 +1,144 @@
-//! Which host gets which VM.
+//! Which host gets which VM. A node follows what it needs from its first choice on, so later ones
+//! read nothing from the catalog.
 
+mod ledger;
+mod room;
 mod rule;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use catalog::{Mirror, NodeState, Role};
+use catalog::{Catalog, CatalogError, Mirror, Node, NodeState, Record, Role};
 use format::Name;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
+use self::ledger::{Ledger, Seat, Table, Vm};
+pub(crate) use self::room::Room;
+use self::room::Shortage;
 use self::rule::{Candidate, place};
 use crate::client::{SHORT_PATIENCE, by_host};
 use crate::record::{HostFacts, Load, Speed};
 use crate::{Berth, Hardware, HostError, Hosts, Mode, VmSpec, wire};
 
+/// Each VM's host.
+type Placed = BTreeMap<Name, Name>;
+
 /// What a node keeps in order to place VMs.
 #[derive(Default)]
-pub struct Placer {
-    /// Followed from first use, so that placing a flock does not list every VM of the site.
-    loads: OnceCell<Mirror<Load>>,
+pub struct Placer(OnceCell<View>);
+
+struct View {
+    facts: Mirror<HostFacts>,
+    speeds: Mirror<Speed>,
+    rooms: Mirror<Room>,
+    ledger: Arc<Mutex<Ledger>>,
+    _following: [AbortOnDropHandle<()>; 2],
+}
+
+impl View {
+    async fn open(catalog: &Catalog) -> Self {
+        let ledger = Arc::default();
+        let of_load = |Load { host, id, memory_bytes, .. }| {
+            Some(((id.flock, id.vm), Seat { host, bytes: memory_bytes }))
+        };
+        let of_berth = |Berth { host, flock, spec, landing, .. }| {
+            landing.map(|_| ((flock, spec.name), Seat { host, bytes: spec.memory_bytes }))
+        };
+        let (facts, speeds, rooms, loads, berths) = tokio::join!(
+            catalog.mirror(""),
+            catalog.mirror(""),
+            catalog.mirror(""),
+            follow(catalog, &ledger, Table::Loads, of_load),
+            follow(catalog, &ledger, Table::Berths, of_berth),
+        );
+        Self { facts, speeds, rooms, ledger, _following: [loads, berths] }
+    }
+}
+
+/// Returns once the ledger has the table, and keeps it up to date.
+async fn follow<R: Record + Send + 'static>(
+    catalog: &Catalog,
+    ledger: &Arc<Mutex<Ledger>>,
+    table: Table,
+    seat: fn(R) -> Option<(Vm, Seat)>,
+) -> AbortOnDropHandle<()> {
+    let (ledger, mut changes) = (ledger.clone(), catalog.changes::<R>(""));
+    let apply = move |(is_whole, rows): (bool, Vec<(String, Option<R>)>)| {
+        let mut ledger = ledger.lock();
+        if is_whole {
+            ledger.clear(table);
+        }
+        rows.into_iter().for_each(|(key, row)| ledger.record(table, key, row.and_then(seat)));
+    };
+    apply(changes.next().await);
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            apply(changes.next().await);
+        }
+    }))
+}
+
+/// Chooses hosts for one flock's VMs. A choice counts as load until it is recorded or made again.
+pub struct Placing<'a> {
+    hosts: &'a Hosts,
+    flock: &'a str,
 }
 
 impl Hosts {
+    /// `flock` is as in [`Assignment::flock`](crate::Assignment::flock).
+    pub fn placing<'a>(&'a self, flock: &'a str) -> Placing<'a> {
+        Placing { hosts: self, flock }
+    }
+
+    /// A sentence for each of these hosts that is too near a limit, given how many VMs it has.
+    pub async fn shortages(&self, vms: &BTreeMap<Name, u64>) -> Result<Vec<String>, CatalogError> {
+        let rooms = BTreeMap::from_iter(self.site.catalog().list::<Room>("").await?);
+        let describe = |(host, vms): (&Name, &u64)| {
+            let shortage = rooms.get(host.as_str())?.shortage_at(*vms)?;
+            Some(format!("host {host} takes no more VMs, since it {shortage}"))
+        };
+        Ok(vms.iter().filter_map(describe).collect())
+    }
+
+    async fn view(&self) -> &View {
+        self.placer.0.get_or_init(|| Box::pin(View::open(self.site.catalog()))).await
+    }
+
+    // For callers that do not name their flock yet.
+    pub async fn choose(&self, vms: &[VmSpec], earlier: &Placed) -> Result<Placed, HostError> {
+        self.placing("").choose(vms, earlier).await
+    }
+
+    pub async fn choose_able(&self, vms: &[VmSpec], earlier: &Placed, mode: Mode) -> Result<Result<Placed, String>, HostError> {
+        self.placing("").choose_able(vms, earlier, mode).await
+    }
+
+    pub async fn prefer_able(&self, vms: &[VmSpec], earlier: &Placed, mode: Mode) -> Result<Placed, HostError> {
+        self.placing("").prefer_able(vms, earlier, mode).await
+    }
+
+    pub async fn choose_with_room(&self, vms: &[VmSpec], earlier: &Placed, leaving: Option<&Name>, hardware: &BTreeMap<Name, Hardware>) -> Result<Option<Placed>, HostError> {
+        self.placing("").choose_with_room(vms, earlier, leaving, hardware).await
+    }
+}
+
+impl Placing<'_> {
     /// Picks a host for each VM, by name. A VM stays on the host given in `earlier` if that one is
-    /// up and active, which keeps its warm cache. The rest go to the least loaded.
+    /// up, active and not crowded, which keeps its warm cache. The rest go to the least loaded.
     pub async fn choose(
         &self,
         vms: &[VmSpec],
         earlier: &BTreeMap<Name, Name>,
     ) -> Result<BTreeMap<Name, Name>, HostError> {
-        place(vms, earlier, self.candidates().await?, |_, _| true).ok_or(HostError::NoHosts)
+        let choose = |hosts: Vec<Candidate>, placers| {
+            place(vms, earlier, &hosts, placers, |_, _| true).ok_or_else(|| no_room(&hosts))
+        };
+        self.decide(vms, choose).await?
     }
 
     /// As [`choose`](Self::choose), among the hosts that know of no obstacle to starting the VM.
@@ -43,24 +151,27 @@ impl Hosts {
         mode: Mode,
     ) -> Result<Result<BTreeMap<Name, Name>, String>, HostError> {
         let Mode::Qemu { network } = mode else { return self.choose(vms, earlier).await.map(Ok) };
-        let hosts = self.candidates().await?;
         let mut refusals = BTreeMap::<Name, BTreeMap<Name, String>>::new();
         loop {
             let fits = |vm: &VmSpec, host: &Name| {
                 refusals.get(&vm.name).is_none_or(|by_host| !by_host.contains_key(host))
             };
-            let Some(placed) = place(vms, earlier, hosts.clone(), fits) else {
-                let homeless = refusals.iter().find(|(_, by_host)| by_host.len() == hosts.len());
-                let (vm, (host, cause)) = homeless
-                    .and_then(|(vm, by_host)| Some((vm, by_host.first_key_value()?)))
-                    .ok_or(HostError::NoHosts)?;
-                return Ok(Err(format!("no host can start VM {vm}; {host} says that {cause}")));
+            let choose = |hosts: Vec<_>, placers| place(vms, earlier, &hosts, placers, fits).ok_or(hosts);
+            let placed = match self.decide(vms, choose).await? {
+                Ok(placed) => placed,
+                Err(hosts) => {
+                    let is_refused = |by: &BTreeMap<_, _>| hosts.iter().all(|it| by.contains_key(&it.name));
+                    let (vm, (host, cause)) = (refusals.iter().find(|(_, by)| is_refused(by)))
+                        .and_then(|(vm, by_host)| Some((vm, by_host.first_key_value()?)))
+                        .ok_or_else(|| no_room(&hosts))?;
+                    return Ok(Err(format!("no host can start VM {vm}; {host} says that {cause}")));
+                }
             };
             let mut checks = Vec::new();
             for (host, vms) in by_host(vms, |vm| placed[&vm.name].clone()) {
                 checks.push(async move {
                     let check = wire::CheckStart::new(&vms, network);
-                    let causes = self.call(&host, &check, SHORT_PATIENCE).await.unwrap_or_default();
+                    let causes = self.hosts.call(&host, &check, SHORT_PATIENCE).await.unwrap_or_default();
                     (host, vms, causes)
                 });
             }
@@ -100,61 +211,67 @@ impl Hosts {
         leaving: Option<&Name>,
         hardware: &BTreeMap<Name, Hardware>,
     ) -> Result<Option<BTreeMap<Name, Name>>, HostError> {
-        let mut hosts = self.candidates().await?;
-        hosts.retain(|host| Some(&host.name) != leaving);
-        if hardware.values().any(|it| it.is_hooked) {
-            let facts = BTreeMap::from_iter(self.site.catalog().list::<HostFacts>("").await?);
-            let has_hook = |host: &Candidate| {
-                facts.get(host.name.as_str()).is_some_and(|it| !it.lacks_qemu_hook)
-            };
+        let facts = self.hosts.view().await.facts.borrow().clone();
+        let has_hook =
+            |host: &Candidate| facts.get(host.name.as_str()).is_some_and(|it| !it.lacks_qemu_hook);
+        let choose = |mut hosts: Vec<Candidate>, placers| {
+            hosts.retain(|host| Some(&host.name) != leaving && host.room.shortage.is_none());
             // If none has, the one that is chosen says so.
-            if hosts.iter().any(has_hook) {
+            if hardware.values().any(|it| it.is_hooked) && hosts.iter().any(has_hook) {
                 hosts.retain(has_hook);
             }
-        }
-        let has_room = |placed: &BTreeMap<Name, Name>| {
-            hosts.iter().all(|host| {
-                let own = vms.iter().filter(|vm| placed[&vm.name] == host.name);
-                let bytes = own.map(|vm| vm.memory_bytes).fold(0, u64::saturating_add);
-                bytes <= host.memory_bytes.saturating_sub(host.promised_bytes)
-            })
+            let has_room = |placed: &Placed| {
+                hosts.iter().all(|host| {
+                    let own = vms.iter().filter(|vm| placed[&vm.name] == host.name);
+                    let bytes: u128 = own.map(|vm| u128::from(vm.memory_bytes)).sum();
+                    bytes <= u128::from(host.memory_bytes).saturating_sub(host.recorded.bytes)
+                })
+            };
+            let plan = |earlier: &_| place(vms, earlier, &hosts, placers, |_, _| true).filter(has_room);
+            plan(earlier).or_else(|| plan(&BTreeMap::new())).ok_or(())
         };
-        let plan = |earlier: &_| place(vms, earlier, hosts.clone(), |_, _| true).filter(has_room);
-        Ok(plan(earlier).or_else(|| plan(&BTreeMap::new())))
+        Ok(self.decide(vms, choose).await?.ok())
     }
 
-    async fn candidates(&self) -> Result<Vec<Candidate>, HostError> {
-        let catalog = self.site.catalog();
-        let (facts, speeds, berths) = tokio::try_join!(
-            catalog.list::<HostFacts>(""),
-            catalog.list::<Speed>(""),
-            catalog.list::<Berth>("")
-        )?;
-        let (facts, speeds) = (BTreeMap::from_iter(facts), BTreeMap::from_iter(speeds));
-        let loads = self.placer.loads.get_or_init(|| catalog.mirror("")).await.borrow().clone();
+    /// One choice at a time, so that each sees those before it.
+    async fn decide<E>(
+        &self,
+        vms: &[VmSpec],
+        choose: impl FnOnce(Vec<Candidate>, usize) -> Result<Placed, E>,
+    ) -> Result<Result<Placed, E>, HostError> {
+        let (catalog, view) = (self.hosts.site.catalog(), self.hosts.view().await);
         let members = catalog.members_loaded().await.borrow().clone();
-        let landing = berths.iter().map(|(_, berth)| berth).filter(|berth| berth.landing.is_some());
-        let mut promised = BTreeMap::<&Name, u64>::new();
-        for (host, bytes) in (loads.values().map(|load| (&load.host, load.memory_bytes)))
-            .chain(landing.map(|berth| (&berth.host, berth.spec.memory_bytes)))
-        {
-            let sum = promised.entry(host).or_default();
-            *sum = sum.saturating_add(bytes);
-        }
         let active =
-            members.up_with_role(Role::Host).filter(|node| node.state == NodeState::Active);
-        let mut hosts: Vec<_> = active
-            .filter_map(|node| {
-                Some(Candidate {
-                    name: node.name.clone(),
-                    memory_bytes: facts.get(node.name.as_str())?.memory_bytes,
-                    promised_bytes: promised.get(&node.name).copied().unwrap_or(0),
-                    speed: speeds.get(node.name.as_str()).map_or(1.0, |speed| speed.0),
-                })
+            || members.up_with_role(Role::Host).filter(|node| node.state == NodeState::Active);
+        let mut facts = view.facts.borrow().clone();
+        if active().any(|node| !facts.contains_key(node.name.as_str())) {
+            facts = Arc::new(BTreeMap::from_iter(catalog.list("").await?));
+        }
+        let (speeds, rooms) = (view.speeds.borrow().clone(), view.rooms.borrow().clone());
+        let (mut ledger, now) = (view.ledger.lock(), Instant::now());
+        ledger.reopen(self.flock, vms, now);
+        let mut hosts = Vec::from_iter(active().filter_map(|Node { name, .. }| {
+            Some(Candidate {
+                name: name.clone(),
+                memory_bytes: facts.get(name.as_str())?.memory_bytes,
+                recorded: ledger.recorded(name),
+                chosen: ledger.chosen(name),
+                room: rooms.get(name.as_str()).copied().unwrap_or_default(),
+                speed: speeds.get(name.as_str()).map_or(1.0, |speed| speed.0),
             })
-            .collect();
-        // Flocks placed at the same moment see the same loads, and should not pick the same hosts.
+        }));
+        // Or other nodes would break ties in the same way.
         hosts.shuffle(&mut rand::rng());
-        Ok(hosts)
+        let placed = choose(hosts, members.up_with_role(Role::Link).count().max(1));
+        Ok(placed.inspect(|placed| ledger.note(self.flock, if self.flock.is_empty() { &[] } else { vms }, placed, now)))
     }
+}
+
+/// Why these hosts cannot take some VM, though it fits them.
+fn no_room(hosts: &[Candidate]) -> HostError {
+    let fullest = hosts.iter().max_by_key(|it| (it.room.shortage.is_some(), it.recorded.vms, &it.name));
+    fullest.map_or(HostError::NoHosts, |Candidate { name, room, .. }| {
+        let shortage = room.shortage.unwrap_or(Shortage::Descriptors);
+        HostError::Unavailable(format!("no host has room for more VMs: {name} {shortage}"))
+    })
 }
