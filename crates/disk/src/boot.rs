@@ -16,7 +16,7 @@ use link::Guide;
 use rangemap::RangeSet;
 use site::Lookup;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::DropGuard;
 use tree::{ChunkSource, ReadError};
 
@@ -34,6 +34,8 @@ use crate::{DiskError, borrow};
 const LOST_READS_MIN: u32 = 24;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
+/// The same while all of it is stored, only to see whether it is finished.
+const QUIET_REVIEW: Duration = Duration::from_secs(100);
 
 /// What is being recorded of the guest since its boot.
 pub(crate) struct Boot {
@@ -88,7 +90,7 @@ fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
     tokio::spawn(tasks.run_until_cancelled_owned(async move {
         let earlier = match earlier {
             Some(earlier) => earlier,
-            None => disk.stored_profile().await,
+            None => Box::pin(disk.stored_profile()).await,
         };
         let hot = earlier.heat.hot_levels(disk.state.lock().root.data_bytes());
         if let Some(boot) = &mut *disk.boot.lock() {
@@ -213,6 +215,9 @@ impl Attached {
         let (mut stored, mut taught) = (0, false);
         let (mut gap, mut not_before) = (REVIEW, Instant::now());
         loop {
+            if taught {
+                _ = timeout(QUIET_REVIEW, progress.wait_for(|read| *read != stored)).await;
+            }
             let before = *progress.borrow();
             sleep(REVIEW).await;
             let read = *progress.borrow();
@@ -225,13 +230,13 @@ impl Attached {
             if read != stored && (finished || read == before && Instant::now() >= not_before) {
                 gap *= 2;
                 not_before = Instant::now() + gap;
-                self.take_sample().await;
+                Box::pin(self.take_sample()).await;
                 if Background.run(self.fold(Goal::Checkpoint)).await.is_ok() {
                     stored = read;
                 }
             }
             if booted && read == stored && !std::mem::replace(&mut taught, true) {
-                Background.run(teach_parent(self)).await;
+                Box::pin(Background.run(teach_parent(self))).await;
             }
             if finished {
                 return;
@@ -244,7 +249,7 @@ impl Attached {
         let recorded = self.boot.lock().as_ref().and_then(|boot| boot.recorded().cloned());
         let Some(ranges) = recorded.map(|boot| Vec::from_iter(boot.boot_ranges())) else { return };
         let (reader, root) = self.ahead();
-        let extents = tokio::time::timeout(REVIEW / 8, tree::extents(&reader, root, &ranges)).await;
+        let extents = timeout(REVIEW / 8, tree::extents(&reader, root, &ranges)).await;
         if let (Ok(Ok(extents)), Some(boot)) = (extents, &mut *self.boot.lock()) {
             boot.sample = borrow::sample(&extents);
         }
@@ -290,5 +295,5 @@ pub(crate) async fn teach_parent(disk: &Attached) {
         }
         Ok::<_, DiskError>(())
     };
-    _ = disk.shared.site.catalog().transact(teach).await;
+    _ = disk.shared.catalog.transact(teach).await;
 }

@@ -1,15 +1,22 @@
 //! One disk's part in a cut: hold its writes, note the position, release, and fold to there.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use catalog::{Catalog, CatalogError, Txn};
 use format::Root;
 use futures::FutureExt;
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use site::Hold;
 
-use crate::DiskError;
 use crate::live::Attached;
+use crate::record::{DiskRecord, Kept, is_open};
 use crate::upkeep::Goal;
+use crate::{DiskError, DiskId};
+
+/// A flock's cuts take turns. One that is forgotten can only fail.
+const IDLE_CUTS_MAX: usize = 2;
 
 /// Keeps new writes waiting. Dropping it releases them and abandons the cut.
 pub struct Held {
@@ -32,6 +39,14 @@ pub struct CutRoot {
     pub root: Root,
     pub profile: Option<Root>,
     pub attachment: u64,
+}
+
+/// A [`CutRoot`] that must go through [`keep_cut`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Unkept {
+    pub cut: CutRoot,
+    /// The catalog has not heard of it.
+    pub is_idle: bool,
 }
 
 impl Held {
@@ -71,6 +86,97 @@ impl Cut {
         let root = disk.put_back(folded.root, &folded.left_out, hold).boxed().await?;
         Ok(CutRoot { root, profile, attachment })
     }
+
+    /// As [`Self::root`], but a disk with nothing to store makes no call. The root counts for
+    /// nothing until [`keep_cut`] has confirmed it.
+    pub async fn root_to_keep(self, hold: &Hold) -> Result<Unkept, DiskError> {
+        match self.idle_root(hold) {
+            Some(cut) => Ok(Unkept { cut, is_idle: true }),
+            None => self.root(hold).boxed().await.map(|cut| Unkept { cut, is_idle: false }),
+        }
+    }
+
+    fn idle_root(&self, hold: &Hold) -> Option<CutRoot> {
+        let disk = &self.disk;
+        let _no_fold = disk.folding.forestall()?;
+        let (root, profile) = {
+            let state = disk.state.lock();
+            let is_folded = (state.folded, state.end) == (self.position, self.position);
+            let is_sure = state.doubts == 0 && !state.may_be_replaced();
+            (is_folded && is_sure).then_some((state.root, state.profile))?
+        };
+        if disk.ended.is_cancelled() || disk.unsaved_profile().is_some() {
+            return None;
+        }
+        let cuts = &mut disk.state.lock().idle_cuts;
+        cuts.truncate(IDLE_CUTS_MAX - 1);
+        cuts.insert(0, (hold.id.clone(), root));
+        Some(CutRoot { root, profile, attachment: disk.lease.attachment })
+    }
+}
+
+impl Attached {
+    /// For a fold, which may come between an idle cut and its [`keep_cut`].
+    pub async fn keep_idle_cuts(
+        &self,
+        tx: &Txn,
+        record: &mut DiskRecord,
+    ) -> Result<(), CatalogError> {
+        let cuts = self.state.lock().idle_cuts.clone();
+        for (hold, root) in cuts {
+            if root == record.root && is_open(tx, &hold).await? {
+                record.keep(&hold);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl DiskRecord {
+    /// Pins the present roots for as long as the hold is open.
+    fn keep(&mut self, hold: &str) {
+        let roots = [self.root].into_iter().chain(self.profile).collect();
+        self.cuts.push(Kept { hold: hold.to_owned(), roots });
+    }
+
+    fn keeps(&self, hold: &Hold, cut: &CutRoot) -> bool {
+        let has_all =
+            |kept: &Kept| cut.profile.iter().chain([&cut.root]).all(|it| kept.roots.contains(it));
+        self.cuts.iter().any(|kept| kept.hold == hold.id && has_all(kept))
+    }
+}
+
+/// Gives the results of [`Cut::root_to_keep`] all that [`Cut::root`] promises, in at most one commit.
+pub async fn keep_cut(
+    catalog: &Catalog,
+    hold: &Hold,
+    cut: BTreeMap<DiskId, Unkept>,
+) -> Result<BTreeMap<DiskId, CutRoot>, DiskError> {
+    let idle = &Vec::from_iter(cut.iter().filter(|(_, disk)| disk.is_idle));
+    let keep = |tx: Txn| async move {
+        let records = Vec::from_iter(idle.iter().map(|(id, _)| DiskRecord::require(&tx, id)));
+        let (records, is_held) = futures::join!(try_join_all(records), hold.require(&tx));
+        is_held?;
+        for ((id, Unkept { cut, .. }), mut record) in idle.iter().zip(records?) {
+            let is_same_writer = record.attachment == cut.attachment;
+            if is_same_writer && record.keeps(hold, cut) {
+                continue;
+            }
+            let is_unchanged = (record.root, record.profile) == (cut.root, cut.profile);
+            if !(is_same_writer && record.holder.is_some() && is_unchanged) {
+                let problem =
+                    format!("disk {id} changed during the cut, so nothing was saved; try again");
+                return Err(DiskError::Unavailable(problem));
+            }
+            record.keep(&hold.id);
+            record.save(&tx, id);
+        }
+        Ok(())
+    };
+    if !idle.is_empty() {
+        catalog.transact(keep).await?;
+    }
+    Ok(cut.into_iter().map(|(id, disk)| (id, disk.cut)).collect())
 }
 
 impl Drop for Cut {

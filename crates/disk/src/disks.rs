@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use catalog::{CatalogError, Txn};
+use catalog::{Catalog, CatalogError, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::FutureExt;
 use link::{Class, Guide, Link, Transfer};
@@ -17,6 +17,7 @@ use crate::arrived::Arrived;
 use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
 use crate::journal::{Nodes, Unreadable, recover};
+use crate::notices::Notices;
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::stalls::Stalls;
 use crate::{DiskError, DiskId, LiveDisk, boot};
@@ -35,6 +36,8 @@ pub struct Disks {
 
 pub(crate) struct Shared {
     pub site: Site,
+    pub catalog: Catalog,
+    pub notices: Notices,
     pub link: Link,
     pub nodes: Arc<Nodes>,
     pub cache: Arc<Cache>,
@@ -63,6 +66,8 @@ impl Shared {
         let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
         let nodes = Nodes::new(site.clone());
         Arc::new(Self {
+            catalog: site.catalog().clone(),
+            notices: Notices::default(),
             site,
             link,
             nodes,
@@ -164,7 +169,7 @@ impl Disks {
 
     /// Becomes the disk's one writer, with every write that the last one acknowledged.
     ///
-    /// It takes one catalog write, and reads the journal only if the last writer left one.
+    /// It shares one catalog write with others, and reads the journal only if the last writer left one.
     pub async fn attach(&self, id: &str) -> Result<Arc<LiveDisk>, DiskError> {
         self.attach_if(id, |_| std::future::ready(Ok(true))).await
     }
@@ -177,21 +182,25 @@ impl Disks {
     {
         let guard = &guard;
         let take = |tx: Txn| async move {
-            let (allowed, record) = futures::join!(guard(tx.clone()), DiskRecord::require(&tx, id));
+            let (allowed, record, least) =
+                futures::join!(guard(tx.clone()), DiskRecord::require(&tx, id), tx.next_number(0));
             if !allowed? {
                 return Err(DiskError::Refused(id.to_owned()));
             }
             let mut record = record?;
-            record.attachment = tx.next_number(record.attachment).await?;
+            record.attachment = least?.max(record.attachment + 1);
+            record.tell_holder(&tx, id);
             record.holder = Some(self.me.clone());
             record.journal.ticket = rand::random();
             record.save(&tx, id);
             close_fold_hold(&tx, id);
             Ok(record)
         };
-        let record = self.shared.site.catalog().transact(take).await?;
+        let Shared { catalog, notices, .. } = &*self.shared;
+        let ear = notices.listen(catalog, &self.me, id);
+        let record = catalog.transact(take).await?;
         let recovered = self.shared.recover(id, &record).await?;
-        Ok(LiveDisk::start(self.shared.clone(), id, record, recovered))
+        Ok(LiveDisk::start(self.shared.clone(), id, record, recovered, ear))
     }
 
     /// Fills the cache with what a boot of `root` reads first. The disk need not exist here yet.
@@ -219,7 +228,7 @@ impl Shared {
         let recovered = recover(&self.nodes, id, record).boxed().await;
         // A segment that someone has replaced meanwhile is being deleted, and the last copy left
         // might be a short one on an old disk.
-        let now = self.site.catalog().get::<DiskRecord>(id).await?;
+        let now = self.catalog.get::<DiskRecord>(id).await?;
         if now.is_none_or(|now| now.journal != record.journal) {
             return Err(DiskError::Unavailable(format!("disk {id} changed meanwhile; try again")));
         }

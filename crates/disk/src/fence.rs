@@ -87,6 +87,7 @@ async fn revoke(
             return Err(DiskError::Superseded(id.to_owned()));
         }
         let has_journal = !record.journal.segments.is_empty();
+        record.tell_holder(&tx, id);
         if record.holder.take().is_some() {
             record.journal.ticket = rand::random();
             record.save(&tx, id);
@@ -172,7 +173,7 @@ async fn settle(
         }
         Ok((record.state(), Vec::from_iter(before.dropped_from(&record.journal))))
     };
-    let (state, spent) = shared.site.catalog().transact(commit).await?;
+    let (state, spent) = shared.catalog.transact(commit).await?;
     if state.journal_open
         && let Some(error) = unfoldable(&holes)
     {

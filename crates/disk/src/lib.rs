@@ -26,6 +26,7 @@ mod fold;
 pub mod journal;
 mod live;
 mod metrics;
+mod notices;
 mod overlay;
 mod read;
 mod record;
@@ -40,7 +41,7 @@ mod upkeep;
 mod windows;
 
 pub use borrow::borrow_profiles;
-pub use cut::{Cut, CutRoot, Held};
+pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut};
 pub use disks::Disks;
 pub use error::DiskError;
 pub use fence::{fence, is_silenced};

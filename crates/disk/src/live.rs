@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -22,8 +22,9 @@ use crate::carry::Carried;
 use crate::disks::{Need, Shared};
 use crate::entry::Entry;
 use crate::error::Backoff;
-use crate::journal::{Durability, Writer};
+use crate::journal::{Chain, Durability, Writer};
 use crate::metrics::timed;
+use crate::notices::Ear;
 use crate::overlay::{Overlay, Part};
 use crate::record::{Arriving, DiskRecord, Lease};
 use crate::upkeep::{Folding, Goal};
@@ -71,6 +72,9 @@ pub(crate) struct Attached {
     /// Set while folds fail for lack of space.
     pub site_full: watch::Sender<Option<DiskError>>,
     budget: Arc<Semaphore>,
+    pub ear: Ear,
+    /// What [`Self::rouse`] needs, until it has run.
+    asleep: Mutex<Option<(Weak<Self>, Chain)>>,
 }
 
 pub(crate) struct State {
@@ -96,6 +100,10 @@ pub(crate) struct State {
     pub holds: usize,
     /// The positions that cuts still need. The root must not pass any of them.
     pub cuts: Vec<u64>,
+    /// The hold and root of the latest [cuts that stored nothing](crate::Cut::root_to_keep).
+    pub idle_cuts: Vec<(String, Root)>,
+    /// The signs, since the last fold, that someone else has changed the catalog's roots.
+    pub doubts: u64,
     pub detaching: bool,
 }
 
@@ -118,6 +126,7 @@ impl LiveDisk {
         id: &str,
         record: DiskRecord,
         mut recovered: Vec<Arc<Entry>>,
+        ear: Ear,
     ) -> Arc<Self> {
         // Or each attachment that ends before a fold would lengthen the journal by a whole budget.
         let budget = Arc::new(Semaphore::new(UNFOLDED_BYTES_MAX));
@@ -142,9 +151,12 @@ impl LiveDisk {
             carried: Carried::default(),
             holds: 0,
             cuts: Vec::new(),
+            idle_cuts: Vec::new(),
+            doubts: 0,
             detaching: false,
         };
-        let disk = Arc::new(Attached {
+        let has_journal = !record.journal.segments.is_empty();
+        let disk = Arc::new_cyclic(|me| Attached {
             shared,
             lease,
             size: record.root.size.into(),
@@ -159,15 +171,13 @@ impl LiveDisk {
             folding: Folding::default(),
             site_full: watch::Sender::new(None),
             budget,
+            ear,
+            asleep: Mutex::new(Some((me.clone(), record.journal))),
         });
-        disk.spawn(|disk| async move {
-            disk.journal.run(record.journal).await;
-            disk.ended.cancel();
-        });
-        disk.spawn(|disk| async move { disk.keep_folding().await });
-        disk.spawn(|disk| async move {
-            futures::join!(disk.follow_editions(), disk.await_arrival());
-        });
+        if has_journal {
+            disk.rouse();
+        }
+        disk.follow_arrival();
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
     }
 
@@ -188,12 +198,8 @@ impl LiveDisk {
 
     /// Waits until the disk is detached, fenced or attached elsewhere.
     pub async fn fenced(&self) {
-        let Attached { shared, lease, ended, .. } = &*self.disk;
-        let lost = |record: Option<&DiskRecord>| !record.is_some_and(|r| lease.is_held_in(r));
-        tokio::select! {
-            () = ended.cancelled() => {}
-            Ok(_) = shared.site.catalog().wait(&lease.disk, lost) => ended.cancel(),
-        }
+        self.disk.ended.run_until_cancelled(self.disk.taken_away()).await;
+        self.disk.ended.cancel();
     }
 
     /// Exactly `len` bytes, in pieces. Waits for as long as any of them cannot be had, and
@@ -319,6 +325,17 @@ fn durability(fua: bool) -> Durability {
 }
 
 impl Attached {
+    /// Starts the journal and the folds. A disk that nobody writes to has no task.
+    fn rouse(&self) {
+        let Some((me, chain)) = self.asleep.lock().take() else { return };
+        let Some(disk) = me.upgrade() else { return };
+        disk.spawn(|disk| async move {
+            disk.journal.run(chain).await;
+            disk.ended.cancel();
+        });
+        disk.spawn(|disk| async move { disk.keep_folding().await });
+    }
+
     /// Runs a task for as long as the disk is attached.
     pub fn spawn<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)
     where
@@ -422,6 +439,7 @@ impl Attached {
         let was_clean = state.entries.is_empty();
         if was_clean {
             state.dirty_since = Instant::now();
+            self.rouse();
         }
         state.end = entry.end();
         state.overlay.apply(entry.clone());

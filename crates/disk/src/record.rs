@@ -34,6 +34,9 @@ pub(crate) struct DiskRecord {
     /// The disk or its snapshot may come from a backup of the catalog, and has not been found whole since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_be_collected: bool,
+    /// What the catalog had beside it when it was [loaded](Self::load), and so need not be written.
+    #[serde(skip)]
+    stored: Option<Box<(Pin, Option<Donor>)>>,
 }
 
 fn is_first(edition: &u64) -> bool {
@@ -46,7 +49,7 @@ impl Record for DiskRecord {
 
 /// What a disk that has booted offers to those that have not, keyed by its id. It is kept apart so
 /// that an import reads nothing about the other disks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Donor {
     pub root: Root,
     pub profile: Root,
@@ -100,6 +103,7 @@ impl DiskRecord {
     /// Also forgets a transfer or a cut whose hold has closed.
     pub async fn load(tx: &Txn, id: &str) -> Result<Option<Self>, CatalogError> {
         let Some(mut record) = tx.get::<Self>(id).await? else { return Ok(None) };
+        record.stored = Some(Box::new((record.pin(), record.donor())));
         if let Some(arriving) = &record.arriving
             && !is_open(tx, &arriving.transfer.hold.id).await?
         {
@@ -118,16 +122,28 @@ impl DiskRecord {
     }
 
     pub fn save(&self, tx: &Txn, id: &str) {
+        let (pin, donor, stored) = (self.pin(), self.donor(), self.stored.as_deref());
+        tx.put(id, self);
+        if stored.is_none_or(|stored| stored.0 != pin) {
+            tx.put(&pin_key(id), &pin);
+        }
+        if stored.is_none_or(|stored| stored.1 != donor) {
+            donor.inspect(|donor| tx.put(id, donor));
+        }
+    }
+
+    fn pin(&self) -> Pin {
         let kept = self.cuts.iter().flat_map(|cut| cut.roots.iter().copied());
         let mut roots: Vec<Root> = kept.chain([self.root]).chain(self.profile).collect();
         roots.sort_unstable();
         roots.dedup();
         let covered_by = self.arriving.as_ref().map(|arriving| arriving.transfer.hold.id.clone());
-        tx.put(id, self);
-        if let Some(profile) = self.profile.filter(|_| !self.boot_sample.is_empty()) {
-            tx.put(id, &Donor { root: self.root, profile, boot_sample: self.boot_sample.clone() });
-        }
-        tx.put(&pin_key(id), &Pin { roots, covered_by });
+        Pin { roots, covered_by }
+    }
+
+    fn donor(&self) -> Option<Donor> {
+        let profile = self.profile.filter(|_| !self.boot_sample.is_empty())?;
+        Some(Donor { root: self.root, profile, boot_sample: self.boot_sample.clone() })
     }
 
     pub fn state(&self) -> DiskState {
@@ -146,7 +162,7 @@ impl DiskRecord {
     }
 }
 
-async fn is_open(tx: &Txn, hold: &str) -> Result<bool, CatalogError> {
+pub(crate) async fn is_open(tx: &Txn, hold: &str) -> Result<bool, CatalogError> {
     Ok(tx.get::<HoldRecord>(hold).await?.is_some())
 }
 
@@ -207,7 +223,8 @@ pub async fn create(
 ) -> Result<(), CatalogError> {
     let (replaced, restored) =
         futures::try_join!(tx.get::<DiskRecord>(id), tx.get::<Restored>(Restored::KEY))?;
-    if replaced.is_some() {
+    if let Some(replaced) = &replaced {
+        replaced.tell_holder(tx, id);
         close_fold_hold(tx, id);
         tx.delete::<Donor>(id);
     }
@@ -224,6 +241,7 @@ pub async fn create(
         feeds: None,
         cuts: Vec::new(),
         may_be_collected: restored.is_some() && Loss::may_last(tx).await?,
+        stored: None,
     };
     record.save(tx, id);
     Ok(())
@@ -231,6 +249,7 @@ pub async fn create(
 
 /// Deletes a disk, if it exists. Its journal's nodes notice by themselves.
 pub async fn remove(tx: &Txn, id: &str) -> Result<(), CatalogError> {
+    tx.get::<DiskRecord>(id).await?.inspect(|record| record.tell_holder(tx, id));
     tx.delete::<DiskRecord>(id);
     tx.delete::<Donor>(id);
     tx.delete::<Pin>(&pin_key(id));
@@ -272,6 +291,7 @@ impl DiskState {
     pub async fn forget_profile(tx: &Txn, id: &str) -> Result<(), CatalogError> {
         if let Some(mut record) = DiskRecord::load(tx, id).await? {
             (record.profile, record.boot_sample) = Default::default();
+            record.tell_holder(tx, id);
             record.save(tx, id);
             tx.delete::<Donor>(id);
         }

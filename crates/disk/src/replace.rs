@@ -6,7 +6,7 @@
 use catalog::Txn;
 use format::Root;
 
-use crate::live::Attached;
+use crate::live::State;
 use crate::record::{DiskRecord, Donor};
 use crate::{DiskError, DiskState};
 
@@ -34,6 +34,7 @@ pub async fn replace_root(
         tx.delete::<Donor>(id);
     }
     (record.root, record.edition) = (root, record.edition + 1);
+    record.tell_holder(tx, id);
     record.save(tx, id);
     Ok(true)
 }
@@ -48,22 +49,9 @@ impl DiskRecord {
     }
 }
 
-impl Attached {
-    /// Takes up each new edition, for as long as there can be one.
-    pub async fn follow_editions(&self) {
-        loop {
-            let known = {
-                let state = self.state.lock();
-                if state.arriving.is_none() && state.root.holes.is_none() {
-                    return;
-                }
-                state.edition
-            };
-            let is_new = |record: Option<&DiskRecord>| record.is_some_and(|it| it.edition > known);
-            match self.shared.site.catalog().wait(&self.lease.disk, is_new).await {
-                Ok(Some(record)) if self.lease.is_held_in(&record) => self.adopt(&record),
-                _ => return,
-            }
-        }
+impl State {
+    /// Whether there can be another edition.
+    pub fn may_be_replaced(&self) -> bool {
+        self.arriving.is_some() || self.root.holes.is_some()
     }
 }

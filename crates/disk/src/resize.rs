@@ -31,6 +31,7 @@ pub async fn resize(
         tree::shrink(site, sink, record.root, size).await?
     };
     hold.require(tx).await?;
+    record.tell_holder(tx, id);
     record.save(tx, id);
     Ok(())
 }

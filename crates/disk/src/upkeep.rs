@@ -7,7 +7,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Root;
 use futures::FutureExt;
-use site::{Hold, HoldRecord};
+use site::Hold;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -69,6 +69,11 @@ struct Begun {
 struct Awaited<'a>(&'a watch::Sender<usize>);
 
 impl Folding {
+    /// Keeps folds from beginning, unless one is under way.
+    pub fn forestall(&self) -> Option<impl Drop> {
+        self.turn.try_lock().ok()
+    }
+
     fn awaited(&self) -> Awaited<'_> {
         self.awaited.send_modify(|count| *count += 1);
         Awaited(&self.awaited)
@@ -174,15 +179,6 @@ impl Attached {
         }
     }
 
-    /// Stops going by way of the link once the transfer has ended.
-    pub async fn await_arrival(&self) {
-        let Some(arriving) = self.state.lock().arriving.clone() else { return };
-        let (catalog, hold) = (self.shared.site.catalog(), &arriving.transfer.hold.id);
-        if catalog.wait::<HoldRecord>(hold, |hold| hold.is_none()).await.is_ok() {
-            self.state.lock().arriving = None;
-        }
-    }
-
     /// Stores the chunks of the writes so far. If that fails, the next fold will too, and say why.
     async fn draft_ahead(&self) {
         let mut turn = self.folding.turn.lock().await;
@@ -236,12 +232,15 @@ impl Attached {
                     break (turn, outcome);
                 }
             };
+            let doubts = self.state.lock().doubts;
             let commit = |tx| self.commit(tx, goal, &outcome);
-            let (record, before) = self.shared.site.catalog().transact(commit).await?;
+            let (record, before) = self.shared.catalog.transact(commit).await?;
             let folded_bytes = record.journal.folded - before.folded;
             self.shared.nodes.discard(before.dropped_from(&record.journal));
             self.adopt(&record);
             let mut state = self.state.lock();
+            state.doubts -= doubts;
+            state.idle_cuts.clear();
             state.folded_in_haste =
                 if in_background { 0 } else { state.folded_in_haste + folded_bytes };
             Ok(Folded { root: outcome.root, left_out: outcome.left_out, record })
@@ -272,7 +271,7 @@ impl Attached {
             };
             Ok::<_, DiskError>((record, hold))
         };
-        let (parent, hold) = self.shared.site.catalog().transact(begin).await?;
+        let (parent, hold) = self.shared.catalog.transact(begin).await?;
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
         let draft = Draft::new(parent.root, parent_position);
@@ -383,6 +382,7 @@ impl Attached {
         if let Some(hold) = &outcome.hold {
             hold.require(&tx).await?;
         }
+        self.keep_idle_cuts(&tx, &mut record).await?;
         if outcome.advances {
             record.root = outcome.root;
             record.journal.fold_to(outcome.position);

@@ -33,8 +33,9 @@ impl Attached {
                 let state = self.state.lock();
                 (state.arriving.clone(), state.root)
             };
-            match prefetch(&self.shared, arriving.as_deref(), root, &ranges, progress.clone()).await
-            {
+            let fetching =
+                prefetch(&self.shared, arriving.as_deref(), root, &ranges, progress.clone());
+            match Box::pin(fetching).await {
                 Ok(()) => return std::future::pending().await,
                 Err(error) => backoff.after(&self.lease.disk, "prefetching", &error.into()).await,
             }

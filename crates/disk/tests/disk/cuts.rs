@@ -105,3 +105,37 @@ async fn a_small_write_stores_one_block() {
         [(1 << 20, 4096)]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_cut_is_pinned_throughout_or_fails() {
+    let cluster = testing::cluster(3).await;
+    let (site, host) = (cluster.site(), testing::host(&cluster, "host"));
+    for meanwhile in ["nothing", "fold", "fence", "attach", "close"] {
+        let root = testing::create(&site, meanwhile, meanwhile).await;
+        let disk = host.attach(meanwhile).await.unwrap();
+        let hold = site.open_hold(meanwhile, "snapshot").await.unwrap();
+        let cut = disk.hold_writes().release().root_to_keep(&hold).await.unwrap();
+        assert!(cut.is_idle);
+        let fold = async |data: &'static str| {
+            disk.write(0, data.into(), false).await.unwrap();
+            assert_ne!(disk.checkpoint().await.unwrap().root, root);
+            pinned(&site, root).await
+        };
+        match meanwhile {
+            "fold" => assert!(fold("1").await),
+            "fence" => drop(testing::settled_bytes(&site, meanwhile).await),
+            "attach" => drop(host.attach(meanwhile).await.unwrap()),
+            "close" => site.close_hold(&hold).await.unwrap(),
+            _ => {}
+        }
+        let kept = disk::keep_cut(site.catalog(), &hold, [(meanwhile.into(), cut)].into()).await;
+        if !["nothing", "fold"].contains(&meanwhile) {
+            assert!(matches!(kept, Err(DiskError::Unavailable(_))), "after {meanwhile}");
+            continue;
+        }
+        assert_eq!(kept.unwrap()[meanwhile].root, root);
+        assert!(fold("2").await);
+        site.close_hold(&hold).await.unwrap();
+        assert!(!fold("3").await);
+    }
+}

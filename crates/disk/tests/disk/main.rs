@@ -8,6 +8,7 @@ mod faults;
 mod folds;
 mod holes;
 mod lost;
+mod many;
 mod patches;
 mod random;
 mod resize;

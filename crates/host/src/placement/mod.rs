@@ -114,15 +114,31 @@ impl Hosts {
         self.placing("").choose(vms, earlier).await
     }
 
-    pub async fn choose_able(&self, vms: &[VmSpec], earlier: &Placed, mode: Mode) -> Result<Result<Placed, String>, HostError> {
+    pub async fn choose_able(
+        &self,
+        vms: &[VmSpec],
+        earlier: &Placed,
+        mode: Mode,
+    ) -> Result<Result<Placed, String>, HostError> {
         self.placing("").choose_able(vms, earlier, mode).await
     }
 
-    pub async fn prefer_able(&self, vms: &[VmSpec], earlier: &Placed, mode: Mode) -> Result<Placed, HostError> {
+    pub async fn prefer_able(
+        &self,
+        vms: &[VmSpec],
+        earlier: &Placed,
+        mode: Mode,
+    ) -> Result<Placed, HostError> {
         self.placing("").prefer_able(vms, earlier, mode).await
     }
 
-    pub async fn choose_with_room(&self, vms: &[VmSpec], earlier: &Placed, leaving: Option<&Name>, hardware: &BTreeMap<Name, Hardware>) -> Result<Option<Placed>, HostError> {
+    pub async fn choose_with_room(
+        &self,
+        vms: &[VmSpec],
+        earlier: &Placed,
+        leaving: Option<&Name>,
+        hardware: &BTreeMap<Name, Hardware>,
+    ) -> Result<Option<Placed>, HostError> {
         self.placing("").choose_with_room(vms, earlier, leaving, hardware).await
     }
 }
@@ -156,11 +172,13 @@ impl Placing<'_> {
             let fits = |vm: &VmSpec, host: &Name| {
                 refusals.get(&vm.name).is_none_or(|by_host| !by_host.contains_key(host))
             };
-            let choose = |hosts: Vec<_>, placers| place(vms, earlier, &hosts, placers, fits).ok_or(hosts);
+            let choose =
+                |hosts: Vec<_>, placers| place(vms, earlier, &hosts, placers, fits).ok_or(hosts);
             let placed = match self.decide(vms, choose).await? {
                 Ok(placed) => placed,
                 Err(hosts) => {
-                    let is_refused = |by: &BTreeMap<_, _>| hosts.iter().all(|it| by.contains_key(&it.name));
+                    let is_refused =
+                        |by: &BTreeMap<_, _>| hosts.iter().all(|it| by.contains_key(&it.name));
                     let (vm, (host, cause)) = (refusals.iter().find(|(_, by)| is_refused(by)))
                         .and_then(|(vm, by_host)| Some((vm, by_host.first_key_value()?)))
                         .ok_or_else(|| no_room(&hosts))?;
@@ -171,7 +189,8 @@ impl Placing<'_> {
             for (host, vms) in by_host(vms, |vm| placed[&vm.name].clone()) {
                 checks.push(async move {
                     let check = wire::CheckStart::new(&vms, network);
-                    let causes = self.hosts.call(&host, &check, SHORT_PATIENCE).await.unwrap_or_default();
+                    let causes =
+                        self.hosts.call(&host, &check, SHORT_PATIENCE).await.unwrap_or_default();
                     (host, vms, causes)
                 });
             }
@@ -227,7 +246,8 @@ impl Placing<'_> {
                     bytes <= u128::from(host.memory_bytes).saturating_sub(host.recorded.bytes)
                 })
             };
-            let plan = |earlier: &_| place(vms, earlier, &hosts, placers, |_, _| true).filter(has_room);
+            let plan =
+                |earlier: &_| place(vms, earlier, &hosts, placers, |_, _| true).filter(has_room);
             plan(earlier).or_else(|| plan(&BTreeMap::new())).ok_or(())
         };
         Ok(self.decide(vms, choose).await?.ok())
@@ -263,13 +283,16 @@ impl Placing<'_> {
         // Or other nodes would break ties in the same way.
         hosts.shuffle(&mut rand::rng());
         let placed = choose(hosts, members.up_with_role(Role::Link).count().max(1));
-        Ok(placed.inspect(|placed| ledger.note(self.flock, if self.flock.is_empty() { &[] } else { vms }, placed, now)))
+        Ok(placed.inspect(|placed| {
+            ledger.note(self.flock, if self.flock.is_empty() { &[] } else { vms }, placed, now)
+        }))
     }
 }
 
 /// Why these hosts cannot take some VM, though it fits them.
 fn no_room(hosts: &[Candidate]) -> HostError {
-    let fullest = hosts.iter().max_by_key(|it| (it.room.shortage.is_some(), it.recorded.vms, &it.name));
+    let fullest =
+        hosts.iter().max_by_key(|it| (it.room.shortage.is_some(), it.recorded.vms, &it.name));
     fullest.map_or(HostError::NoHosts, |Candidate { name, room, .. }| {
         let shortage = room.shortage.unwrap_or(Shortage::Descriptors);
         HostError::Unavailable(format!("no host has room for more VMs: {name} {shortage}"))

@@ -46,8 +46,9 @@ impl Room {
     pub fn measure() -> Self {
         let limit = getrlimit(Resource::Nofile).current;
         let open = Process::myself().and_then(|me| me.fd_count()).ok();
-        let lacks_descriptors =
-            limit.zip(open).is_some_and(|(limit, open)| is_near(open as u64, limit, DESCRIPTORS_MARGIN));
+        let lacks_descriptors = limit
+            .zip(open)
+            .is_some_and(|(limit, open)| is_near(open as u64, limit, DESCRIPTORS_MARGIN));
         let mut memories = machine_memory().into_iter().chain(cgroup_memory());
         let lacks_memory = memories.any(|(used, limit)| is_near(used, limit, MEMORY_MARGIN));
         Self {
@@ -77,7 +78,8 @@ fn machine_memory() -> Option<(u64, u64)> {
 fn cgroup_memory() -> Option<(u64, u64)> {
     let groups = std::fs::read_to_string("/proc/self/cgroup").ok()?;
     let own = groups.lines().find_map(|line| line.strip_prefix("0::/"))?;
-    let read = |file| std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(own).join(file)).ok();
+    let read =
+        |file| std::fs::read_to_string(Path::new("/sys/fs/cgroup").join(own).join(file)).ok();
     let number = |text: &str| text.trim().parse::<u64>().ok();
     let limit = number(&read("memory.max")?)?;
     let is_cache = |(name, _): &(&str, &str)| ["active_file", "inactive_file"].contains(name);

@@ -66,12 +66,14 @@ pub fn place(
         };
         let is_crowded = |i: usize| {
             let fair = site_bytes * hosts[i].memory_bytes as f64 / site_memory;
-            hosts[i].recorded.vms + hosts[i].chosen.vms >= CROWD_MIN && likely(&hosts[i]) + given[i].bytes as f64 > CROWDED_SHARES * fair + slack
+            hosts[i].recorded.vms + hosts[i].chosen.vms >= CROWD_MIN
+                && likely(&hosts[i]) + given[i].bytes as f64 > CROWDED_SHARES * fair + slack
         };
         let rank = |i: usize| {
             let (host, own) = (&hosts[i], given[i].bytes + u128::from(vm.memory_bytes));
             let memory = host.memory_bytes as f64;
-            let lacks_memory = host.recorded.bytes + host.chosen.bytes + own > host.memory_bytes.into();
+            let lacks_memory =
+                host.recorded.bytes + host.chosen.bytes + own > host.memory_bytes.into();
             let flock_share = vms.len() as f64 * memory * host.speed / site_power;
             let has_enough = given[i].vms as f64 >= FLOCK_SHARES_MAX * flock_share;
             ((lacks_memory, has_enough), (likely(host) + own as f64 / host.speed) / memory, i)
@@ -182,14 +184,17 @@ mod tests {
                 }
             }
         }
-        let given = |name| launches.iter().flat_map(|it| it.values()).filter(|it| *it == name).count();
-        let loads = Vec::from_iter(names.iter().enumerate().map(|(i, it)| had(i) + given(it) as u64));
+        let given =
+            |name| launches.iter().flat_map(|it| it.values()).filter(|it| *it == name).count();
+        let loads =
+            Vec::from_iter(names.iter().enumerate().map(|(i, it)| had(i) + given(it) as u64));
         16.0 * *loads.iter().max().unwrap() as f64 / loads.iter().sum::<u64>() as f64
     }
 
     #[test]
     fn a_thousand_launches_at_once_leave_equal_hosts_about_equally_full() {
-        let sizes: [fn(usize) -> usize; 3] = [|_| 1, |_| 40, |flock| 1 + 200 / (1 + flock * 7 % 100)];
+        let sizes: [fn(usize) -> usize; 3] =
+            [|_| 1, |_| 40, |flock| 1 + 200 / (1 + flock * 7 % 100)];
         for (kind, size) in sizes.into_iter().enumerate() {
             for (lag, earlier) in [(0, None), (100, None), (1000, None), (100, Some("h0"))] {
                 let ratio = fullest_over_mean(size, lag, earlier);
