@@ -89,6 +89,15 @@ The last row only restates its rule. `loss-lost-catalog-forgets-work-since-the-b
 | After a power cut, one unreadable file of three could be neither waited for nor called lost | `site recover` does without that voter |
 | On a stopped node, `site recover` missed the promise of a restore that had failed | It reads that promise |
 
+## Seats that fill one at a time
+
+After a restore the lone voter seated whichever node caught up first. Two voters stop if either does, so stopping that node stalled the
+catalog, in 3 of 24 runs of `hang-backup-useless-once-catalog-machines-are-lost`. The case was first reordered to avoid it, which was wrong.
+Seats now fill two at a time, and each newcomer must answer just before. A second voter is seated alone only when no third can be expected.
+
+A property test compares the seating with every choice of five, over random racks and roles. It found none that loses fewer voters with a rack.
+Seven voters would let four racks lose a rack and one more, and nine would do for three. Neither was built: each is two more copies of every commit.
+
 ## What is left
 
 A rack of two voters and a third voter that fail at the same moment stop the catalog until one returns.
