@@ -14,7 +14,7 @@ mod server;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use client::{Catalog, Changed, Changes, Mirror, Txn, provided};
+pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
     EpochError, Taken, Takeover, can_serve_without, forget_epochs, keepers, partners, take_epoch,

@@ -222,6 +222,16 @@ pub struct Delta<V = Bytes> {
 
 rpc::method!(Watch, "catalog.watch.v1" -> Result<Result<Delta, Expired>, NotLeader>);
 
+/// Asks for the changes under a prefix, up to every transaction acknowledged so far.
+#[derive(Serialize, Deserialize)]
+pub struct Refresh {
+    pub turn: Turn,
+    pub prefix: String,
+    pub after: u64,
+}
+
+rpc::method!(Refresh, "catalog.refresh.v1" -> Answer<Result<Delta, Expired>>);
+
 /// The node is up until these stop or their connection closes.
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {

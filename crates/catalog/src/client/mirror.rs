@@ -24,10 +24,10 @@ struct Feed {
     revision: Option<u64>,
 }
 
-struct Batch {
+pub struct Batch {
     /// These are all the rows, rather than the changed ones.
-    whole: bool,
-    changes: Vec<(String, Option<Bytes>)>,
+    pub whole: bool,
+    pub changes: Vec<(String, Option<Bytes>)>,
 }
 
 impl Feed {
@@ -45,20 +45,29 @@ impl Feed {
         }
         let prefix = &self.prefix;
         loop {
-            let load = |tx: super::Txn| async move {
-                Ok::<_, CatalogError>((tx.list_paths(prefix).await?, tx.revision()))
-            };
-            match transact(&self.route, self.priority, load).await {
-                Ok((rows, revision)) => {
+            match load(&self.route, self.priority, prefix).await {
+                Ok((revision, batch)) => {
                     self.revision = revision;
-                    let changes =
-                        rows.into_iter().map(|(path, value)| (path, Some(value))).collect();
-                    return Batch { whole: true, changes };
+                    return batch;
                 }
                 Err(error) => tracing::warn!(%error, prefix, "still waiting for the catalog"),
             }
         }
     }
+}
+
+/// All the rows under `prefix`, with their revision.
+pub async fn load(
+    route: &Arc<Route>,
+    priority: Priority,
+    prefix: &str,
+) -> Result<(Option<u64>, Batch), CatalogError> {
+    let load = |tx: super::Txn| async move {
+        let rows = tx.list_paths(prefix).await?.into_iter();
+        let changes = rows.map(|(path, value)| (path, Some(value))).collect();
+        Ok((tx.revision(), Batch { whole: true, changes }))
+    };
+    transact(route, priority, load).await
 }
 
 /// See [`crate::Catalog::changes`].

@@ -1,6 +1,7 @@
 //! The handle through which any node reads and changes the catalog.
 
 mod detour;
+mod kept;
 mod members;
 mod mirror;
 mod proviso;
@@ -23,6 +24,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+pub use self::kept::Kept;
 pub use self::mirror::{Changes, Mirror};
 pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};

@@ -9,7 +9,7 @@ use super::Voter;
 use super::metrics::METRICS;
 use super::service::take_turn;
 use crate::client::turns::Turns;
-use crate::protocol::{Answer, Expired, NotLeader, Page, Query, Read};
+use crate::protocol::{Answer, Delta, Expired, NotLeader, Page, Query, Read, Refresh};
 
 /// A longer list is made on another thread, so that Raft's messages and heartbeats never wait for one.
 const SHORT_LIST_MAX: usize = 256;
@@ -52,6 +52,24 @@ impl Voter {
             }
             Err(busy) => Ok(Err(busy)),
         }
+    }
+
+    pub(super) async fn refresh(
+        &self,
+        call: &Call,
+        Refresh { turn, prefix, after }: Refresh,
+    ) -> Answer<Result<Delta, Expired>> {
+        let _place = match take_turn(&self.reads.turns, call, turn, 1).await {
+            Ok(place) => place,
+            Err(busy) => return Ok(Err(busy)),
+        };
+        METRICS.reads.inc();
+        self.confirm_lead().await?;
+        let delta = self.machine.state.lock().records.delta(after, &prefix);
+        if delta.as_ref().is_ok_and(|delta| delta.revision < after) {
+            return Err(NotLeader);
+        }
+        Ok(Ok(delta.map(Delta::unpack)))
     }
 
     /// Returns once the records have every transaction that was acknowledged before this call. That

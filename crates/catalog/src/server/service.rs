@@ -39,6 +39,10 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         voter,
         |voter, call, request| async move { voter.watch(&call, request).await },
     );
+    router.handle_with(
+        voter,
+        |voter, call, request| async move { voter.refresh(&call, request).await },
+    );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
     router.handle_with(voter, |voter, _, request| async move { voter.announce(request) });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });

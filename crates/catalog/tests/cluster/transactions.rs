@@ -153,3 +153,30 @@ async fn callers_that_are_left_unpolled_do_not_fill_the_window() {
     }
     assert_eq!(increment(&catalog, "other").await, Ok(1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_kept_list_has_every_change_that_was_confirmed_before_it_was_read() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct NotACount(String);
+    impl catalog::Record for NotACount {
+        const TABLE: &'static str = "count";
+    }
+
+    let cluster = Cluster::start(3).await;
+    let catalog = &cluster.catalog();
+    let kept = &catalog.kept::<Count>("k/");
+    let count = async |writer: u32| {
+        let key = format!("k/{writer}");
+        for _ in 0..10 {
+            let written = increment(catalog, &key).await.unwrap();
+            assert_eq!(*kept.now().await.unwrap()[&key], Count(written));
+        }
+    };
+    join_all((0..20).map(count)).await;
+    catalog.put("k/0", &NotACount("x".into())).await.unwrap();
+    for _ in 0..2 {
+        assert!(matches!(kept.now().await, Err(CatalogError::Malformed { .. })));
+    }
+    catalog.delete::<Count>("k/0").await.unwrap();
+    assert_eq!(kept.now().await.unwrap().len(), 19);
+}
