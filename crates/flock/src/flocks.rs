@@ -67,6 +67,7 @@ pub fn start(
     protect::stock::serve(&flocks, wan);
     protect::lateness::serve(&flocks, router);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));

@@ -4,6 +4,9 @@
 //! job's own fenced transactions, and calls to hosts name a launch, so a runner that wakes late
 //! cannot disturb VMs that were launched after it.
 
+mod power;
+mod turns;
+
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
@@ -11,10 +14,12 @@ use catalog::Txn;
 use disk::DiskId;
 use format::Name;
 use futures::future::{join_all, try_join_all};
-use host::{Assignment, HostError, Mode, VmSpec, VmState, VmStatus};
+use host::{Assignment, Awaited, HostError, Mode, Power, VmSpec, VmState, VmStatus, Want};
 use jiff::Timestamp;
 use site::Hold;
 
+pub use self::power::{ask, start};
+pub use self::turns::give_turns;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
 use crate::runner::Runner;
@@ -50,11 +55,15 @@ async fn read(tx: &Txn, job: &Job) -> Result<(Flock, Disks, Vec<Assignment>)> {
         .disks
         .clone()
         .ok_or_else(|| Error::Conflict(format!("{} has no disks here", flock.key)))?;
+    put_in_order(&mut assigned, &disks);
+    Ok((flock, disks, assigned))
+}
+
+fn put_in_order(assigned: &mut [Assignment], disks: &Disks) {
     assigned.sort_by_cached_key(|vm| disks.vms.iter().position(|spec| spec.name == vm.spec.name));
     // The flock may have gained or lost VMs since these were assigned.
-    let waves = waves(&disks);
+    let waves = waves(disks);
     assigned.iter_mut().for_each(|vm| vm.wave = *waves.get(&vm.spec.name).unwrap_or(&0));
-    Ok((flock, disks, assigned))
 }
 
 fn waves(disks: &Disks) -> BTreeMap<&Name, usize> {
@@ -72,12 +81,21 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 /// A VM that will not start is the inner error. The others are left running, and if there are
 /// none the flock is left stopped.
 pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>>> {
+    Ok(boot(runner, only).await?.map(|statuses| statuses.into_iter().map(view).collect()))
+}
+
+/// As [`launch`], with the hosts' own reports.
+pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>>> {
     let hosts = &runner.flocks.hosts;
-    let (mut rebooted, began) = (Vec::new(), Instant::now());
+    let (mut rebooted, began, mut has_met_holes) = (Vec::new(), Instant::now(), false);
+    let is_meant = |vm: &Assignment| only.is_empty() || only.contains(&vm.spec.name);
+    let want_boots = |vms: &mut [Assignment]| {
+        vms.iter_mut().filter(|vm| is_meant(vm)).for_each(|vm| vm.want_boot(runner.author()));
+    };
     reconnect(runner, only).await?;
     loop {
-        let (mut assigned, are_paused) = assign(runner).await?;
-        assigned.retain(|vm| only.is_empty() || only.contains(&vm.spec.name));
+        let flock = assign(runner, &want_boots).await?;
+        let mut assigned = Vec::from_iter(flock.iter().filter(|vm| is_meant(vm)).cloned());
         let (_, stranded) = by_liveness(runner, &assigned);
         // A guest's memory is on its host, whose agent may only be restarting.
         if stranded.iter().any(|vm| vm.guest.is_some()) && began.elapsed() < HOST_PATIENCE {
@@ -95,20 +113,26 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
             continue;
         }
         let bootable = withdraw_unbootable(runner, &mut assigned).await?;
-        let started = start(runner, &assigned, are_paused).await;
-        reprieve_if_stopping(runner, &assigned).await?;
+        let flock = if bootable.is_ok() { flock } else { current(runner).await?.2 };
+        let started = hosts.start_in_order(runner, flock, &assigned).await?;
         let error = match started.and_then(|statuses| bootable.map(|()| statuses)) {
             Ok(mut statuses) => {
                 for status in statuses.iter_mut().filter(|vm| rebooted.contains(&vm.name)) {
                     status.error.get_or_insert(host::MEMORY_LOST.into());
+                    status.has_lost_memory = true;
                 }
-                return Ok(Ok(statuses.into_iter().map(view).collect()));
+                return Ok(Ok(statuses));
             }
             Err(error @ HostError::DidNotStart { .. }) => error,
+            // The flock was salvaged while the host waited for that file.
+            Err(HostError::BootFileHasHoles) if !std::mem::replace(&mut has_met_holes, true) => {
+                continue;
+            }
             Err(error) => return Err(error.into()),
         };
         let is_idle = |vm: &VmStatus| {
-            matches!(vm.state, VmState::Starting | VmState::Off) && !vm.is_put_off()
+            matches!(vm.state, VmState::Starting | VmState::Off)
+                && vm.awaits != Some(Awaited::Sectors)
         };
         if hosts.status(&current(runner).await?.2).await.iter().all(is_idle) {
             halt(runner, Halt::Force).await?;
@@ -238,31 +262,17 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     if assigned.len() < disks.launched().count() && berths.await?.is_empty() {
         return launch(runner, &[]).await?.map(drop);
     }
-    let (assigned, are_paused) = assign(runner).await?;
-    let started = start(runner, &by_liveness(runner, &assigned).0, are_paused).await;
-    reprieve_if_stopping(runner, &assigned).await?;
-    Ok(started.map(drop)?)
+    let flock = assign(runner, &|vms| vms.iter_mut().for_each(Assignment::want_as_before)).await?;
+    let (reachable, _) = by_liveness(runner, &flock);
+    Ok(runner.flocks.hosts.start_in_order(runner, flock, &reachable).await?.map(drop)?)
 }
 
 /// Has the guests in the job's berths go on, and starts no other VM that is off.
 pub async fn resume_paused(runner: &Runner) -> Result<()> {
-    let hosts = &runner.flocks.hosts;
-    let (mut vms, _) = by_liveness(runner, &assign(runner).await?.0);
-    vms.retain(|vm| vm.guest.is_some());
-    let mut states = hosts.status(&vms).await.into_iter();
-    vms.retain(|_| states.next().is_some_and(|status| status.state != VmState::Off));
-    Ok(hosts.start_at_once(&vms).await.map(drop)?)
-}
-
-async fn start(
-    runner: &Runner,
-    vms: &[Assignment],
-    are_paused: bool,
-) -> Result<Vec<VmStatus>, HostError> {
-    match are_paused {
-        true => runner.flocks.hosts.start_at_once(vms).await,
-        false => runner.flocks.hosts.start(vms).await,
-    }
+    let flock = assign(runner, &|_| {}).await?;
+    let (mut paused, _) = by_liveness(runner, &flock);
+    paused.retain(|vm| vm.guest.is_some() && vm.want.boot == runner.author());
+    Ok(runner.flocks.hosts.start_in_order(runner, flock, &paused).await?.map(drop)?)
 }
 
 /// The VMs whose hosts are up, and the rest.
@@ -271,18 +281,19 @@ fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Ve
     assigned.iter().cloned().partition(|vm| members.is_running(&vm.host))
 }
 
-/// Gives a host to each VM that has none. One that the job has in a berth goes on from there, and the
-/// flag says whether any does.
-async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
+/// Gives a host to each VM that has none, and makes `change` to the wants of the others. One that the
+/// job has in a berth goes on from there. Returns them all.
+async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignment>> {
     let body = |tx: Txn, job: Job| async move {
         let (mut flock, disks, assigned) = read(&tx, &job).await?;
         let mode = disks
             .mode
             .ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
+        let assigned = host::change_wants(&tx, assigned, change);
         let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
         let homeless = Vec::from_iter(disks.launched().filter(|vm| !is_assigned(vm.name.clone())));
         if homeless.is_empty() {
-            return Ok((assigned, false));
+            return Ok(assigned);
         }
         let berths = host::berths(&tx, &job.id).await?;
         // A paused guest has its cards already, and a refusal now would cost it its memory.
@@ -312,7 +323,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
         let (launch, waves) = (random_id(), waves(&disks));
         let mut assigning = Vec::new();
         for spec in homeless {
-            let vm = Assignment {
+            let mut vm = Assignment {
                 flock: flock.key.path(),
                 launch: launch.clone(),
                 host: flock.hosts[&spec.name].clone(),
@@ -325,17 +336,21 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
                 sockets: Default::default(),
                 guest: None,
                 revision: 0,
-                shut_downs: 0,
-                is_reprieved: false,
+                want: Want::default(),
                 late_for: None,
             };
             let berth = berths.iter().find(|berth| berth.spec.name == vm.spec.name);
+            vm.want_boot(runner.author());
+            // Guests that were paused together go on together.
+            if berth.is_some() {
+                vm.want.power = Power::Run;
+            }
             assigning
                 .push(host::assign(&tx, berth.into_iter().fold(vm, |vm, b| b.launch(&tx, vm))));
         }
         try_join_all(assigning).await?;
         flock.save(&tx);
-        Ok((read(&tx, &job).await?.2, !berths.is_empty()))
+        Ok(read(&tx, &job).await?.2)
     };
     runner.update(body).await
 }
@@ -413,67 +428,6 @@ async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> R
     take_away(runner, assigned).await
 }
 
-/// The part of a halt that comes before [`take_away`].
-pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
-    if !assigned.is_empty() {
-        match how {
-            Halt::Ask(timeout) => tokio::select! {
-                biased;
-                // It must boot no guest again under the forced stop that has taken its place.
-                error = overridden(runner) => return Err(error),
-                done = shut_down(runner, assigned, timeout) => done?,
-            },
-            Halt::AskThenForce(timeout) => {
-                // No guest is forced that another runner could have asked, in its turn.
-                relief::seek(runner).await;
-                let (reachable, _) = by_liveness(runner, &begin_shut_down(runner, assigned).await?);
-                if !runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await {
-                    relief::seek(runner).await;
-                }
-            }
-            Halt::Force => {}
-        }
-    }
-    Ok(())
-}
-
-/// Returns once the job has lost the flock's lock.
-async fn overridden(runner: &Runner) -> Error {
-    loop {
-        let read = |tx: Txn, job: Job| async move { job.locked_flock(&tx).await };
-        match runner.update(read).await {
-            Ok(flock) => {
-                let (path, has_changed) =
-                    (flock.key.path(), |now: Option<&Flock>| now != Some(&flock));
-                _ = runner.flocks.catalog().wait(&path, has_changed).await;
-            }
-            Err(error) if error.is_transient() => tokio::time::sleep(HOST_RETRY_PAUSE).await,
-            Err(error) => return error,
-        }
-    }
-}
-
-async fn begin_shut_down(runner: &Runner, vms: &[Assignment]) -> Result<Vec<Assignment>> {
-    let record = |tx: Txn, job: Job| async move {
-        job.locked_flock(&tx).await?;
-        Ok(host::begin_shut_down(&tx, vms).await?)
-    };
-    runner.update(record).await
-}
-
-/// Gives up any shut-down that these have begun. It follows their start, which keeps `after` order.
-async fn reprieve_if_stopping(runner: &Runner, vms: &[Assignment]) -> Result<()> {
-    if vms.iter().any(Assignment::is_stopping) { reprieve(runner, vms).await } else { Ok(()) }
-}
-
-async fn reprieve(runner: &Runner, vms: &[Assignment]) -> Result<()> {
-    let record = |tx: Txn, job: Job| async move {
-        job.locked_flock(&tx).await?;
-        Ok(host::reprieve(&tx, vms).await?)
-    };
-    runner.update(record).await
-}
-
 /// Withdraws these assignments, and settles the disks of every VM that then has none.
 pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     if !vms.is_empty() {
@@ -502,36 +456,6 @@ async fn settle(runner: &Runner, disks: &[(DiskId, u64)]) -> Result<()> {
         disks.iter().map(|(id, attachment)| disk::fence(site, link, id, Some(*attachment)));
     let errors = join_all(Vec::from_iter(fences)).await.into_iter().filter_map(Result::err);
     errors.map(Error::from).max_by_key(Error::is_transient).map_or(Ok(()), Err)
-}
-
-async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Result<()> {
-    let hosts = &runner.flocks.hosts;
-    let (mut deadline, mut begun) = (None, vms.to_vec());
-    loop {
-        // No guest is asked to go while the host of another is known to be down.
-        let error = match by_liveness(runner, vms).1.first() {
-            Some(vm) => {
-                HostError::Unreachable { host: vm.host.clone(), cause: "it is down".into() }
-            }
-            None => {
-                // At each attempt, since the starts that undo the last may still be on their way.
-                begun = begin_shut_down(runner, vms).await?;
-                let Err(error) = hosts.shut_down(&begun, timeout).await else { return Ok(()) };
-                error
-            }
-        };
-        let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
-        let is_last = Instant::now() >= deadline;
-        if error.is_transient() && by_liveness(runner, vms).1.is_empty() {
-            relief::seek(runner).await;
-        }
-        if !error.is_transient() || is_last {
-            hosts.undo_shut_down(&by_liveness(runner, &begun).0).await;
-            runner.persist(|| reprieve(runner, vms)).await?;
-            return Err(Error::from(error).given_up());
-        }
-        tokio::time::sleep(HOST_RETRY_PAUSE).await;
-    }
 }
 
 /// A flock's disks at one instant.

@@ -1,7 +1,7 @@
 //! Driving hosts from any node. Each step makes one call per host, all at once, and every method
 //! is safe to repeat.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,20 +13,15 @@ use link::{Link, Transfer};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 use site::{Hold, Site};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::placement::Placer;
 use crate::record::{HostFacts, VmId};
-use crate::spec::waves_from;
-use crate::wire::{self, PATIENCE, Power, Report};
+use crate::wire::{self, PATIENCE, Report};
 use crate::{Assignment, CutDisk, DiskStatus, HostError, Mode, VmState, VmStatus, paths, unassign};
 
 /// For calls that have a safe way to go on without the host.
 pub(crate) const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
-/// For a host to say how the last step of a shut-down went.
-const ASKING_SLACK: Duration = Duration::from_secs(3);
-const ASKING_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a host should load ahead of one VM's launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,147 +55,21 @@ impl Hosts {
         join_all(calls).await;
     }
 
-    /// Serves the disks of VMs recorded with [`assign`](crate::assign), and starts their guests in
-    /// `after` order. Also undoes [`shut_down`](Self::shut_down). The reply is in the order given.
-    ///
-    /// The first round attaches every disk and readies every QEMU, so each later step of the order
-    /// costs only a round trip.
-    pub async fn start(&self, vms: &[Assignment]) -> Result<Vec<VmStatus>, HostError> {
-        self.start_in(start_order(vms), vms).await
-    }
-
-    /// As [`start`](Self::start), for guests that were paused together and so go on together.
-    pub async fn start_at_once(&self, vms: &[Assignment]) -> Result<Vec<VmStatus>, HostError> {
-        self.start_in(vec![vms.iter().collect()], vms).await
-    }
-
-    async fn start_in(
-        &self,
-        order: Vec<Vec<&Assignment>>,
-        vms: &[Assignment],
-    ) -> Result<Vec<VmStatus>, HostError> {
-        let all: Vec<_> = vms.iter().collect();
-        let first: BTreeSet<_> = order.iter().take(1).flatten().map(|vm| vm.id()).collect();
-        let ready = start_request(vms, |id| first.contains(id));
-        let (reports, facts) = tokio::join!(self.ask(&all, ready), self.facts(vms));
-        let mut reports = reports?;
-        for wave in order.iter().skip(1) {
-            let run = start_request(vms, |_| true);
-            reports.extend(self.ask(wave, run).await?);
-        }
-        let facts = facts?;
-        Ok(vms.iter().map(|vm| describe(vm, reports[&vm.id()].clone(), &facts)).collect())
-    }
-
     /// Returns once the VMs have the disks that [`revise`](crate::revise) has given them.
     pub async fn refit(&self, vms: &[Assignment]) -> Result<(), HostError> {
         self.ask(&vms.iter().collect::<Vec<_>>(), wire::Refit).await.map(drop)
     }
 
-    /// Fails if [`shut_down`](Self::shut_down) would be refused at once. Changes nothing.
-    pub async fn check_shut_down(&self, vms: &[Assignment]) -> Result<(), HostError> {
-        self.ask(&vms.iter().collect::<Vec<_>>(), wire::CheckShutDown).await.map(drop)
-    }
-
-    /// Shuts the guests down in reverse `after` order, within one `timeout` for all. On success
-    /// nothing is writing, and the disks stay attached but take no new connections. On failure the
-    /// guests that had already gone are started again.
-    pub async fn shut_down(&self, vms: &[Assignment], timeout: Duration) -> Result<(), HostError> {
-        let before = self.ask(&vms.iter().collect::<Vec<_>>(), wire::CheckShutDown).await?;
-        let began = Instant::now();
-        for wave in start_order(vms).iter().rev() {
-            let left = timeout.saturating_sub(began.elapsed());
-            let Err(error) = self.ask(wave, shut_down_request(wave, left, false)).await else {
-                continue;
-            };
-            self.restart_asked(vms, |vm| before[&vm.id()].state != VmState::Off).await;
-            return Err(match error {
-                HostError::StillRunning { vm, .. } => HostError::StillRunning { vm, timeout },
-                other => other,
-            });
-        }
-        Ok(())
-    }
-
-    /// As [`shut_down`](Self::shut_down), but goes on past guests that stay, and starts none again.
-    /// Each step of the order gets an equal share of the time left, so that a deaf guest does not
-    /// use up the time of those that must wait for it. Returns whether every host has heard.
-    pub async fn ask_to_shut_down(&self, vms: &[Assignment], timeout: Duration) -> bool {
-        let (end, mut have_heard) = (Instant::now() + timeout, true);
-        for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
-            let now = Instant::now();
-            let share = end.saturating_duration_since(now) / (later_steps as u32 + 1);
-            // The request may queue behind the shut-down of a job that was overridden.
-            let slack = if later_steps == 0 { ASKING_SLACK } else { Duration::ZERO };
-            let hosts = by_host(wave.iter().copied(), |vm| vm.host.clone());
-            let asking = Vec::from_iter(
-                hosts.iter().map(|(host, vms)| self.urge(host, vms, now + share + slack, end)),
-            );
-            have_heard &= !join_all(asking).await.contains(&false);
-        }
-        have_heard
-    }
-
-    /// Asks a host until it answers or the step ends, and returns whether it has heard. That it
-    /// shows as down meanwhile is no reason to give up, since a short cut does that too.
-    /// The host goes on asking until `end`, which gives a slow guest the later steps' time too.
-    async fn urge(
-        &self,
-        host: &Name,
-        vms: &[&Assignment],
-        step_end: Instant,
-        end: Instant,
-    ) -> bool {
-        let mut has_heard = false;
-        let asking = async {
-            loop {
-                let timeout = end.saturating_duration_since(Instant::now());
-                let request = self.ask(vms, shut_down_request(vms, timeout, true));
-                // It takes the same connection, and is answered at once.
-                let ping = async { has_heard |= self.answers(host).await };
-                match tokio::join!(request, ping).0 {
-                    Err(HostError::Unreachable { .. }) => tokio::time::sleep(ASKING_PAUSE).await,
-                    answer => return answer.is_ok(),
-                }
-                if Instant::now() >= end {
-                    return false;
-                }
-            }
-        };
-        if tokio::time::timeout_at(step_end, asking).await != Ok(true) {
-            tracing::info!("a guest will be stopped by force");
-        }
-        has_heard
-    }
-
-    /// Starts the guests again that any attempt at a shut-down has asked to go.
-    pub async fn undo_shut_down(&self, vms: &[Assignment]) {
-        self.restart_asked(vms, |_| false).await;
-    }
-
-    /// `guess` says whether a VM was asked, if its host does not.
-    async fn restart_asked(&self, vms: &[Assignment], guess: impl Fn(&Assignment) -> bool) {
-        let powers = self.each(&Vec::from_iter(vms), wire::GetPower, PATIENCE).await;
-        let was_asked = |vm: &&Assignment| {
-            powers[&vm.id()].as_ref().map_or_else(|_| guess(vm), |power| *power == Power::Asked)
-        };
-        self.restart(&Vec::from_iter(vms.iter().filter(was_asked).cloned())).await;
+    /// Fails if a shut-down would be refused at once. Returns whether any guest can be asked.
+    pub async fn check_shut_down(&self, vms: &[Assignment]) -> Result<bool, HostError> {
+        let can_ask = self.ask(&Vec::from_iter(vms), wire::CheckShutDown).await?;
+        Ok(can_ask.into_values().any(|can| can))
     }
 
     /// Those whose guests are known to be off though nobody asked them to be.
     pub async fn powered_off(&self, vms: &[Assignment]) -> Vec<Assignment> {
-        let powers = self.each(&Vec::from_iter(vms), wire::GetPower, SHORT_PATIENCE).await;
-        vms.iter().filter(|vm| powers[&vm.id()] == Ok(Power::Off)).cloned().collect()
-    }
-
-    /// As `start`, but one host's failure holds up no other VM.
-    async fn restart(&self, vms: &[Assignment]) {
-        for wave in start_order(vms) {
-            let run = start_request(vms, |_| true);
-            if let Err(error) = self.ask(&wave, run).await {
-                tracing::warn!(%error, "cannot restart a VM after a failed shut-down");
-            }
-        }
+        let are_off = self.each(&Vec::from_iter(vms), wire::HasPoweredOff, SHORT_PATIENCE).await;
+        vms.iter().filter(|vm| are_off[&vm.id()] == Ok(true)).cloned().collect()
     }
 
     /// Withdraws the assignments if they still stand, kills any guest still running, and leaves
@@ -238,13 +107,11 @@ impl Hosts {
 
     /// As [`status`](Self::status), with no need of the catalog.
     pub(crate) async fn reports(&self, vms: &[Assignment]) -> BTreeMap<VmId, Report> {
-        let unknown = |error: HostError| Report {
-            state: VmState::Unknown,
-            is_put_off: false,
-            error: Some(error.to_string()),
-        };
         let reports = self.each(&Vec::from_iter(vms), wire::Status, SHORT_PATIENCE).await;
-        reports.into_iter().map(|(id, report)| (id, report.unwrap_or_else(unknown))).collect()
+        reports
+            .into_iter()
+            .map(|(id, report)| (id, report.unwrap_or_else(Report::unknown)))
+            .collect()
     }
 
     /// Cuts all the VMs' disks at one instant. The roots are durable under `hold`.
@@ -331,36 +198,16 @@ impl Hosts {
         })
     }
 
-    async fn facts(&self, vms: &[Assignment]) -> Result<BTreeMap<Name, HostFacts>, HostError> {
+    pub(crate) async fn facts(
+        &self,
+        vms: &[Assignment],
+    ) -> Result<BTreeMap<Name, HostFacts>, HostError> {
         let hosts: Vec<_> = by_host(vms, |vm| vm.host.clone()).into_keys().collect();
         let keys: &Vec<_> = &hosts.iter().map(Name::to_string).collect();
         let read = |tx: Txn| async move { tx.get_many::<HostFacts>(keys).await };
         let facts = self.site.catalog().transact(read).await?;
         Ok(hosts.into_iter().zip(facts).filter_map(|(host, facts)| Some((host, facts?))).collect())
     }
-}
-
-/// Makes the request for one host's share of `vms`.
-fn start_request(
-    vms: &[Assignment],
-    runs: impl Fn(&VmId) -> bool,
-) -> impl Fn(Vec<VmId>) -> wire::Start {
-    let how = |vm: &Assignment| wire::Starting { runs: runs(&vm.id()), shut_downs: vm.shut_downs };
-    let all = BTreeMap::from_iter(vms.iter().map(|vm| (vm.id(), how(vm))));
-    move |ids| wire::Start(share(&all, ids))
-}
-
-fn shut_down_request(
-    vms: &[&Assignment],
-    timeout: Duration,
-    is_forced: bool,
-) -> impl Fn(Vec<VmId>) -> wire::ShutDown + use<> {
-    let all = BTreeMap::from_iter(vms.iter().map(|vm| (vm.id(), vm.shut_downs)));
-    move |ids| wire::ShutDown { vms: share(&all, ids), timeout, is_forced }
-}
-
-fn share<T: Copy>(all: &BTreeMap<VmId, T>, ids: Vec<VmId>) -> Vec<(VmId, T)> {
-    ids.into_iter().map(|id| (id.clone(), all[&id])).collect()
 }
 
 /// Removes the assignments, and notes each disk's last attachment at that same instant. Any later
@@ -404,26 +251,23 @@ pub(crate) fn by_host<T>(
     groups
 }
 
-/// The VMs of one flock, grouped into steps that may each start at once.
-pub(crate) fn start_order(vms: &[Assignment]) -> Vec<Vec<&Assignment>> {
-    let mut order = BTreeMap::<_, Vec<_>>::new();
-    let (specs, earliest): (Vec<_>, _) = vms.iter().map(|vm| (&vm.spec, vm.wave)).unzip();
-    for (vm, wave) in vms.iter().zip(waves_from(&specs, earliest)) {
-        order.entry(wave).or_default().push(vm);
-    }
-    order.into_values().collect()
-}
-
-fn describe(vm: &Assignment, report: Report, facts: &BTreeMap<Name, HostFacts>) -> VmStatus {
+pub(crate) fn describe(
+    vm: &Assignment,
+    report: Report,
+    facts: &BTreeMap<Name, HostFacts>,
+) -> VmStatus {
+    // A client of a silent host keeps dialling the socket that it had.
+    let serves =
+        facts.get(&vm.host).filter(|_| report.is_served || report.state == VmState::Unknown);
     let disks = vm.spec.disks.iter().map(|disk| DiskStatus {
         name: disk.name.clone(),
         size: disk.size,
-        nbd_uri: facts.get(&vm.host).map(|facts| facts.run_dir.uri(vm, &disk.name)),
+        nbd_uri: serves.map(|facts| facts.run_dir.uri(vm, &disk.name)),
     });
     let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
     let console =
         runs_here.map(|facts| paths::console(&facts.consoles, &vm.id()).display().to_string());
-    let Report { state, is_put_off, error } = report;
+    let Report { state, awaits, has_lost_memory, error, .. } = report;
     let (name, host) = (vm.spec.name.clone(), vm.host.clone());
-    VmStatus { name, host, state, disks: disks.collect(), console, error, is_put_off }
+    VmStatus { name, host, state, disks: disks.collect(), console, error, awaits, has_lost_memory }
 }

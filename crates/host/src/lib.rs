@@ -15,6 +15,7 @@ mod grant;
 mod hook;
 mod hypervisor;
 mod moving;
+mod order;
 mod paths;
 mod placement;
 mod process;
@@ -26,6 +27,7 @@ mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tickets;
+mod want;
 mod wire;
 
 use std::os::unix::fs::PermissionsExt;
@@ -41,12 +43,13 @@ pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, begin_shut_down, may_linger,
-    reprieve, revise, unassign, vm_counts,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, flocks_on, may_linger, revise,
+    unassign, vm_counts,
 };
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
-pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
+pub use status::{Awaited, CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 pub use survey::{lost_hosts, stalled_disks};
+pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};
 
 /// Listens at `path`, in place of whatever an earlier process left there.
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {

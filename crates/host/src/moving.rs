@@ -72,14 +72,6 @@ impl Method for Tend<BootDisk> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Unbooted;
-
-impl Method for Tend<Unbooted> {
-    const NAME: &str = "host.move.unbooted.v1";
-    type Reply = Result<Vec<bool>, HostError>;
-}
-
-#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Prepare;
 
 impl Method for Tend<Prepare> {
@@ -137,12 +129,6 @@ impl Hosts {
     /// At the source: the disk that each guest would reboot from.
     pub async fn boot_disks(&self, berths: &[Berth]) -> BTreeMap<Name, Option<usize>> {
         self.tend(berths, BootDisk).await.unwrap_or_default()
-    }
-
-    /// At the source: the VMs whose boots are put off. None of them begins while its berth stands.
-    pub async fn unbooted(&self, berths: &[Berth]) -> Result<Vec<Name>, HostError> {
-        let each = self.tend(berths, Unbooted).await?;
-        Ok(each.into_iter().filter_map(|(vm, is_so)| is_so.then_some(vm)).collect())
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.

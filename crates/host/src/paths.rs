@@ -9,7 +9,6 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Duration, SystemTime};
 
 use format::Name;
 use serde::{Deserialize, Serialize};
@@ -130,9 +129,9 @@ impl LaunchDir {
         self.0.join("boot-disk")
     }
 
-    /// Names the VMs whose boots this one's waits for.
-    pub fn awaited_file(&self) -> PathBuf {
-        self.0.join("awaited.json")
+    /// What the agent knows of the guest's power.
+    pub fn state_file(&self) -> PathBuf {
+        self.0.join("state.json")
     }
 
     /// Says which hook started the guest, if one did.
@@ -182,24 +181,16 @@ impl LaunchDir {
     }
 
     pub fn has(&self, mark: Mark) -> bool {
-        let path = self.0.join(mark.file_name());
+        self.has_file(mark.file_name())
+    }
+
+    /// Whether a mark of this name was set since the machine booted.
+    pub fn has_file(&self, name: &str) -> bool {
+        let path = self.0.join(name);
         // Looking needs no descriptor, as reading does.
         let Ok(boot) = std::fs::read(&path) else { return path.exists() };
         // An agent that died while writing a mark left it empty.
-        matches!(mark, Mark::Off | Mark::Asked | Mark::Ran) || boot.is_empty() || boot == *BOOT_ID
-    }
-
-    /// `None` if the mark is not set.
-    pub fn age(&self, mark: Mark) -> Option<Duration> {
-        let set = self.0.join(mark.file_name()).metadata().ok()?.modified().ok()?;
-        self.has(mark).then(|| set.elapsed().unwrap_or_default())
-    }
-
-    /// Sets the mark as if that had been done `age` ago.
-    pub fn set_aged(&self, mark: Mark, age: Duration) {
-        self.set(mark, true);
-        let file = std::fs::File::open(self.0.join(mark.file_name()));
-        let _or_it_lasts_longer = file.and_then(|it| it.set_modified(SystemTime::now() - age));
+        boot.is_empty() || boot == *BOOT_ID
     }
 
     pub fn try_set(&self, mark: Mark, present: bool) -> io::Result<()> {
@@ -223,51 +214,24 @@ impl LaunchDir {
     }
 }
 
-/// What the next agent must know about a launch. Marks are not synced: they describe processes,
-/// which a power cut ends too.
+/// What one part of the agent must tell its successor about a launch. None says whether a guest should
+/// run. Marks are not synced: they describe processes, which a power cut ends too.
 #[derive(Clone, Copy)]
 pub enum Mark {
-    /// The guest was shut down or powered itself off, so leave it off.
-    Off,
-    /// Someone else's hypervisor has been told to start the guest.
-    Started,
     /// Someone else's hypervisor may have been let in.
     Writable,
     /// A guest that a hook started has run under this launch, so a pause is its hypervisor's doing.
     Begun,
-    /// The guest came from another host, and has yet to be announced.
-    Arrived,
-    /// The guest has run under the present launch, so it is owed no memory from an earlier one.
-    Ran,
-    /// The guest should have gone on from its memory, but that was lost.
-    Rebooted,
     /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
     Frozen,
-    /// The guest was on when a shut-down asked it to go, so it must run again if that fails.
-    Asked,
-    /// A shut-down has failed, and the guest may yet obey it.
-    Late,
-    /// A boot is being readied, and its guest has not been told to run.
-    Unbegun,
-    /// The guest is to run, and its boot waits.
-    PutOff,
 }
 
 impl Mark {
     fn file_name(self) -> &'static str {
         match self {
-            Self::Off => "off",
-            Self::Started => "started",
             Self::Writable => "connected",
             Self::Begun => "begun",
-            Self::Arrived => "arrived",
-            Self::Ran => "ran",
-            Self::Rebooted => "rebooted",
             Self::Frozen => "frozen",
-            Self::Asked => "asked",
-            Self::Late => "late",
-            Self::Unbegun => "unbegun",
-            Self::PutOff => "put-off",
         }
     }
 }
@@ -311,22 +275,4 @@ pub fn create_private(dir: &Path) -> io::Result<()> {
         )));
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_wish_to_stay_off_outlives_a_reboot() {
-        let folder = tempfile::tempdir().unwrap();
-        let dir = LaunchDir(folder.path().into());
-        for (mark, outlives) in [(Mark::Off, true), (Mark::Started, false), (Mark::Writable, false)]
-        {
-            dir.set(mark, true);
-            assert!(dir.has(mark));
-            std::fs::write(dir.0.join(mark.file_name()), "an earlier boot").unwrap();
-            assert_eq!(dir.has(mark), outlives);
-        }
-    }
 }

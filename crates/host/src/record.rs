@@ -14,9 +14,9 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::VmSpec;
 use crate::paths::RunDir;
 use crate::spec::is_zero;
+use crate::{VmSpec, Waiting, Want};
 
 /// One VM that a host should be serving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,12 +49,9 @@ pub struct Assignment {
     /// Its [`leaders`](crate::leaders) in the whole flock, some of whose VMs may have no host.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub leaders: BTreeSet<Name>,
-    /// Counts the calls of [`begin_shut_down`]. A start that was decided before one cannot undo it.
+    /// Changed by [`change_wants`](crate::change_wants).
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub shut_downs: u32,
-    /// The last shut-down failed, and none has begun since. So a guest that it asked to go must run.
-    #[serde(default, skip_serializing_if = "is_zero")]
-    pub is_reprieved: bool,
+    pub want: Want,
     /// How much longer the guest that it takes over may obey a shut-down that failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_for: Option<Duration>,
@@ -98,7 +95,7 @@ pub(crate) struct Load {
     #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u32,
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub is_reprieved: bool,
+    pub want: Want,
 }
 
 impl Record for Load {
@@ -154,23 +151,18 @@ impl Assignment {
         VmId { launch: self.guest.as_ref().unwrap_or(&self.launch).clone(), ..self.id() }
     }
 
-    /// A shut-down has begun and has not been given up, so it may be counting on the guest being off.
-    pub fn is_stopping(&self) -> bool {
-        self.shut_downs > 0 && !self.is_reprieved
-    }
-
     pub(crate) async fn stands(&self, tx: &Txn) -> Result<bool, CatalogError> {
         let standing = tx.get::<Self>(&self.id().key()).await?;
         Ok(standing.is_some_and(|vm| vm.launch == self.launch))
     }
 
-    fn save(&self, tx: &Txn) {
+    pub(crate) fn save(&self, tx: &Txn) {
         let (host, memory_bytes) = (self.host.clone(), self.spec.memory_bytes);
-        let Self { revision, is_reprieved, .. } = *self;
-        tx.put(
-            &self.load_key(),
-            &Load { host, id: self.id(), memory_bytes, revision, is_reprieved },
-        );
+        let Self { revision, want, .. } = *self;
+        if want.power.is_waiting() {
+            tx.put(&self.flock, &Waiting {});
+        }
+        tx.put(&self.load_key(), &Load { host, id: self.id(), memory_bytes, revision, want });
         tx.put(&self.id().key(), self);
     }
 
@@ -180,7 +172,7 @@ impl Assignment {
 }
 
 /// Records that a host should serve this VM, which must have no assignment yet.
-/// Nothing runs until [`Hosts::start`](crate::Hosts::start).
+/// Its host follows when it notices; [`Hosts::start_in_order`](crate::Hosts::start_in_order) waits for that.
 pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogError> {
     // No client of an earlier launch knows it. A guest that goes on with its memory keeps its URIs.
     vm.sockets = vec![vm.guest_id().launch];
@@ -194,36 +186,6 @@ pub fn revise(tx: &Txn, vm: Assignment) {
     Assignment { revision: vm.revision + 1, ..vm }.save(tx);
 }
 
-/// Records that these launches are [stopping](Assignment::is_stopping), and returns them as
-/// [`Hosts::shut_down`](crate::Hosts::shut_down) needs them. Withdraw or [`reprieve`] them afterwards.
-pub async fn begin_shut_down(
-    tx: &Txn,
-    vms: &[Assignment],
-) -> Result<Vec<Assignment>, CatalogError> {
-    let mut begun = vms.to_vec();
-    for (vm, now) in begun.iter_mut().zip(standing(tx, vms).await?) {
-        let Some(now) = now else { continue };
-        vm.shut_downs = now.shut_downs + 1;
-        Assignment { shut_downs: vm.shut_downs, is_reprieved: false, ..now }.save(tx);
-    }
-    Ok(begun)
-}
-
-/// Records that these launches, if they still stand, are [reprieved](Assignment::is_reprieved).
-/// That reaches a host which was away when [`Hosts::undo_shut_down`](crate::Hosts::undo_shut_down) called.
-pub async fn reprieve(tx: &Txn, vms: &[Assignment]) -> Result<(), CatalogError> {
-    for now in standing(tx, vms).await?.into_iter().flatten() {
-        Assignment { is_reprieved: true, ..now }.save(tx);
-    }
-    Ok(())
-}
-
-async fn standing(tx: &Txn, vms: &[Assignment]) -> Result<Vec<Option<Assignment>>, CatalogError> {
-    let keys = Vec::from_iter(vms.iter().map(|vm| vm.id().key()));
-    let found = tx.get_many::<Assignment>(&keys).await?.into_iter().zip(vms);
-    Ok(found.map(|(now, vm)| now.filter(|now| now.launch == vm.launch)).collect())
-}
-
 /// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets
 /// go of the disks when it notices; [`Hosts::release`](crate::Hosts::release) waits for that.
 pub fn unassign(tx: &Txn, vm: &Assignment) {
@@ -235,6 +197,12 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}
+
+/// The flocks that have VMs on this host.
+pub async fn flocks_on(catalog: &Catalog, host: &Name) -> Result<BTreeSet<String>, CatalogError> {
+    let loads = catalog.list::<Load>(&format!("{host}/")).await?;
+    Ok(loads.into_iter().map(|(_, load)| load.id.flock).collect())
 }
 
 /// Whether a shutdown of the flock would wait for any guest. Without a hook, none is even asked.

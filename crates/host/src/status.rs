@@ -7,11 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Doubt;
 
-/// The [`VmStatus::error`] of a guest that was moved live but could not go on.
+/// What is said of a guest that [has lost its memory](VmStatus::has_lost_memory).
 pub const MEMORY_LOST: &str =
     "its memory was lost with its host, so it booted as after a power cut";
-pub const AWAITS_SECTORS: &str = "it boots once the first sectors of its disks can be read";
-pub const AWAITS_LEADERS: &str = "it boots once the VMs that it comes after have";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {
@@ -23,20 +21,25 @@ pub struct VmStatus {
     pub console: Option<String>,
     /// Why the VM is not running, if something went wrong.
     pub error: Option<String>,
-    pub(crate) is_put_off: bool,
+    /// What keeps it from booting, which it then does with no further command.
+    pub awaits: Option<Awaited>,
+    /// It was moved live, but could not go on.
+    pub has_lost_memory: bool,
 }
 
-impl VmStatus {
-    /// Whether its host will boot it by itself, once it can.
-    pub fn is_put_off(&self) -> bool {
-        self.is_put_off
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Awaited {
+    #[error("it boots once the first sectors of its disks can be read")]
+    Sectors,
+    #[error("it boots once the VMs that it comes after have")]
+    Turn,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum VmState {
     /// Assigned, but the disks are not served yet or the guest has not been started.
+    #[default]
     Starting,
     Running,
     /// Paused on a disk error. It resumes by itself once the disk answers.
@@ -66,7 +69,7 @@ impl VmState {
 pub struct DiskStatus {
     pub name: Name,
     pub size: u64,
-    /// Valid on the VM's host. `None` only for a host whose agent has never run.
+    /// Valid on the VM's host. `None` until its socket listens.
     pub nbd_uri: Option<String>,
 }
 

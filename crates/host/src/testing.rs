@@ -42,6 +42,10 @@ pub async fn hosts_ready(site: &site::Site, count: usize) {
     members.wait_for(|members| members.up_with_role(Role::Host).count() >= count).await.unwrap();
 }
 
+pub fn catalog(hosts: &Hosts) -> &catalog::Catalog {
+    hosts.site.catalog()
+}
+
 /// The folder that `scripts/tiny-guest.sh` builds.
 pub fn tiny_guest() -> PathBuf {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/tiny-guest.sh");

@@ -5,7 +5,7 @@
 //! else ends it: a client that hangs up may dial again, and one that has ended may have been a relay
 //! for a guest. A process that dials again for the same disk takes its ticket up again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
@@ -54,12 +54,17 @@ impl Ticket {
 
 /// A host's [`Tickets`]. A launch that is served again after a fence gets the same ones.
 #[derive(Default)]
-pub struct TicketsByLaunch(Mutex<BTreeMap<PathBuf, Weak<Tickets>>>);
+pub struct TicketsByLaunch(Mutex<HashMap<PathBuf, Weak<Tickets>>>);
 
 impl TicketsByLaunch {
     pub fn of(&self, dir: &LaunchDir) -> Arc<Tickets> {
         let mut all = self.0.lock();
-        all.retain(|_, tickets| tickets.strong_count() > 0);
+        // Only when it would otherwise grow, so that a launch does not cost as much as all the others.
+        if all.len() == all.capacity() {
+            all.retain(|_, tickets| tickets.strong_count() > 0);
+            let kept = all.len();
+            all.reserve(kept);
+        }
         let known = all.get(&dir.0).and_then(Weak::upgrade);
         let tickets = known.unwrap_or_else(|| Arc::new(Tickets::load(dir.clone())));
         all.insert(dir.0.clone(), Arc::downgrade(&tickets));

@@ -7,7 +7,7 @@ use rpc::{Endpoint, Method, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::record::VmId;
-use crate::{HostError, VmSpec, VmState, Warm};
+use crate::{Awaited, HostError, VmSpec, VmState, Want, Warm};
 
 /// Nothing large travels to a host, so one lane serves all calls without delaying a cut.
 pub const LANE: u8 = 40;
@@ -45,19 +45,15 @@ impl crate::Hosts {
     }
 }
 
-/// Serves every VM's disks and makes its QEMU ready.
+/// Passes on wants that the catalog has, and answers once each has an outcome or has been replaced.
 #[derive(Serialize, Deserialize)]
-pub struct Start(pub Vec<(VmId, Starting)>);
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Starting {
-    /// The guest also begins to run.
-    pub runs: bool,
-    /// The [`shut_downs`](crate::Assignment::shut_downs) that the sender knows of.
-    pub shut_downs: u32,
+pub struct Follow {
+    pub vms: Vec<(Want, VmId)>,
+    /// It answers after this time in any case.
+    pub patience: Duration,
 }
 
-rpc::method!(Start, "host.start.v1" -> Result<Vec<Report>, HostError>);
+rpc::method!(Follow, "host.follow.v1" -> Result<Vec<Report>, HostError>);
 
 /// Answers, for each VM, why QEMU could not start it. Changes nothing, so it names no launch.
 #[derive(Serialize, Deserialize)]
@@ -85,37 +81,17 @@ pub struct Refit(pub Vec<VmId>);
 
 rpc::method!(Refit, "host.refit.v1" -> Result<Vec<()>, HostError>);
 
-/// Fails if a shut-down is bound to be refused. Changes nothing.
+/// Fails if a shut-down is bound to be refused. Answers, for each, whether its guest can be asked.
 #[derive(Serialize, Deserialize)]
 pub struct CheckShutDown(pub Vec<VmId>);
 
-rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<Report>, HostError>);
+rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<bool>, HostError>);
 
+/// Answers, for each, whether its guest has powered off by itself, or died.
 #[derive(Serialize, Deserialize)]
-pub struct ShutDown {
-    /// Each with its [`shut_downs`](crate::Assignment::shut_downs).
-    pub vms: Vec<(VmId, u32)>,
-    pub timeout: Duration,
-    /// The launches will be ended whatever comes of it, so no guest that obeys is booted again.
-    pub is_forced: bool,
-}
+pub struct HasPoweredOff(pub Vec<VmId>);
 
-rpc::method!(ShutDown, "host.shut_down.v1" -> Result<Vec<()>, HostError>);
-
-#[derive(Serialize, Deserialize)]
-pub struct GetPower(pub Vec<VmId>);
-
-rpc::method!(GetPower, "host.power.v1" -> Result<Vec<Power>, HostError>);
-
-/// Whether a guest is meant to run.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Power {
-    On,
-    /// It was on until a shut-down asked it to go, and may have gone.
-    Asked,
-    /// It powered off by itself, or died.
-    Off,
-}
+rpc::method!(HasPoweredOff, "host.powered_off.v1" -> Result<Vec<bool>, HostError>);
 
 /// Ends launches whose assignments are gone. Answers, for each, whether its disks were detached.
 #[derive(Serialize, Deserialize)]
@@ -136,9 +112,36 @@ pub struct Prewarm {
 
 rpc::method!(Prewarm, "host.prewarm.v1" -> ());
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
     pub state: VmState,
-    pub is_put_off: bool,
+    /// Its sockets are listening.
+    pub is_served: bool,
+    pub awaits: Option<Awaited>,
+    pub has_lost_memory: bool,
     pub error: Option<String>,
+    /// Of the shut-down that is wanted.
+    pub time_left: Option<Duration>,
+    /// What has come of the want that [`Follow`] named.
+    pub outcome: Option<Result<Stage, HostError>>,
+}
+
+impl Report {
+    pub fn unknown(error: HostError) -> Self {
+        let (state, text) = (VmState::Unknown, error.to_string());
+        Self { state, error: Some(text), outcome: Some(Err(error)), ..Self::default() }
+    }
+}
+
+/// Where a host has done all that it can for a want, or all that is worth waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// No guest has begun, and none will under this want.
+    Waiting,
+    /// Its host goes on by itself once it knows the boot disk.
+    Delayed,
+    /// The guest has had its start, though it may have powered off since.
+    Begun,
+    /// There is proof of that, and no client is let in.
+    Off,
 }

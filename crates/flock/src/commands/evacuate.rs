@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use catalog::{Node, NodeState, Txn};
 use format::Name;
-use host::{Assignment, Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
+use host::{
+    Assignment, Berth, Hardware, Landing, Mode, Power, Route, VmState, VmStatus, Want, Wants,
+};
 
 use crate::records::{Evacuation, Flock, Job, Outcome};
 use crate::runner::Runner;
@@ -23,9 +25,7 @@ type Evacuating = Job<Evacuation>;
 impl Flocks {
     /// Starts a job for each flock with guests that `host` runs, unless it has one.
     pub async fn evacuate(&self, host: &Name) -> Result<()> {
-        let all = self.catalog().list::<Assignment>("").await?.into_iter().map(|(_, vm)| vm);
-        let here = all.filter(|vm| vm.host == *host);
-        for path in &BTreeSet::from_iter(here.map(|vm| vm.flock)) {
+        for path in &host::flocks_on(self.catalog(), host).await? {
             let begin = |tx: Txn| async move {
                 let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(()) };
                 let busy = match &flock.busy {
@@ -68,7 +68,7 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
     };
     let Some(verdict) = &task.verdict else {
         // A runner that takes over from one that had paused the guests fails here, and so resumes them.
-        let verdict = &match carry(runner, &task.host).await {
+        let verdict = &match carry(runner, &task.host, true).await {
             Err(error) if error.is_transient() => return Err(error),
             verdict => verdict,
         };
@@ -135,15 +135,15 @@ async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>
         // An earlier attempt has got as far as giving it another host.
         _ if !has_arrived(vm) => true,
         VmState::Starting | VmState::Unknown => true,
-        _ => status.error.as_deref() == Some(host::MEMORY_LOST),
+        _ => status.has_lost_memory,
     };
     let in_doubt = Vec::from_iter(assigned.iter().zip(statuses).filter(is_in_doubt));
     if in_doubt.is_empty() {
         return Ok(Ok(()));
     }
     let names = Vec::from_iter(in_doubt.iter().map(|(vm, _)| vm.spec.name.clone()));
-    let launched = vms::launch(runner, &names).await??;
-    let rebooted = launched.iter().filter(|vm| vm.error.as_deref() == Some(host::MEMORY_LOST));
+    let launched = vms::boot(runner, &names).await??;
+    let rebooted = launched.iter().filter(|vm| vm.has_lost_memory);
     let booted = in_doubt.iter().filter(|(vm, _)| !has_arrived(vm));
     let mut lost = rebooted.map(|vm| &*vm.name).chain(booted.map(|(vm, _)| &*vm.spec.name));
     Ok(lost
@@ -151,19 +151,24 @@ async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>
         .map_or(Ok(()), |vm| Err(Error::Failed(format!("VM {vm}: {}", host::MEMORY_LOST)))))
 }
 
-/// Gives other hosts the VMs whose boots are put off, which have no memory to carry. Their new
-/// launches are named for the job. Returns whether any has gone.
-async fn reassign_unbooted(runner: &Runner, host: &Name, leaving: &[Berth]) -> Result<bool> {
-    let hosts = &runner.flocks.hosts;
-    let unbooted = &hosts.unbooted(leaving).await.map_err(memory::lost)?;
+/// Gives other hosts those of these VMs whose guests have yet to begin, and so have no memory to carry.
+/// Their new launches are named for the job.
+async fn reassign_unbegun(runner: &Runner, host: &Name, names: &[&Name]) -> Result<()> {
+    let is_meant = |vm: &Assignment| vm.host == *host && names.contains(&&vm.spec.name);
+    let hold = |vms: &mut [Assignment]| {
+        vms.iter_mut().filter(|vm| is_meant(vm)).for_each(|vm| vm.want.power = Power::Wait);
+    };
+    let held = runner.change(&hold).await?.into_iter().filter(is_meant).collect();
+    let unbegun = &runner.flocks.hosts.unbegun(held).await;
     let place = |tx: Txn, job: Evacuating| async move {
         let mut vms = host::assignments(&tx, &job.flock.path()).await?;
-        vms.retain(|vm| vm.host == *host && unbooted.contains(&vm.spec.name));
+        vms.retain(|vm| {
+            unbegun.iter().any(|it| it.spec.name == vm.spec.name && it.want == vm.want)
+        });
         let chosen = choose_hosts(runner, host, &vms, &BTreeMap::new()).await?;
-        vms.iter().for_each(|vm| Berth::departing(&job.id, vm).give_up(&tx));
-        reassign(&tx, &job, vms, chosen).await.map(|()| true)
+        reassign(&tx, &job, vms, chosen).await
     };
-    if unbooted.is_empty() { Ok(false) } else { runner.update(place).await }
+    runner.update(place).await
 }
 
 /// Leaves no VM without a host at any time. A launch's name fences it, so none is used twice.
@@ -176,7 +181,7 @@ async fn reassign(
     let mut flock = job.locked_flock(tx).await?;
     for vm in vms {
         host::unassign(tx, &vm);
-        let vm = Assignment {
+        let mut vm = Assignment {
             launch: match is_reassigned(&vm, &job.id) {
                 true => format!("{}+", vm.launch),
                 false => job.id.clone(),
@@ -185,11 +190,11 @@ async fn reassign(
             arriving: flock.arriving().cloned(),
             guest: None,
             revision: 0,
-            shut_downs: 0,
-            is_reprieved: false,
+            want: Want::default(),
             late_for: None,
             ..vm
         };
+        vm.want_boot(host::Author::of(&job.id));
         host::assign(tx, vm).await?;
     }
     flock.hosts.extend(chosen);
@@ -221,7 +226,7 @@ async fn reassign_stranded(runner: &Runner, leaving: &Name) -> Result<()> {
     runner.update(place).await
 }
 
-/// Starts what [`reassign_unbooted`] has placed. A VM that will not start, or that is back where it
+/// Starts what [`reassign_unbegun`] has placed. A VM that will not start, or that is back where it
 /// was, is the inner error.
 async fn start_reassigned(runner: &Runner, leaving: &Name) -> Result<Result<()>> {
     let reassigned = async || {
@@ -241,10 +246,7 @@ async fn start_reassigned(runner: &Runner, leaving: &Name) -> Result<Result<()>>
     });
     // If that host is down too, it starts its VMs when it returns.
     vms.retain(|vm| vm.host != *leaving || runner.flocks.members().is_running(leaving));
-    let mut statuses = runner.flocks.hosts.status(&vms).await.into_iter();
-    let is_due = |vm: VmStatus| matches!(vm.state, VmState::Starting | VmState::Unknown);
-    vms.retain(|_| statuses.next().is_some_and(is_due));
-    match runner.flocks.hosts.start(&vms).await.map_err(Error::from) {
+    match vms::start(runner, &vms).await?.map_err(Error::from) {
         Err(error) if error.is_transient() => Err(error),
         started => Ok(started.and(verdict)),
     }
@@ -272,7 +274,7 @@ async fn choose_hosts(
 }
 
 /// Returns once the other hosts have the guests, paused.
-async fn carry(runner: &Runner, host: &Name) -> Result<()> {
+async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
     let hosts = &runner.flocks.hosts;
     let read = |tx: Txn, job: Evacuating| async move {
         let assigned = host::assignments(&tx, &job.flock.path()).await?;
@@ -285,12 +287,19 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
         relief::seek(runner).await;
     }
     let statuses = hosts.status(&here).await;
-    let has_put_off = statuses.iter().any(VmStatus::is_put_off);
+    let is_unbegun = |vm: &&VmStatus| {
+        vm.state == VmState::Starting && (vm.awaits.is_some() || vm.error.is_none())
+    };
+    let unbegun = Vec::from_iter(statuses.iter().filter(is_unbegun).map(|vm| &vm.name));
+    if may_reassign && !has_begun && !unbegun.is_empty() {
+        reassign_unbegun(runner, host, &unbegun).await?;
+        return Box::pin(carry(runner, host, false)).await;
+    }
     let states = here.iter().zip(statuses);
     let running = states.filter(|(_, status)| match status.state {
         VmState::Off | VmState::Serving => false,
         // One that has failed to boot keeps no other from leaving.
-        VmState::Starting => status.error.is_none() || status.is_put_off(),
+        VmState::Starting => status.error.is_none() || status.awaits.is_some(),
         VmState::Running | VmState::Stalled | VmState::Unknown => true,
     });
     let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));
@@ -304,9 +313,6 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let leaving = runner.update(open).await?;
     if leaving.is_empty() {
         return Ok(());
-    }
-    if has_put_off && reassign_unbooted(runner, host, &leaving).await? {
-        return Box::pin(carry(runner, host)).await;
     }
     let departed = hosts.depart(&leaving).await.map_err(memory::lost);
     let are_paused = running.len() < leaving.len();

@@ -11,7 +11,6 @@ use catalog::Txn;
 use disk::{DiskError, DiskId};
 use format::Name;
 use futures::future::try_join_all;
-use host::HostError;
 
 use crate::handover::Standing;
 use crate::holes::MayHaveHoles;
@@ -22,8 +21,6 @@ use crate::{Error, Flocks, Result};
 
 /// How long a stop or a launch waits for a snapshot that may be waiting for the link.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
-/// A host that has not refused a stop by now is taken to accept it.
-const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Disks {
     /// Whether any disk may have acknowledged a write that its root lacks.
@@ -120,7 +117,7 @@ async fn waiting_cut(tx: &Txn, flock: &Flock) -> Result<Option<Job>> {
     }))
 }
 
-/// Fails a stop that would end a waiting cut, only to be refused because a client is connected.
+/// Fails a stop that would end a waiting cut, only to be refused for a client or a silent host.
 async fn foresee_refusal(runner: &Runner) -> Result<()> {
     let read = |tx: Txn, job: Job| async move {
         if waiting_cut(&tx, &job.load_flock(&tx).await?).await?.is_none() {
@@ -134,10 +131,8 @@ async fn foresee_refusal(runner: &Runner) -> Result<()> {
         Ok(vms)
     };
     let vms = runner.update(read).await?;
-    match tokio::time::timeout(REFUSAL_PATIENCE, runner.flocks.hosts.check_shut_down(&vms)).await {
-        Ok(Err(refusal @ HostError::InUse { .. })) => Err(refusal.into()),
-        _ => Ok(()),
-    }
+    let checked = runner.flocks.hosts.check_shut_down(&vms).await.map_err(Error::from);
+    crate::relief::or_seek(runner, checked).await.map(drop).map_err(Error::given_up)
 }
 
 /// Takes the lock from a [`waiting_cut`]. That fails, since a later cut would not be the one that was

@@ -3,7 +3,7 @@
 //! A client that dials again looks like one that dials for the first time, so each launch has its
 //! own socket. Its path then becomes a link to one that has no disks behind it, and says so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
@@ -44,7 +44,7 @@ pub fn retire(socket: &Path) {
 }
 
 /// Retires the sockets that an earlier agent has left, but for those that will be served again.
-pub async fn retire_all_but(run_dir: &RunDir, kept: &[PathBuf]) {
+pub async fn retire_all_but(run_dir: &RunDir, kept: &BTreeSet<PathBuf>) {
     for entry in run_dir.path().read_dir().into_iter().flatten().flatten() {
         let path = entry.path();
         if entry.file_type().is_ok_and(|it| it.is_socket())

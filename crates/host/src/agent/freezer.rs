@@ -32,14 +32,14 @@ impl Freezer {
     }
 
     /// Ends any earlier freeze. A guest that is off, or has not begun, counts as frozen.
-    pub async fn freeze(&self, id: u64) -> io::Result<()> {
-        let mut is_unbegun = self.turn.lock().await;
+    pub async fn freeze(&self, id: u64, is_unbegun: bool) -> io::Result<()> {
+        let mut was_unbegun = self.turn.lock().await;
         let deadline = Instant::now() + FREEZE_TIME_MAX;
         self.wanted.send_replace(None);
         self.undo().await?;
         // Its QEMU may listen already, with no agent behind it.
-        *is_unbegun = self.dir.has(Mark::Unbegun);
-        let agent = if *is_unbegun { None } else { self.connect().await? };
+        *was_unbegun = is_unbegun;
+        let agent = if is_unbegun { None } else { self.connect().await? };
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
         let marked = self.dir.try_set(Mark::Frozen, true);
@@ -50,9 +50,9 @@ impl Freezer {
     }
 
     /// Returns whether freeze `id` had lasted until now.
-    pub async fn thaw(&self, id: u64) -> bool {
+    pub async fn thaw(&self, id: u64, is_unbegun: bool) -> bool {
         let was_unbegun = self.turn.lock().await;
-        let has_begun_since = *was_unbegun && !self.dir.has(Mark::Unbegun);
+        let has_begun_since = *was_unbegun && !is_unbegun;
         let lasted = self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some());
         if lasted {
             let _left_to_tend = self.undo().await;
@@ -150,7 +150,7 @@ mod tests {
         let dir = LaunchDir(folder.path().into());
         let is_frozen = guest(&dir);
         std::os::unix::fs::symlink("frozen", dir.0.join("frozen")).unwrap();
-        assert!(Freezer::new(dir).freeze(1).await.is_err() && !*is_frozen.borrow());
+        assert!(Freezer::new(dir).freeze(1, false).await.is_err() && !*is_frozen.borrow());
     }
 
     #[tokio::test]
@@ -158,11 +158,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let freezer = Freezer::new(LaunchDir(folder.path().into()));
         let _silent = crate::bind(&freezer.dir.guest_agent_socket()).unwrap();
-        freezer.dir.set(Mark::Unbegun, true);
         for stays_so in [true, false] {
-            freezer.freeze(1).await.unwrap();
-            freezer.dir.set(Mark::Unbegun, stays_so);
-            assert_eq!(freezer.thaw(1).await, stays_so);
+            freezer.freeze(1, true).await.unwrap();
+            assert_eq!(freezer.thaw(1, stays_so).await, stays_so);
         }
     }
 
@@ -177,21 +175,21 @@ mod tests {
             (freezer, tokio::spawn(async move { tended.tend().await }))
         };
         let (freezer, tending) = agent();
-        freezer.freeze(1).await.unwrap();
-        assert!(!freezer.thaw(0).await && *is_frozen.borrow());
-        assert!(freezer.thaw(1).await && !*is_frozen.borrow());
+        freezer.freeze(1, false).await.unwrap();
+        assert!(!freezer.thaw(0, false).await && *is_frozen.borrow());
+        assert!(freezer.thaw(1, false).await && !*is_frozen.borrow());
 
-        freezer.freeze(2).await.unwrap();
+        freezer.freeze(2, false).await.unwrap();
         assert!(*is_frozen.borrow());
         freezer.wanted.send_replace(Some((2, Instant::now() + Duration::from_millis(50))));
         is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
-        assert!(!freezer.thaw(2).await);
+        assert!(!freezer.thaw(2, false).await);
 
-        freezer.freeze(3).await.unwrap();
+        freezer.freeze(3, false).await.unwrap();
         tending.abort();
         assert!(*is_frozen.borrow());
         let (next, _) = agent();
         is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
-        assert!(!next.thaw(3).await);
+        assert!(!next.thaw(3, false).await);
     }
 }

@@ -10,34 +10,34 @@ mod ended;
 mod export;
 mod flash;
 mod freezer;
-mod heirs;
+mod launches;
 mod moving;
 mod owner;
-mod reprieves;
 mod requests;
 mod speed;
 mod throttle;
 mod vm;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{CatalogError, Mirror, Txn};
 use disk::Disks;
 use format::{Name, Root};
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::join_all;
 use link::{Class, Link, Transfer};
 use parking_lot::Mutex;
-use rpc::{Identity, Router};
+use rpc::{Backoff, Identity, Router};
 use site::Site;
 use tempfile::TempPath;
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::{Notify, SetOnce, watch};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
+use self::launches::launches_of;
 use self::moving::Berths;
 use self::owner::Owner;
 use self::throttle::Limiter;
@@ -45,11 +45,12 @@ use self::vm::Vm;
 use crate::paths::{self, LaunchDir, RunDir};
 use crate::record::{HostFacts, Load, VmId};
 use crate::tickets::{Tickets, TicketsByLaunch};
-use crate::wire::Power;
-use crate::{Assignment, Config, Doubt, HostError, hook, qemu};
+use crate::{Config, Doubt, HostError, hook, qemu};
 
 const CONSOLES: &str = "consoles";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// For what each of thousands of VMs may be trying.
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(3));
 const SWEEP_EVERY: Duration = Duration::from_secs(300);
 const SERVE_WAIT: Duration = Duration::from_secs(3);
 /// A file in the data folder: the run folder went with the guests, so no record was lost with it.
@@ -86,6 +87,7 @@ pub async fn start(
         tracing::warn!("{}", Doubt::NoStatusHook);
     }
     let host = Host {
+        began: (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()),
         tickets: TicketsByLaunch::default(),
         saved_sockets: SetOnce::new(),
         unplugged: data_dir.join(UNPLUGGED),
@@ -103,8 +105,12 @@ pub async fn start(
         link,
         stop: stop.clone(),
     };
-    let agent =
-        Arc::new(Agent { host: Arc::new(host), vms: Mutex::default(), loads: SetOnce::new() });
+    let agent = Arc::new(Agent {
+        host: Arc::new(host),
+        vms: Mutex::default(),
+        is_recovered: SetOnce::new(),
+        admitted: Notify::new(),
+    });
     requests::register(router, &agent);
     let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -113,28 +119,14 @@ pub async fn start(
             limiting,
             hook::sweep(&host.run_dir),
             speed::report(&host),
-            tending.tend_heirs(),
-            tending.tend_reprieves(),
+            tending.follow_catalog(),
+            tending.sweep(),
             async {
                 // Not before the run folder has been stamped.
-                tending.loads.wait().await;
+                tending.is_recovered.wait().await;
                 host.repeat_facts_after_restores().await
             }
         );
-    }));
-    let recovering = agent.clone();
-    tokio::spawn(stop.run_until_cancelled_owned(async move {
-        while let Err(error) = recovering.recover().await {
-            tracing::warn!(%error, "cannot learn what this host should serve");
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-        loop {
-            if let Err(error) = recovering.sweep_consoles().await {
-                tracing::warn!(error, "cannot remove the consoles of deleted VMs");
-            }
-            ended::forget_oldest(&recovering.host.run_dir);
-            tokio::time::sleep(SWEEP_EVERY).await;
-        }
     }));
     let _goes_on_regardless = tokio::time::timeout(SERVE_WAIT, agent.serving()).await;
     Ok(())
@@ -175,6 +167,7 @@ async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
 
 /// What all of a host's VMs share.
 struct Host {
+    began: (Duration, Instant),
     config: Config,
     me: Name,
     site: Site,
@@ -195,6 +188,11 @@ struct Host {
 }
 
 impl Host {
+    /// Since 1970. It takes no step while this agent lives.
+    fn now(&self) -> Duration {
+        self.began.0 + self.began.1.elapsed()
+    }
+
     async fn boot_file(
         &self,
         blob: Root,
@@ -216,8 +214,9 @@ impl Host {
 struct Agent {
     host: Arc<Host>,
     vms: Mutex<BTreeMap<VmId, Arc<Vm>>>,
-    /// This host's assignments. Set once `vms` holds all that an earlier agent left.
-    loads: SetOnce<Mirror<Load>>,
+    /// Set once `vms` holds all that an earlier agent left.
+    is_recovered: SetOnce<()>,
+    admitted: Notify,
 }
 
 impl Host {
@@ -270,255 +269,57 @@ impl Host {
 }
 
 impl Agent {
-    async fn recover(self: &Arc<Self>) -> Result<(), HostError> {
-        let host = &self.host;
-        let catalog = host.site.catalog();
-        host.stamp_run_dir().await?;
-        host.introduce().await?;
-        let _set_by_an_earlier_attempt =
-            host.saved_sockets.set(ended::Saved::read(catalog, &host.me).await?);
-        // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
-        self.recover_berths().await?;
-        let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
-        let ids: Vec<_> = loads.borrow().values().map(|load| load.id.clone()).collect();
-        let assigned: Vec<_> = self.read(&ids).await?.into_iter().flatten().collect();
-
-        self.recover_berths().await?;
-        let guests = assigned.iter().map(Assignment::guest_id).chain(host.berths.guests());
-        let kept: Vec<_> = guests.map(|id| host.run_dir.launch(&id)).collect();
-        let found =
-            host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
-        for dir in
-            found.iter().filter(|dir| !kept.contains(dir) && !host.owner.has_neighbour_in(dir))
-        {
-            qemu::clear_away(dir, qemu::kill(dir).await, &host.stop);
+    /// Never returns.
+    async fn sweep(&self) {
+        self.is_recovered.wait().await;
+        loop {
+            if let Err(error) = self.sweep_consoles().await {
+                tracing::warn!(error, "cannot remove the consoles of deleted VMs");
+            }
+            ended::forget_oldest(&self.host.run_dir);
+            tokio::time::sleep(SWEEP_EVERY).await;
         }
-        let sockets = Vec::from_iter(assigned.iter().map(|vm| host.run_dir.socket(vm)));
-        ended::retire_all_but(&host.run_dir, &sockets).await;
-        let mut flocks = BTreeMap::<_, Vec<_>>::new();
-        for assignment in assigned {
-            hook::adopt(&host.run_dir.launch(&assignment.guest_id()), &assignment);
-            self.admit(assignment.clone(), &loads).adopt().await;
-            flocks.entry(assignment.flock.clone()).or_default().push(assignment);
-        }
-        let _set_only_here = self.loads.set(loads);
-        join_all(flocks.values().map(|flock| self.resume(flock))).await;
-        Ok(())
     }
 
     /// Removes the console of each VM whose disks the site no longer has.
     async fn sweep_consoles(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         let Host { consoles, site, .. } = &*self.host;
-        let is_in_use = |vms: &BTreeMap<VmId, _>, console: &Path| {
+        let in_use = |vms: &BTreeMap<VmId, _>| {
             let moving = self.host.berths.guests();
-            vms.keys().chain(&moving).any(|id| paths::console(consoles, id) == console)
+            BTreeSet::from_iter(vms.keys().chain(&moving).map(|id| paths::console(consoles, id)))
         };
-        for (console, disk) in console::list(consoles)? {
-            if is_in_use(&self.vms.lock(), &console) {
-                continue;
-            }
-            let disk = &disk;
-            if site
-                .catalog()
-                .transact(|tx| async move { disk::state(&tx, disk).await })
-                .await?
-                .is_none()
-            {
-                // Held, so that no launch begins to use the file meanwhile.
-                let vms = self.vms.lock();
-                if !is_in_use(&vms, &console) {
-                    console::remove(&console, disk);
-                }
+        let (used, mut orphans) = (in_use(&self.vms.lock()), Vec::new());
+        for (console, id) in console::list(consoles)?.into_iter().filter(|it| !used.contains(&it.0))
+        {
+            let disk = &id;
+            let read = |tx| async move { disk::state(&tx, disk).await };
+            if site.catalog().transact(read).await?.is_none() {
+                orphans.push((console, id));
             }
         }
+        // Held, so that no launch begins to use a file meanwhile.
+        let vms = self.vms.lock();
+        let used = in_use(&vms);
+        orphans.retain(|(console, _)| !used.contains(console));
+        orphans.iter().for_each(|(console, disk)| console::remove(console, disk));
         Ok(())
     }
 
     async fn serving(&self) {
-        self.loads.wait().await;
+        self.is_recovered.wait().await;
         let vms: Vec<_> = self.vms.lock().values().cloned().collect();
         join_all(vms.iter().map(|vm| vm.served())).await;
     }
-
-    /// Serves every disk at once, since guests are waiting on them, and then boots the guests that
-    /// died with the host. `after` is kept among this host's VMs only.
-    async fn resume(&self, flock: &[Assignment]) {
-        let find = |vm: &Assignment| self.find(&vm.id());
-        let serving =
-            flock.iter().filter_map(find).map(|vm| async move { persist(|| vm.serve()).await });
-        join_all(serving.collect::<Vec<_>>()).await;
-        if flock.iter().any(|vm| vm.mode != crate::Mode::DisksOnly) {
-            drop(self.host.kvm.clone().wait_for(Option::is_some).await);
-        }
-        for wave in crate::client::start_order(flock) {
-            let resuming = wave
-                .into_iter()
-                .filter_map(find)
-                .map(|vm| async move { persist(|| vm.resume()).await });
-            join_all(resuming.collect::<Vec<_>>()).await;
-        }
-    }
-
-    /// The assignments that still stand for these launches on this host.
-    async fn read(&self, ids: &[VmId]) -> Result<Vec<Option<Assignment>>, CatalogError> {
-        let keys = &ids.iter().map(VmId::key).collect::<Vec<_>>();
-        let read = |tx: Txn| async move { tx.get_many::<Assignment>(keys).await };
-        let found = self.host.site.catalog().transact(read).await?.into_iter().zip(ids);
-        Ok(found
-            .map(|(vm, id)| vm.filter(|vm| vm.launch == id.launch && vm.host == self.host.me))
-            .collect())
-    }
-
-    async fn recovered(&self) -> Result<&Mirror<Load>, HostError> {
-        self.host
-            .stop
-            .run_until_cancelled(self.loads.wait())
-            .await
-            .ok_or_else(|| self.host.stopping())
-    }
-
-    fn find(&self, id: &VmId) -> Option<Arc<Vm>> {
-        self.vms.lock().get(id).cloned()
-    }
-
-    /// These launches, taken on from the catalog if they are new here.
-    async fn open(self: &Arc<Self>, ids: &[VmId]) -> Result<Vec<Arc<Vm>>, HostError> {
-        let loads = self.recovered().await?;
-        if let Some(known) = ids.iter().map(|id| self.find(id)).collect() {
-            return Ok(known);
-        }
-        let admit = |(vm, id): (Option<Assignment>, &VmId)| {
-            Ok(self.admit(vm.ok_or_else(|| HostError::NotAssigned { vm: id.vm.clone() })?, loads))
-        };
-        self.read(ids).await?.into_iter().zip(ids).map(admit).collect()
-    }
-
-    /// As [`Self::open`], with each launch told of its assignment's latest revision.
-    async fn open_revised(self: &Arc<Self>, ids: &[VmId]) -> Result<Vec<Arc<Vm>>, HostError> {
-        let (vms, assigned) = (Box::pin(self.open(ids)).await?, Box::pin(self.read(ids)).await?);
-        for (vm, assignment) in vms.iter().zip(assigned) {
-            vm.revise(assignment.ok_or_else(|| HostError::NotAssigned { vm: vm.name() })?);
-        }
-        Ok(vms)
-    }
-
-    async fn refit(self: &Arc<Self>, vm: &Arc<Vm>) -> Result<(), HostError> {
-        self.open_revised(&[vm.assignment.id()]).await?;
-        vm.refit().await
-    }
-
-    /// Catches up with each revision, since the request to do so may never come. Never returns.
-    async fn follow_revisions(self: &Arc<Self>, vm: &Arc<Vm>, mut loads: Mirror<Load>) {
-        let (key, mut seen) = (vm.assignment.load_key(), 0);
-        let revision = |loads: &BTreeMap<String, Load>| {
-            let load = loads.get(&key).filter(|load| load.id.launch == vm.assignment.launch);
-            load.map_or(0, |load| load.revision)
-        };
-        while loads.wait_for(|loads| revision(loads) > seen).await.is_ok() {
-            seen = revision(&loads.borrow());
-            persist(|| self.refit(vm)).await;
-        }
-        std::future::pending().await
-    }
-
-    fn admit(self: &Arc<Self>, assignment: Assignment, loads: &Mirror<Load>) -> Arc<Vm> {
-        let id = assignment.id();
-        let mut vms = self.vms.lock();
-        if let Some(vm) = vms.get(&id) {
-            return vm.clone();
-        }
-        // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
-        let others = vms.iter().filter(|(other, _)| other.flock == id.flock && other.vm == id.vm);
-        let earlier = others.map(|(_, vm)| vm.done.subscribe()).collect();
-        self.host.berths.void(&assignment.guest_id());
-        let vm = Arc::new(Vm::new(self.host.clone(), assignment, earlier));
-        vms.insert(id, vm.clone());
-        let supervise = self.clone().supervise(vm.clone(), loads.clone());
-        tokio::spawn(self.host.stop.clone().run_until_cancelled_owned(supervise));
-        vm
-    }
-
-    async fn supervise(self: Arc<Self>, vm: Arc<Vm>, loads: Mirror<Load>) {
-        let console = paths::console(&self.host.consoles, &vm.assignment.id());
-        let mut fenced_while = None;
-        tokio::select! {
-            () = console::keep_small(&console) => {}
-            () = self.follow_revisions(&vm, loads.clone()) => {}
-            () = vm.freezer.tend() => {}
-            () = vm.revive_if_late() => {}
-            () = vm.boot_when_due() => {}
-            () = vm.ended.cancelled() => {}
-            () = vm.fenced() => {
-                tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended");
-                fenced_while = Some(vm.power());
-            }
-            () = self.withdrawn(&vm.assignment, loads.clone()) => {}
-        }
-        // A stopping agent drops its disks too, and that is no reason to kill a guest.
-        if !self.host.stop.is_cancelled() {
-            let detached = vm.end(fenced_while.is_some()).await;
-            self.vms.lock().remove(&vm.assignment.id());
-            vm.done.send_replace(Some(detached));
-            if let Some(power) = fenced_while {
-                persist(|| self.take_up_again(&vm, power)).await;
-            }
-        }
-    }
-
-    /// Serves a launch again that was fenced for a forced cut, and has kept its place.
-    fn take_up_again<'a>(
-        self: &'a Arc<Self>,
-        fenced: &'a Vm,
-        power: Power,
-    ) -> BoxFuture<'a, Result<(), HostError>> {
-        let id = [fenced.assignment.id()];
-        Box::pin(async move {
-            let Some(Some(vm)) = self.read(&id).await?.pop() else {
-                fenced.forget_clients();
-                return Ok(());
-            };
-            let disks = &vm.disks;
-            let read = |tx: Txn| async move {
-                try_join_all(Vec::from_iter(disks.iter().map(|id| disk::state(&tx, id)))).await
-            };
-            let states = self.host.site.catalog().transact(read).await?;
-            // Two agents of one name would otherwise take the disks from each other for ever.
-            let is_free = states.iter().flatten().all(|disk| disk.holder.is_none());
-            if !is_free || !self.host.berths.keeping(&vm.guest_id()).is_empty() {
-                return Ok(());
-            }
-            let vm = self.admit(vm, self.recovered().await?);
-            vm.inherit_power(power).await?;
-            persist(|| vm.resume()).await;
-            Ok(())
-        })
-    }
-
-    /// Returns once the catalog has confirmed that the assignment is gone. The mirror alone could
-    /// be too old to have seen it made.
-    async fn withdrawn(&self, vm: &Assignment, mut loads: Mirror<Load>) {
-        let (key, id) = (vm.load_key(), [vm.id()]);
-        loop {
-            if loads
-                .wait_for(|loads| loads.get(&key).is_none_or(|load| load.id != id[0]))
-                .await
-                .is_ok()
-                && self.read(&id).await.is_ok_and(|found| found[0].is_none())
-            {
-                return;
-            }
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-    }
 }
 
-/// Repeats `attempt` until it succeeds or fails for good.
+/// Repeats `attempt` until it succeeds or fails for good. Many that fail together try again apart.
 async fn persist<F: Future<Output = Result<(), HostError>>>(attempt: impl Fn() -> F) {
+    let mut pauses = RETRIES;
     while let Err(error) = attempt().await {
-        tracing::warn!(%error, "cannot resume a VM");
+        tracing::warn!(%error, "cannot serve a VM");
         if !error.is_transient() {
             return;
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        tokio::time::sleep(pauses.next_pause().mul_f32(rand::random_range(0.5..1.0))).await;
     }
 }

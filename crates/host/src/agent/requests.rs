@@ -18,8 +18,7 @@ use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::survey::ListStalled;
-use crate::wire::{self, Report};
-use crate::{CutDisk, HostError, VmState};
+use crate::{CutDisk, HostError, wire};
 
 /// Each file that is being fetched has some of its bytes in memory.
 const WARMED_FILES_AT_ONCE: usize = 4;
@@ -30,10 +29,12 @@ const RECOVERY_WAIT: Duration = Duration::from_secs(1);
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
     router.handle_with(agent, |agent, _, ListStalled| async move { agent.host.disks.stalled() });
-    router.handle_with(agent, |agent, _, wire::Start(vms)| async move {
-        let (ids, hows): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
-        let vms = agent.open(&ids).await?.into_iter().zip(hows);
-        all(vms.map(|(vm, how)| async move { vm.start(how).await.map(|()| vm.report()) })).await
+    router.handle_with(agent, |agent, call, wire::Follow { vms, patience }| async move {
+        let (wants, ids): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
+        let vms = agent.open(&ids).await?;
+        let reports =
+            Vec::from_iter(vms.iter().zip(wants).map(|(vm, want)| vm.follow(want, patience)));
+        Ok(call.closed.run_until_cancelled(join_all(reports)).await.unwrap_or_default())
     });
     router.handle_with(agent, |agent, _, wire::Refit(ids)| async move {
         let vms = agent.open_revised(&ids).await?.into_iter();
@@ -44,21 +45,15 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     });
     router.handle_with(agent, |agent, _, wire::CheckShutDown(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
-        all(vms.map(|vm| async move { vm.check_shut_down().await.map(|()| vm.report()) })).await
+        all(vms.map(|vm| async move { vm.check_shut_down().await })).await
     });
-    router.handle_with(agent, |agent, _, wire::ShutDown { vms, timeout, is_forced }| async move {
-        let (ids, numbers): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
-        let vms = agent.open(&ids).await?.into_iter().zip(numbers);
-        all(vms.map(|(vm, number)| async move { vm.shut_down(number, timeout, is_forced).await }))
-            .await
-    });
-    router.handle_with(agent, |agent, _, wire::GetPower(ids)| async move {
+    router.handle_with(agent, |agent, _, wire::HasPoweredOff(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
-        all(vms.map(|vm| async move { Ok(vm.observed_power().await) })).await
+        all(vms.map(|vm| async move { Ok(vm.has_powered_off().await) })).await
     });
     router.handle_with(agent, |agent, _, wire::End(ids)| async move {
         let ending = async {
-            agent.loads.wait().await;
+            agent.is_recovered.wait().await;
             join_all(ids.iter().map(|id| end(agent.find(id))).collect::<Vec<_>>()).await
         };
         agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
@@ -68,8 +63,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             let cause = "its agent is waiting for the catalog".into();
             return Err(HostError::Unreachable { host: agent.host.me.clone(), cause });
         }
-        let absent = Report { state: VmState::Starting, is_put_off: false, error: None };
-        Ok(ids.iter().map(|id| agent.find(id).map_or(absent.clone(), |vm| vm.report())).collect())
+        Ok(ids.iter().map(|id| agent.find(id).map(|vm| vm.report()).unwrap_or_default()).collect())
     });
     router.handle_with(agent, |agent, call, wire::Prewarm { vms, arriving }| async move {
         let (host, arriving) = (&agent.host, arriving.as_ref());
@@ -96,13 +90,14 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     super::moving::requests::register(router, agent);
     router.handle_with(agent, |agent, _, Freeze { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
-        all(vms
-            .map(|vm| async move { Ok(vm.freezer.freeze(id).await.err().map(|e| e.to_string())) }))
+        all(vms.map(|vm| async move {
+            Ok(vm.freezer.freeze(id, vm.is_unbegun()).await.err().map(|e| e.to_string()))
+        }))
         .await
     });
     router.handle_with(agent, |agent, _, Thaw { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
-        all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id).await) })).await
+        all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id, vm.is_unbegun()).await) })).await
     });
     router.handle_with(agent, |agent, _, Slow(ids)| async move {
         Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply()).collect())

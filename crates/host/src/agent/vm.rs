@@ -1,12 +1,13 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
-mod put_off;
-mod reprieve;
+mod machine;
+mod report;
+mod state;
 mod steered;
-mod stopping;
+mod task;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use catalog::Txn;
 use disk::LiveDisk;
@@ -19,30 +20,35 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::machine::Machine;
+use self::state::{Life, State};
+use self::steered::Loaded;
 use super::doorway::Doorway;
 use super::export::{Access, Door, Gate};
 use super::flash::Flash;
 use super::freezer::Freezer;
 use super::throttle::Throttles;
-use super::{Host, ended, moving};
-use crate::hypervisor::{Doubt, Hooks, Hypervisor, Monitor, Seen};
+use super::{Host, ended, moving, persist};
+use crate::hypervisor::{Hooks, Hypervisor, Monitor, Seen};
 use crate::paths::{LaunchDir, Mark};
 use crate::qemu::{self, Guest, Phase};
-use crate::wire::{Report, Starting};
-use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
-
-const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
+use crate::{Assignment, HostError, Mode, Want, bind_for_group};
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
 pub struct Vm {
-    /// As it was first read. Its disks may have been revised since.
+    /// As it was first read. Its disks and its want may have changed since.
     pub assignment: Assignment,
     revised: Mutex<Arc<Assignment>>,
     /// The last revision that the guest has been given.
     fitted: AtomicU32,
-    /// The most [shut-downs](Assignment::shut_downs) that it has heard of.
-    shut_downs: AtomicU32,
+    was_revised: Notify,
+    /// The latest that it has heard of.
+    wants: watch::Sender<Want>,
+    /// As its [task](Self::reconcile) last left it.
+    shown: watch::Sender<Option<Machine>>,
+    /// The launch is older than this agent.
+    is_inherited: bool,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
     pub is_steered: bool,
     pub served: Arc<Served>,
@@ -60,14 +66,17 @@ pub struct Vm {
     exported: Arc<Mutex<Disks>>,
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
-    error: Mutex<Option<String>>,
-    /// Orders starting, shutting down and ending.
-    busy: tokio::sync::Mutex<()>,
+    loaded: Mutex<Loaded>,
+    /// Any guest that it took over has been replaced by one that booted.
+    has_spawned: AtomicBool,
+    /// A fence has ended it, and its folder was kept.
+    is_cut_off: AtomicBool,
+    announced: Notify,
+    warning: Mutex<Option<String>>,
+    /// Held while disks are attached or given to QEMU.
+    serving: tokio::sync::Mutex<()>,
     /// An earlier launch of this VM that must let go of its disks first.
     earlier: Vec<watch::Receiver<Option<bool>>>,
-    reprieved: Notify,
-    /// The guest is to run, and [`Self::boot_when_due`] sees to it.
-    put_off: watch::Sender<bool>,
     pub ended: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
@@ -79,10 +88,11 @@ impl Vm {
         host: Arc<Host>,
         assignment: Assignment,
         earlier: Vec<watch::Receiver<Option<bool>>>,
+        is_inherited: bool,
     ) -> Self {
         let dir = host.run_dir.launch(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
-        let was_foreign = dir.has(Mark::Started) || dir.has(Mark::Writable);
+        let was_foreign = dir.has_file("started") || dir.has(Mark::Writable);
         let is_steered = assignment.mode != Mode::DisksOnly
             || dir.is_hooked()
             || (host.config.qemu_hook.is_some() && !was_foreign);
@@ -91,7 +101,7 @@ impl Vm {
         let ended = host.stop.child_token();
         let (guest, tickets) = (Arc::default(), host.tickets.of(&dir));
         let hypervisor: Box<dyn Hypervisor> = match &host.config {
-            _ if is_steered => Box::new(Monitor { guest: Arc::clone(&guest), dir: dir.clone() }),
+            _ if is_steered => Box::new(Monitor::new(Arc::clone(&guest), dir.clone())),
             #[cfg(feature = "testing")]
             crate::Config { fake: Some(fake), .. } => Box::new(fake.clone()),
             config => Box::new(Hooks::new(config, dir.clone(), tickets.clone())),
@@ -101,11 +111,14 @@ impl Vm {
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
             revised: Arc::new(assignment.clone()).into(),
             fitted: AtomicU32::new(0),
-            shut_downs: assignment.shut_downs.into(),
+            was_revised: Notify::new(),
+            wants: watch::Sender::new(assignment.want),
+            shown: watch::Sender::new(None),
+            is_inherited,
             exported: Arc::default(),
             assignment,
             is_steered,
-            gate: Arc::new(Gate::new(tickets, dir.has(Mark::Off))),
+            gate: Arc::new(Gate::new(tickets, true)),
             freezer: Freezer::new(dir.clone()),
             leaving: Arc::default(),
             hypervisor,
@@ -113,11 +126,13 @@ impl Vm {
             disks: watch::Sender::new(None),
             guest,
             doorway: Mutex::default(),
-            error: Mutex::default(),
-            busy: tokio::sync::Mutex::default(),
+            loaded: Mutex::default(),
+            has_spawned: AtomicBool::new(false),
+            is_cut_off: AtomicBool::new(false),
+            announced: Notify::new(),
+            warning: Mutex::default(),
+            serving: tokio::sync::Mutex::default(),
             earlier,
-            reprieved: Notify::new(),
-            put_off: watch::Sender::new(false),
             ended,
             done: watch::Sender::new(None),
             host,
@@ -140,7 +155,16 @@ impl Vm {
         let mut revised = self.revised.lock();
         if assignment.revision > revised.revision {
             *revised = Arc::new(assignment);
+            self.was_revised.notify_one();
         }
+    }
+
+    pub fn want(&self, want: Want) {
+        self.wants.send_if_modified(|known| {
+            let is_newer = want.serial > known.serial;
+            *known = if is_newer { want } else { *known };
+            is_newer
+        });
     }
 
     /// Whether the sockets offer every disk at its length.
@@ -152,18 +176,27 @@ impl Vm {
         })
     }
 
+    /// Serves the disks at once, whatever the guest's power, and then each revision. Never returns.
+    pub async fn keep_served(&self) {
+        persist(|| self.serve()).await;
+        loop {
+            persist(|| self.refit()).await;
+            self.was_revised.notified().await;
+        }
+    }
+
     /// Serves the disks as revised, and shows them to the guest.
-    pub async fn refit(self: &Arc<Self>) -> Result<(), HostError> {
-        let revised = self.revised();
-        if self.fitted.load(Relaxed) >= revised.revision {
+    pub async fn refit(&self) -> Result<(), HostError> {
+        let is_fitted = || self.fitted.load(Relaxed) >= self.revised().revision;
+        if is_fitted() {
             return Ok(());
         }
+        self.serve().await?;
+        // A guest that lies paused for this launch does not boot, and takes no disk until it runs.
+        self.show(|it| it.state.life != Life::Paused || it.outcome().is_some()).await;
         let refit = async {
-            self.attach().boxed().await?;
-            // A guest that lies paused for this launch does not boot, so it must be given them too.
-            // One that has gone boots with them, in its turn.
-            self.wake_paused().boxed().await?;
-            if let Some(guest) = self.guest() {
+            let revised = self.attach().boxed().await?;
+            if let Some(guest) = self.guest().filter(|_| !is_fitted()) {
                 let fitted = guest.fit(&revised.spec, &self.dir).await;
                 // One that has gone meanwhile boots with them.
                 if let (Err(error), Some(_)) = (fitted, self.guest()) {
@@ -181,52 +214,14 @@ impl Vm {
         self.disks.subscribe().wait_for(Option::is_some).await.ok()?.clone()
     }
 
-    pub async fn adopt(&self) {
-        let mut guest = Guest::adopt(&self.dir).await;
-        guest.iter_mut().for_each(|guest| guest.is_inherited = true);
-        *self.guest.lock() = guest.map(Arc::new);
-    }
-
-    fn may_have_begun(&self) -> bool {
-        let is_inherited = self.guest.lock().as_ref().is_some_and(|guest| guest.is_inherited);
-        (is_inherited || self.dir.has(Mark::Ran)) && !self.dir.has(Mark::Unbegun)
-    }
-
     /// Attaches the disks and opens the sockets, unless that is done.
     pub async fn serve(&self) -> Result<(), HostError> {
-        self.exclusively(self.attach()).await
-    }
-
-    /// Serves the disks and readies the guest. Refuses a request that a shut-down has overtaken.
-    pub async fn start(self: &Arc<Self>, how: Starting) -> Result<(), HostError> {
-        let start = async {
-            if how.shut_downs < self.shut_downs.load(Relaxed) {
-                return Err(HostError::NotAssigned { vm: self.name() });
-            }
-            self.start_now(how.runs).await
-        };
-        self.exclusively(start).await
-    }
-
-    /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
-    pub async fn resume(self: &Arc<Self>) -> Result<(), HostError> {
-        let resume = async {
-            let guest = self.guest();
-            OptionFuture::from(guest.as_ref().map(|_| self.attach())).await.transpose()?;
-            // An adopted guest may have powered off while no agent was there.
-            OptionFuture::from(guest.as_ref().map(|g| g.reach(|phase| *phase != Phase::Loading)))
-                .await;
-            // One that another hypervisor was told to start is on, or is off by its own choice.
-            if self.dir.has(Mark::Off) || self.dir.has(Mark::Started) {
-                self.attach().await
-            } else if self.assignment.is_stopping() && self.guest().is_none() {
-                self.stay_off().await?;
-                self.attach().await
-            } else {
-                self.start_now(true).await
-            }
-        };
-        self.exclusively(resume).await
+        // Its task waits for any earlier launch, and sets the gate.
+        self.machine().await.ok_or_else(|| self.gone())?;
+        match self.is_served() {
+            true => Ok(()),
+            false => self.exclusively(async { self.attach().boxed().await.map(drop) }).await,
+        }
     }
 
     async fn exclusively(
@@ -234,7 +229,7 @@ impl Vm {
         work: impl Future<Output = Result<(), HostError>>,
     ) -> Result<(), HostError> {
         let work = async {
-            let _turn = self.busy.lock().await;
+            let _turn = self.serving.lock().await;
             work.await
         };
         tokio::select! {
@@ -251,12 +246,12 @@ impl Vm {
         }
     }
 
-    async fn attach(&self) -> Result<(), HostError> {
-        if self.is_served() {
-            return Ok(());
-        }
-        self.await_earlier().await;
+    /// Returns the revision that is then served.
+    async fn attach(&self) -> Result<Arc<Assignment>, HostError> {
         let (revised, served) = (self.revised(), self.disks());
+        if self.is_served() {
+            return Ok(revised);
+        }
         let mut disks = served.as_deref().unwrap_or_default().to_vec();
         let failed = |error| HostError::of_disk(&revised.spec.name, &error);
         for ((_, disk), spec) in disks.iter().zip(&revised.spec.disks) {
@@ -283,7 +278,7 @@ impl Vm {
             self.listen().map_err(|error| self.did_not_start(error))?;
         }
         self.disks.send_replace(Some(disks));
-        Ok(())
+        Ok(revised)
     }
 
     async fn await_earlier(&self) {
@@ -313,39 +308,6 @@ impl Vm {
         Ok(())
     }
 
-    async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        self.take_over().await;
-        self.inherit_lateness();
-        let seen = OptionFuture::from(run.then(|| self.observe())).await;
-        let started = match self.is_steered {
-            true => self.start_qemu(run).await,
-            false => self.start_foreign(run, seen == Some(Seen::On)).await,
-        };
-        if run && !started.as_ref().is_err_and(HostError::is_transient) {
-            self.reprieve(seen != Some(Seen::Off));
-        }
-        let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
-        *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
-        started
-    }
-
-    async fn start_foreign(&self, run: bool, is_on: bool) -> Result<(), HostError> {
-        self.attach().await?;
-        self.dir.set(Mark::Off, false);
-        self.gate.set_shut(false);
-        // A guest that is on before this launch has started one is for the start hook to judge.
-        if run && !(is_on && self.dir.has(Mark::Started)) {
-            self.dir.set(Mark::Started, false);
-            if self.gate.is_vacant() {
-                self.begin_boot();
-            }
-            let started = self.hypervisor.start(&self.revised()).await;
-            started.map_err(|error| self.did_not_start(error))?;
-            self.dir.set(Mark::Started, true);
-        }
-        Ok(())
-    }
-
     fn begin_boot(&self) {
         self.disks().iter().flat_map(|disks| disks.iter()).for_each(|(_, disk)| disk.start_boot());
     }
@@ -353,6 +315,10 @@ impl Vm {
     /// The guest, unless it has gone.
     pub fn guest(&self) -> Option<Arc<Guest>> {
         self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
+    }
+
+    fn phase(&self) -> Option<Phase> {
+        Some(self.guest.lock().as_ref()?.phase.borrow().clone())
     }
 
     fn did_not_start(&self, cause: impl ToString) -> HostError {
@@ -378,20 +344,19 @@ impl Vm {
 
     /// Kills the guest, or pauses it if a berth keeps it, and detaches the disks. Returns whether every disk was detached cleanly.
     ///
-    /// A launch that `is_fenced` may be served again, so what is known of another hypervisor stays.
+    /// A launch that `is_fenced` may be served again, so what is known of its guest stays.
     pub async fn end(&self, is_fenced: bool) -> bool {
         self.ended.cancel();
-        let _turn = self.busy.lock().await;
+        let _turn = self.serving.lock().await;
         self.hypervisor.stop_asking().await;
         let doorway = self.doorway.lock().take();
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
-        self.dir.set(Mark::Ran, false);
         self.gate.set_shut(true);
         if berths.is_empty() {
-            let is_gone = self.hypervisor.kill().await;
-            match is_fenced && !self.is_steered {
-                true => self.gate.tickets.cut_off(),
-                false => qemu::clear_away(&self.dir, is_gone || !self.is_steered, &self.host.stop),
+            let is_gone = self.hypervisor.kill().await || !self.is_steered;
+            match is_fenced && is_gone {
+                true => self.cut_off().await,
+                false => qemu::clear_away(&self.dir, is_gone, &self.host.stop),
             }
         } else {
             let guest = self.guest.lock().take();
@@ -407,47 +372,24 @@ impl Vm {
         join_all(detaching).await.iter().all(Result::is_ok)
     }
 
+    /// Someone else's guest may die of its errors, so it is owed a start unless it was off already.
+    async fn cut_off(&self) {
+        self.is_cut_off.store(true, Relaxed);
+        self.gate.tickets.cut_off();
+        let state = self.shown.borrow().as_ref().map(|machine| machine.state.clone());
+        if let Some(state) = state.filter(|it| it.life == Life::Begun && !self.is_steered)
+            && self.hypervisor.abilities().starts
+            && self.hypervisor.observe(&self.revised()).await != Seen::Off
+        {
+            let _or_it_needs_a_launch = State { life: Life::Unbegun, ..state }.save(&self.dir);
+        }
+    }
+
     /// For a fenced launch that will not be served again.
-    pub fn forget_clients(&self) {
-        if !self.is_steered {
+    pub fn forget(&self) {
+        if self.is_cut_off.load(Relaxed) {
             qemu::clear_away(&self.dir, true, &self.host.stop);
             ended::retire(&self.host.run_dir.socket(&self.assignment));
         }
-    }
-
-    /// What the operator should know of someone else's guest.
-    fn advice(&self) -> Option<String> {
-        if self.is_steered || self.dir.has(Mark::Off) {
-            return None;
-        }
-        let lack = self.host.config.lacks_status_hook().then(|| Doubt::NoStatusHook.to_string());
-        self.gate.tickets.has_cut_off().then(|| CUT_OFF.into()).or(lack)
-    }
-
-    pub fn report(&self) -> Report {
-        let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        let mut error = self.error.lock().clone().or_else(|| self.advice());
-        let is_put_off = self.is_put_off();
-        let state = match phase {
-            _ if is_put_off => {
-                error = Some(self.why_put_off().into());
-                VmState::Starting
-            }
-            Some(Phase::Gone(fault)) => {
-                error = error.or(fault);
-                VmState::Off
-            }
-            Some(_) if self.doorway.lock().as_ref().is_some_and(|it| it.flash.is_stalled()) => {
-                VmState::Stalled
-            }
-            Some(Phase::Running) if self.disks().is_some() => VmState::Running,
-            Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
-            // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
-            Some(Phase::Loading) if self.may_have_begun() => VmState::Stalled,
-            None if self.dir.has(Mark::Off) => VmState::Off,
-            None if !self.is_steered && self.disks().is_some() => VmState::Serving,
-            None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
-        };
-        Report { state, is_put_off, error }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use super::{Doubt, Hypervisor, Seen};
+use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::Assignment;
 use crate::hook::HookError;
 use crate::record::VmId;
@@ -53,6 +53,10 @@ impl Eq for FakeHypervisor {}
 
 #[async_trait]
 impl Hypervisor for FakeHypervisor {
+    fn abilities(&self) -> Abilities {
+        Abilities { starts: true, stops: true, steers: false }
+    }
+
     async fn start(&self, vm: &Assignment) -> Result<(), HookError> {
         self.0.lock().on.entry(vm.id()).or_default();
         Ok(())

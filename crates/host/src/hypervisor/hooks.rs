@@ -38,7 +38,7 @@ impl Hooks {
 #[async_trait]
 impl Hypervisor for Hooks {
     fn abilities(&self) -> Abilities {
-        Abilities { starts: self.start.is_some(), stops: self.stop.is_some() }
+        Abilities { starts: self.start.is_some(), stops: self.stop.is_some(), steers: false }
     }
 
     async fn start(&self, vm: &Assignment) -> Result<(), HookError> {

@@ -22,9 +22,7 @@ use crate::hook::HookError;
 
 #[async_trait]
 pub trait Hypervisor: Send + Sync {
-    fn abilities(&self) -> Abilities {
-        Abilities { starts: true, stops: true }
-    }
+    fn abilities(&self) -> Abilities;
 
     /// Has the guest run, unless it does.
     async fn start(&self, vm: &Assignment) -> Result<(), HookError>;
@@ -48,12 +46,20 @@ pub trait Hypervisor: Send + Sync {
 pub struct Abilities {
     pub starts: bool,
     pub stops: bool,
+    /// The agent readies a paused QEMU for it, and hears of each change without looking.
+    pub steers: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Seen {
-    /// Also if it is paused, starting or shutting down.
+    /// A QEMU is there, and has yet to answer.
+    Loading,
+    /// A QEMU waits to be started.
+    Ready,
+    /// Also if it is stalled, starting or shutting down.
     On,
+    /// A guest has stopped for good, with the fault if there was one. Its QEMU is left to be killed.
+    Halted(Option<String>),
     /// It stays so until it is started, and a start would take effect.
     Off,
     Unknown(Doubt),

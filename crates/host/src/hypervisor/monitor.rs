@@ -6,60 +6,67 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 
-use super::{Doubt, Hypervisor, Seen};
+use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::Assignment;
 use crate::hook::HookError;
-use crate::paths::{LaunchDir, Mark};
+use crate::paths::LaunchDir;
 use crate::qemu::{self, Guest, Phase, Wish};
 
 pub struct Monitor {
     /// Filled by whoever readies the paused QEMU: a boot, an arrival or a new agent.
-    pub guest: Arc<Mutex<Option<Arc<Guest>>>>,
-    pub dir: LaunchDir,
+    guest: Arc<Mutex<Option<Arc<Guest>>>>,
+    dir: LaunchDir,
+    /// What was wished for the guest before it was asked to stop.
+    interrupted: Mutex<Option<Wish>>,
 }
 
 impl Monitor {
-    fn wish(&self, wish: Wish) {
-        if let Some(guest) = &*self.guest.lock() {
-            guest.wish.send_replace(wish);
-        }
+    pub fn new(guest: Arc<Mutex<Option<Arc<Guest>>>>, dir: LaunchDir) -> Self {
+        Self { guest, dir, interrupted: Mutex::default() }
+    }
+
+    fn wish(&self, wish: Wish) -> Option<Wish> {
+        Some(self.guest.lock().as_ref()?.wish.send_replace(wish))
     }
 }
 
 #[async_trait]
 impl Hypervisor for Monitor {
+    fn abilities(&self) -> Abilities {
+        Abilities { starts: true, stops: true, steers: true }
+    }
+
     async fn start(&self, _: &Assignment) -> Result<(), HookError> {
-        self.dir.set(Mark::Unbegun, false);
         self.wish(Wish::Run);
         Ok(())
     }
 
     async fn ask_to_stop(&self, _: &Assignment, _: Duration) -> Result<(), HookError> {
-        self.wish(Wish::PowerOff);
+        *self.interrupted.lock() = self.wish(Wish::PowerOff);
         Ok(())
     }
 
     async fn stop_asking(&self) {
-        if self.guest.lock().as_ref().is_some_and(|it| *it.wish.borrow() == Wish::PowerOff) {
-            self.wish(if self.dir.has(Mark::Unbegun) { Wish::Wait } else { Wish::Run });
-        }
+        self.interrupted.lock().take().and_then(|wish| self.wish(wish));
     }
 
     async fn kill(&self) -> bool {
-        // Whoever watches it would take its end for a power-off.
         drop(self.guest.lock().take());
         qemu::kill(&self.dir).await
     }
 
     async fn observe(&self, _: &Assignment) -> Seen {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        if phase.is_some_and(|phase| !matches!(phase, Phase::Gone(_))) {
-            return Seen::On;
-        }
-        match qemu::has_ended(&self.dir).await {
-            Ok(true) => Seen::Off,
-            Ok(false) => Seen::On,
-            Err(error) => Seen::Unknown(Doubt::Monitor(error.to_string())),
+        match phase {
+            Some(Phase::Loading) => Seen::Loading,
+            Some(Phase::Waiting) => Seen::Ready,
+            Some(Phase::Running | Phase::Stalled) => Seen::On,
+            Some(Phase::Gone(fault)) => Seen::Halted(fault),
+            None => match qemu::has_ended(&self.dir).await {
+                Ok(true) => Seen::Off,
+                Ok(false) => Seen::Unknown(Doubt::On),
+                Err(error) => Seen::Unknown(Doubt::Monitor(error.to_string())),
+            },
         }
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, kill, latch, open_tap};
+use super::{Machine, latch, open_tap};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 
@@ -43,7 +43,7 @@ pub enum Phase {
     Waiting,
     Running,
     Stalled,
-    /// QEMU is gone, with the reason unless the guest powered off.
+    /// The guest has stopped for good, with the reason unless it powered off. QEMU may still be there.
     Gone(Option<String>),
 }
 
@@ -57,8 +57,6 @@ pub struct Guest {
     /// sent all that it collected before. The greatest number once its stream has ended.
     pub passes: watch::Receiver<u64>,
     pub is_hooked: bool,
-    /// An earlier agent started it.
-    pub is_inherited: bool,
     pub(super) release: OnceCell<u64>,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
@@ -124,13 +122,10 @@ impl Guest {
                 true => (*phases.borrow() == Phase::Loading).then(|| HOOKED_REFUSAL.into()),
                 false => Some(last_words(&dir)),
             });
-            // Marked before the kill, or an agent that died in between would boot it again.
-            dir.set(Mark::Off, true);
-            kill(&dir).await;
             phases.send_replace(Phase::Gone(fault));
         });
         let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
-        Self { wish, phase, passes, is_hooked, is_inherited: false, release, commands, _monitor }
+        Self { wish, phase, passes, is_hooked, release, commands, _monitor }
     }
 
     pub(super) async fn execute(

@@ -47,11 +47,12 @@ impl Hooked {
     }
 
     async fn fence(&self) {
-        let site = self.cluster.site();
+        let (site, starts) = (self.cluster.site(), self.starts());
         disk::fence(&site, &Link::connect(site.clone()), "vm", None).await.unwrap();
         let read = |tx: Txn| async move { disk::state(&tx, "vm").await };
         let holder = async || site.catalog().transact(read).await.unwrap()?.holder;
         eventually("the disk to be attached again", holder).await;
+        self.started(starts + 1).await;
     }
 
     async fn restart(&mut self) {
@@ -126,18 +127,16 @@ async fn a_start_that_a_shut_down_has_overtaken_boots_nothing() {
     let status = "[ -e on ] && echo on || echo off";
     let (mut cluster, stale, dir) = hooked("touch on", "rm on", status).await;
     cluster.hosts().start(&stale).await.unwrap();
-    let stale = &stale;
-    let begin = |tx: Txn| async move { host::begin_shut_down(&tx, stale).await };
-    let begun = cluster.site().catalog().transact(begin).await.unwrap();
-    cluster.hosts().shut_down(&begun, DEADLINE).await.unwrap();
+    let stale = &job::assignments(&cluster.hosts(), &stale).await;
+    cluster.hosts().shut_down(stale, DEADLINE).await.unwrap();
     for _ in ["the agent that shut it down", "the next"] {
-        let late = cluster.hosts().start(stale).await;
+        let late = job::start_late(&cluster.hosts(), stale).await;
         assert!(matches!(late, Err(HostError::NotAssigned { .. })), "{late:?}");
         cluster.stop(0).await;
         cluster.restart(0).await;
-        reach(&cluster, &begun[0], VmState::Off).await;
+        reach(&cluster, &stale[0], VmState::Off).await;
         assert!(!dir.path().join("on").exists());
     }
-    eventually("a start", async || cluster.hosts().start(&begun).await.ok()).await;
+    eventually("a start", async || cluster.hosts().start(stale).await.ok()).await;
     assert!(dir.path().join("on").exists());
 }

@@ -4,6 +4,7 @@ mod foreign;
 mod guests;
 mod hooked;
 mod hooks;
+mod job;
 mod records;
 mod sockets;
 
@@ -13,7 +14,9 @@ use bytes::Bytes;
 use catalog::Txn;
 use format::Root;
 use host::testing::Cluster;
-use host::{Assignment, DiskSpec, Mode, VmSpec, VmState, VmStatus};
+use host::{Assignment, DiskSpec, Mode, Power, VmSpec, VmState, VmStatus, Want};
+
+use self::job::AsJob;
 
 const DEADLINE: Duration = Duration::from_secs(120);
 
@@ -58,8 +61,7 @@ async fn assign(
         revision: 0,
         wave: 0,
         leaders: Default::default(),
-        shut_downs: 0,
-        is_reprieved: false,
+        want: Want { power: Power::Wait, ..Want::default() },
         late_for: None,
     };
     let record = |tx: Txn| async move {

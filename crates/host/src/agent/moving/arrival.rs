@@ -16,7 +16,6 @@ use super::siblings::{Share, Siblings};
 use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::paths::Mark;
 use crate::qemu::{Guest, Wish};
 use crate::{HostError, Landing};
 
@@ -43,7 +42,6 @@ impl Arrival {
         let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
         let spec = &berth.spec;
         host.owner.claim(dir).map_err(failed)?;
-        dir.set(Mark::Arrived, true);
         let blanks = Behind::Blanks(spec.disks.clone());
         let doorway =
             Doorway::open(&dir.disk_socket(), spec, blanks, &host.stop).map_err(failed)?;

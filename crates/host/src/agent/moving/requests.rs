@@ -13,11 +13,11 @@ use super::carrier::Carrier;
 use super::departure::Departure;
 use super::siblings::{Claim, Share};
 use super::{Answer, FROZEN, Held, Load, siblings_of};
-use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
+use crate::agent::{Agent, launches_of};
 use crate::moving::{
-    BootDisk, Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Unbooted, Visit,
+    BootDisk, Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Visit,
 };
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
@@ -27,6 +27,9 @@ const TURN_WAIT: Duration = Duration::from_secs(2);
 /// A fold of less takes as long as the catalog does, which neither more rounds nor a slower guest
 /// would shorten. A move must count that against its `--max-pause`, but a drain need not fail for it.
 const DRAIN_FOLD_BYTES_MIN: u64 = 4 << 20;
+/// For QEMU to answer at all.
+const ANSWER_WAIT: Duration = Duration::from_secs(30);
+const SILENT: &str = "its QEMU does not answer; try again once it does";
 const LEAVING: &str =
     "another job is moving it live; wait for that job or cancel it, and try again";
 
@@ -42,12 +45,6 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         agent,
         |agent, held, Lateness| async move { Ok(running(&agent, &held)?.0.late_for()) },
     );
-    tend(router, agent, |agent, held, Unbooted| async move {
-        let id = held.berth.guest_id();
-        let is_its = |vm: &&Arc<Vm>| vm.assignment.guest_id() == id && !vm.ended.is_cancelled();
-        let Some(vm) = agent.vms.lock().values().find(is_its).cloned() else { return Ok(false) };
-        Ok(vm.is_put_off() && vm.stays_put_off().await)
-    });
     tend(router, agent, |_, held, BootDisk| async move {
         Ok(std::fs::read_to_string(held.dir.boot_disk_file()).ok().and_then(|it| it.parse().ok()))
     });
@@ -99,12 +96,12 @@ where
 
 fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostError> {
     let id = held.berth.guest_id();
-    let vms = agent.vms.lock();
-    let mut launches = vms.values().filter(|vm| vm.assignment.guest_id() == id);
+    let vms = launches_of(&agent.vms.lock(), &id);
+    let mut launches = vms.iter().filter(|vm| vm.assignment.guest_id() == id);
     let found = launches.find_map(|vm| Some((vm.clone(), vm.guest()?)));
-    let found = found.filter(|(vm, _)| !vm.ended.is_cancelled() && !vm.is_put_off());
+    let found = found.filter(|(vm, _)| !vm.ended.is_cancelled() && !vm.is_unbegun());
     found.ok_or_else(|| {
-        held.fault(match vms.values().any(|vm| vm.assignment.guest_id() == id && !vm.is_steered) {
+        held.fault(match vms.iter().any(|vm| vm.assignment.guest_id() == id && !vm.is_steered) {
             true => {
                 "no QEMU hook started it; give its host one and restart it, or move without --live"
             }
@@ -131,7 +128,9 @@ async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostErro
         if flash.is_stalled() {
             return Err(held.fault("it is stalled on a disk error; try again once it runs"));
         }
-        let hardware = guest.describe().await.map_err(|cause| held.fault(cause))?;
+        let hardware =
+            timeout(ANSWER_WAIT, guest.describe()).await.map_err(|_| held.fault(SILENT))?;
+        let hardware = hardware.map_err(|cause| held.fault(cause))?;
         Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), flash, hardware, turn))
     };
     Ok(held.unless_void(held.departure.get_or_try_init(begin)).await?.hardware.clone())

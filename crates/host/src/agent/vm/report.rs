@@ -1,0 +1,127 @@
+//! What others may ask about a guest. None of it changes anything, or waits for an action.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+
+use super::Vm;
+use super::machine::{GRACE, LOOKS, Machine};
+use super::state::{LATE_POWER_OFF, Life};
+use crate::hypervisor::{Doubt, Seen};
+use crate::qemu::Phase;
+use crate::status::MEMORY_LOST;
+use crate::wire::Report;
+use crate::{Awaited, HostError, VmState, Want};
+
+const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
+
+impl Vm {
+    /// Waits until the task has found out what an earlier agent or launch has left.
+    pub async fn machine(&self) -> Option<Machine> {
+        self.show(|_| true).await
+    }
+
+    /// `None` if the launch ends first.
+    pub(super) async fn show(&self, is_awaited: impl Fn(&Machine) -> bool) -> Option<Machine> {
+        let mut shown = self.shown.subscribe();
+        let awaited =
+            async { shown.wait_for(|it| it.as_ref().is_some_and(&is_awaited)).await.ok()?.clone() };
+        self.ended.run_until_cancelled(awaited).await?
+    }
+
+    /// Reports once something has come of `want`, or another has replaced it, or `patience` is over.
+    pub async fn follow(&self, want: Want, patience: Duration) -> Report {
+        self.want(want);
+        let is_settled =
+            |it: &Machine| (it.want.serial, it.outcome().is_some()) > (want.serial, false);
+        let outcome = match timeout(patience, self.show(is_settled)).await {
+            Ok(Some(machine)) => {
+                machine.outcome().filter(|_| machine.want.serial == want.serial).cloned()
+            }
+            Ok(None) => Some(Err(self.gone())),
+            Err(_) => None,
+        };
+        Report { outcome, ..self.report() }
+    }
+
+    /// Fails if a shut-down could bring no proof. Returns whether there is a way to ask the guest.
+    pub async fn check_shut_down(&self) -> Result<bool, HostError> {
+        self.machine().await;
+        let (can_ask, deadline) = (self.hypervisor.abilities().stops, Instant::now() + GRACE);
+        let mut pauses = LOOKS;
+        while let Some(doubt) = self.doubt().await.filter(|it| !(can_ask && it.may_pass())) {
+            if Instant::now() >= deadline {
+                return Err(HostError::InUse {
+                    vm: self.name(),
+                    host: self.host.me.clone(),
+                    doubt,
+                });
+            }
+            pauses.wait().await;
+        }
+        Ok(can_ask)
+    }
+
+    /// Whether the guest is known to be off though nobody asked it to be.
+    pub async fn has_powered_off(&self) -> bool {
+        let Some(machine) = self.machine().await else { return false };
+        let may_have = !self.is_steered
+            && self.hypervisor.abilities().starts
+            && machine.state.life == Life::Begun
+            && !machine.state.may_obey(self.host.now());
+        machine.is_over() || may_have && self.observe().await == Seen::Off
+    }
+
+    pub fn is_unbegun(&self) -> bool {
+        self.shown.borrow().as_ref().is_some_and(|it| it.state.life == Life::Unbegun)
+    }
+
+    /// How much longer the guest may obey a shut-down that was given up.
+    pub fn late_for(&self) -> Option<Duration> {
+        let until = self.shown.borrow().as_ref()?.state.obeys_until?;
+        Some(until.checked_sub(self.host.now())?.min(LATE_POWER_OFF))
+    }
+
+    pub fn report(&self) -> Report {
+        let Some(machine) = self.shown.borrow().clone() else { return Report::default() };
+        let (Machine { state: known, want, .. }, is_served) = (&machine, self.disks().is_some());
+        let is_stalled = self.doorway.lock().as_ref().is_some_and(|it| it.flash.is_stalled());
+        let state = match self.phase() {
+            Some(Phase::Gone(_)) => VmState::Off,
+            Some(_) if is_stalled => VmState::Stalled,
+            Some(Phase::Running) if is_served => VmState::Running,
+            Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
+            // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
+            Some(Phase::Loading) if known.life != Life::Unbegun => VmState::Stalled,
+            None if known.is_shut || machine.is_over() => VmState::Off,
+            None if !self.is_steered && is_served => VmState::Serving,
+            None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
+        };
+        let awaits = match known.life {
+            Life::Unbegun if machine.is_delayed && !want.power.is_off() => Some(Awaited::Sectors),
+            Life::Unbegun if want.power.is_waiting() => Some(Awaited::Turn),
+            _ => None,
+        };
+        let last_words = if let Some(Phase::Gone(fault)) = self.phase() { fault } else { None };
+        let error = (last_words.or(machine.fault.clone()))
+            .or(awaits.map(|it| it.to_string()))
+            .or(self.warning.lock().clone())
+            .or(known.has_lost_memory.then(|| MEMORY_LOST.into()))
+            .or_else(|| self.advice().filter(|_| !known.is_shut));
+        let stop = known.stop.filter(|(serial, _)| *serial == want.serial);
+        let time_left = stop.map(|(_, end)| end.saturating_sub(self.host.now()));
+        let has_lost_memory = known.has_lost_memory;
+        Report { state, is_served, awaits, has_lost_memory, error, time_left, outcome: None }
+    }
+
+    /// What the operator should know of someone else's guest.
+    fn advice(&self) -> Option<String> {
+        let lack = self.host.config.lacks_status_hook().then(|| Doubt::NoStatusHook.to_string());
+        self.gate
+            .tickets
+            .has_cut_off()
+            .then(|| CUT_OFF.into())
+            .or(lack)
+            .filter(|_| !self.is_steered)
+    }
+}

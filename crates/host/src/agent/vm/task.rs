@@ -1,0 +1,155 @@
+//! The one task that changes a guest's power. It feeds the [`Machine`], and does as that says.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Fuse, OptionFuture};
+use tokio::time::{sleep, timeout};
+
+use super::Vm;
+use super::machine::{Action, Event, Machine};
+use super::state::{Life, State};
+use crate::HostError;
+use crate::hook::HookError;
+use crate::hypervisor::{Doubt, Seen};
+use crate::qemu::Phase;
+
+const SAVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// For QEMU to say that its guest runs. It goes on being told to.
+const START_TIME_MAX: Duration = Duration::from_secs(30);
+
+impl Vm {
+    /// Never returns.
+    pub async fn reconcile(self: &Arc<Self>) {
+        self.await_earlier().await;
+        self.find_guest().await;
+        let (vm, now) = (&self.assignment, self.host.now());
+        let mut saved = State::load(&self.dir, vm, now);
+        let mut machine = Machine::new(vm, self.hypervisor.abilities(), saved.clone(), now);
+        if self.is_inherited && vm.has_leaders() {
+            machine.await_turn_to_boot(self.guest().is_some());
+        }
+        let (mut wants, mut doing) = (self.wants.subscribe(), Fuse::terminated());
+        let (mut event, mut phase) = (Event::Wanted(*wants.borrow_and_update()), self.phase());
+        loop {
+            let now = self.host.now();
+            tracing::trace!(vm = %vm.spec.name, ?event);
+            let action = machine.step(event, now);
+            if machine.state != saved {
+                match machine.state.save(&self.dir) {
+                    Ok(()) => saved = machine.state.clone(),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot save a VM's state for the next agent")
+                    }
+                }
+            }
+            if action.is_some() || machine.doing.is_none() {
+                let is_boot = machine.state.life == Life::Unbegun;
+                doing =
+                    action.map_or(Fuse::terminated(), |it| self.act(it, is_boot).boxed().fuse());
+                self.gate.set_shut(machine.state.is_shut);
+            }
+            if action == Some(Action::Look) {
+                phase = self.phase();
+            }
+            let unsaved = (machine.state != saved).then_some(SAVE_RETRY_PAUSE);
+            let rest = machine.alarm().map(|at| at.saturating_sub(now)).into_iter().chain(unsaved);
+            self.shown.send_replace(Some(machine.clone()));
+            event = tokio::select! {
+                biased;
+                Ok(()) = wants.changed() => Event::Wanted(*wants.borrow_and_update()),
+                Some(now) = self.other_phase(phase.clone()) => {
+                    phase = Some(now);
+                    Event::Changed
+                }
+                outcome = &mut doing => outcome.unwrap_or_else(Event::Failed),
+                () = self.announced.notified() => {
+                    machine.state.is_unannounced = false;
+                    Event::Tick
+                }
+                Some(()) = OptionFuture::from(rest.min().map(sleep)) => Event::Tick,
+            };
+        }
+    }
+
+    async fn other_phase(&self, known: Option<Phase>) -> Option<Phase> {
+        let mut phases = self.guest.lock().as_ref()?.phase.clone();
+        phases.wait_for(|now| Some(now) != known.as_ref()).await.ok().as_deref().cloned()
+    }
+
+    async fn act(self: &Arc<Self>, action: Action, is_boot: bool) -> Result<Event, HostError> {
+        match action {
+            Action::Serve => {
+                // It may be dropped, and an attachment must not be.
+                let vm = self.clone();
+                tokio::spawn(async move { vm.serve().await }).await.map_err(|_| self.gone())??;
+            }
+            Action::Look => return Ok(Event::Seen(self.observe().await)),
+            Action::Load { is_patient } => return self.load(is_patient).await,
+            Action::Spawn => self.spawn().await?,
+            Action::Start => self.start(is_boot).await?,
+            Action::Ask { limit } => {
+                let asked = self.hypervisor.ask_to_stop(&self.revised(), limit).await;
+                if let Err(HookError::Failed(cause)) = asked {
+                    let (vm, host) = (self.name(), self.host.me.clone());
+                    return Err(HostError::HookFailed { vm, host, cause });
+                }
+            }
+            Action::StopAsking => self.hypervisor.stop_asking().await,
+            Action::Prove => return Ok(self.shut_gate().await.map_or(Event::Done, Event::Doubted)),
+            Action::Kill => _ = self.hypervisor.kill().await,
+        }
+        Ok(Event::Done)
+    }
+
+    async fn start(self: &Arc<Self>, is_boot: bool) -> Result<(), HostError> {
+        if is_boot && self.gate.is_vacant() {
+            self.begin_boot();
+        }
+        self.hypervisor.start(&self.revised()).await.map_err(|error| self.did_not_start(error))?;
+        let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
+        if self.assignment.guest.is_some() && !self.has_spawned.load(Relaxed) {
+            tokio::spawn(
+                self.ended.clone().run_until_cancelled_owned(self.clone().welcome(guest.clone())),
+            );
+        }
+        drop(std::mem::take(&mut *self.loaded.lock()));
+        let flash = self.served_flash()?;
+        let runs = guest.reach(|phase| !matches!(phase, Phase::Loading | Phase::Waiting));
+        tokio::select! {
+            biased;
+            phase = timeout(START_TIME_MAX, runs) => match phase {
+                Ok(Phase::Gone(Some(cause))) => Err(self.did_not_start(cause)),
+                _ => Ok(()),
+            },
+            () = flash.stalled() => Ok(()),
+        }
+    }
+
+    pub(super) async fn observe(&self) -> Seen {
+        let seen = self.hypervisor.observe(&self.revised()).await;
+        if seen == Seen::Off {
+            self.gate.tickets.forget_cut_off();
+        }
+        seen
+    }
+
+    /// `None` if the guest is off and no other client is at work.
+    pub(super) async fn doubt(&self) -> Option<Doubt> {
+        match self.observe().await {
+            Seen::Off => (!self.gate.is_vacant()).then_some(Doubt::Connected),
+            Seen::Unknown(doubt) => Some(doubt),
+            Seen::Loading | Seen::Ready | Seen::On | Seen::Halted(_) => Some(Doubt::On),
+        }
+    }
+
+    async fn shut_gate(&self) -> Option<Doubt> {
+        if let doubt @ Some(_) = self.doubt().await {
+            return doubt;
+        }
+        // Only what is seen with the gate shut is still true afterwards.
+        if self.gate.shut_if_vacant() { self.doubt().await } else { Some(Doubt::Connected) }
+    }
+}
