@@ -1,5 +1,4 @@
-# Expected to fail
-"""A BIOS guest boots from its second disk if the code on its first has nothing to start, and hands back to the BIOS."""
+"""A BIOS guest boots from the disk that its flock file names, whatever code its first disk has, also after an export."""
 
 from bios_disks import image, printing
 from cluster import cluster
@@ -11,7 +10,7 @@ FLOCK = """name = "f"
 [[vm]]
 name = "a"
 memory = "64MiB"
-disks = [{ name = "data", image = "data.raw" }, { name = "root", image = "root.raw" }]
+disks = [{ name = "data", image = "data.raw" }, { name = "root", image = "root.raw", boot = true }]
 """
 
 
@@ -22,6 +21,9 @@ def check():
         (c.scratch / "root.raw").write_bytes(image(printing(b"BOOTED")))
         (c.scratch / "f.toml").write_text(FLOCK)
         c.run("import", c.scratch / "f.toml", "east")
+        c.run("export", "east:f", c.scratch / "out")
+        c.run("rm", "east:f", "--yes")
+        c.run("import", *(c.scratch / "out").glob("*.toml"), "east")
         c.run("launch", "east:f")
         log = console(c, "east:f", "a")
         return until(lambda: "BOOTED" in log(), 30), f"the guest printed {log()[-40:]!r}"

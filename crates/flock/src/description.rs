@@ -240,6 +240,7 @@ impl Vm {
             spec.firmware_vars.iter().all(is_disk),
             "its firmware variables are not among its disks",
         )?;
+        require(spec.boot_disk.iter().all(is_disk), "its boot disk is not among its disks")?;
         require(spec.added_disks.iter().all(is_disk), "its added disks are not among its disks")?;
         require(
             spec.kernel.is_some() || (spec.initrd.is_none() && spec.cmdline.is_none()),

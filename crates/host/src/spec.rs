@@ -16,6 +16,9 @@ pub struct VmSpec {
     pub after: Vec<Name>,
     /// In the order in which the guest sees them.
     pub disks: Vec<DiskSpec>,
+    /// The entry of `disks` that the firmware tries first. Otherwise it is the first that can boot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_disk: Option<Name>,
     #[serde(default)]
     pub kernel: Option<Root>,
     #[serde(default)]
@@ -73,6 +76,7 @@ impl VmSpec {
             memory_bytes: Self::DEFAULT_MEMORY_BYTES,
             after: Vec::new(),
             disks,
+            boot_disk: None,
             kernel: None,
             initrd: None,
             cmdline: None,

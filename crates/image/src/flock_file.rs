@@ -54,6 +54,9 @@ pub struct DiskEntry {
     pub format: Option<Format>,
     /// The size of sector that the guest sees: 512 unless it is 4096.
     pub sector_size: Option<u32>,
+    /// The VM boots from this disk.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub boot: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -165,6 +165,9 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.freeze = vm.freeze;
         spec.firmware_vars = firmware_vars;
         for disk in &vm.disks {
+            if disk.boot && spec.boot_disk.replace(disk.name.clone()).is_some() {
+                return Err(Error::Invalid(format!("{}: only one disk may have boot = true", vm.name)));
+            }
             match disk.sector_size {
                 None | Some(512) => {}
                 Some(4096) => _ = spec.large_sectors.insert(disk.name.clone()),

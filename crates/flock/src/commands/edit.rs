@@ -123,6 +123,7 @@ impl Edit {
         let spec = self.spec(&new.spec.name)?;
         spec.disks.extend_from_slice(&new.spec.disks);
         spec.added_disks.extend(new.spec.disks.iter().map(|disk| disk.name.clone()));
+        spec.boot_disk = new.spec.boot_disk.clone().or(spec.boot_disk.take());
         spec.large_sectors.extend(new.spec.large_sectors.iter().cloned());
         self.grown.insert(new.spec.name.clone());
         self.has_new_disks = true;
@@ -167,6 +168,7 @@ impl Edit {
         let spec = self.spec(vm)?;
         spec.disks.retain(|known| known.name != *disk);
         spec.large_sectors.remove(disk);
+        spec.boot_disk.take_if(|name| name == disk);
         if !spec.added_disks.remove(disk) {
             spec.empty_slots = spec.empty_slots.saturating_add(1);
         }

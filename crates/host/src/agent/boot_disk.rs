@@ -1,4 +1,4 @@
-//! Which disk a BIOS guest boots from. Its firmware tries just one, so the agent does the looking.
+//! Which disk a guest boots from. A BIOS tries just one, so the agent looks unless the VM names it.
 
 use std::time::Duration;
 
@@ -15,17 +15,14 @@ const PARTED: [u8; 9] = [0xfa, 0xb8, 0x00, 0x10, 0x8e, 0xd0, 0xbc, 0x00, 0xb0];
 /// A disk may have yet to arrive, which must not hold up a launch for long.
 pub const TIME_MAX: Duration = Duration::from_secs(10);
 
-pub fn is_in_question(vm: &VmSpec) -> bool {
-    vm.kernel.is_none() && vm.firmware_vars.is_none() && vm.disks.len() > 1
-}
-
-/// The first disk that may be bootable, given a way to read each one's first sector.
+/// The named disk, or the first that may be bootable, given a way to read each one's first sector.
 pub async fn find<F>(vm: &VmSpec, sector: impl Fn(usize) -> F) -> usize
 where
     F: Future<Output = Option<Vec<u8>>>,
 {
-    if !is_in_question(vm) {
-        return 0;
+    let named = vm.disks.iter().position(|disk| Some(&disk.name) == vm.boot_disk.as_ref());
+    if named.is_some() || vm.kernel.is_some() || vm.firmware_vars.is_some() || vm.disks.len() < 2 {
+        return named.unwrap_or(0);
     }
     for (i, _) in vm.disks.iter().enumerate().filter(|(_, disk)| disk.size >= SECTOR) {
         if sector(i).await.is_none_or(|sector| is_bootable(&sector)) {
@@ -71,6 +68,13 @@ mod tests {
         ] {
             assert_eq!(find(&vm, async |i| disks[i].clone()).await, wanted);
         }
+    }
+
+    #[tokio::test]
+    async fn a_named_disk_needs_no_sector() {
+        let disks = ["data", "root"].map(|name| DiskSpec { name: name.parse().unwrap(), size: SECTOR });
+        let vm = VmSpec { boot_disk: "root".parse().ok(), ..VmSpec::new("vm".parse().unwrap(), disks.into()) };
+        assert_eq!(find(&vm, async |_| panic!("a sector was read")).await, 1);
     }
 
     #[test]

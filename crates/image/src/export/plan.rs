@@ -74,6 +74,7 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
             image: Some(path.display().to_string()),
             size: None,
             format: None,
+            boot: spec.boot_disk.as_ref() == Some(&disk.name),
             // Always stated, since an import refuses a disk that leaves it in doubt.
             sector_size: Some(if spec.large_sectors.contains(&disk.name) { 4096 } else { 512 }),
         });
