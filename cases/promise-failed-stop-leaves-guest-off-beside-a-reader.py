@@ -13,7 +13,7 @@ def check():
         reader = Disk(uri(c, "east:f"))
         reader.read(0, 4096)
         _, said = attempt(c, "stop", "east:f", "--timeout", "5s")
-        need(lambda: said and not (c.scratch / "f.pid").exists(), 0, "the guest to obey in vain")
+        need(lambda: said and (c.scratch / "f.saved").exists(), 0, "the guest to obey in vain")
         if CONTROL:
             reader.close()
         is_back = bool(until(lambda: boots(c, "f") > 1, 25))
