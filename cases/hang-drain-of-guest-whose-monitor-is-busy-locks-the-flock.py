@@ -1,4 +1,3 @@
-# Expected to fail
 """A drain that meets a QEMU which is held up ends, at the latest once it is called off, and the flock can be snapshotted.
 
 In the control there is no drain."""

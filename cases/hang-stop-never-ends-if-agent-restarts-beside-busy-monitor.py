@@ -1,4 +1,3 @@
-# Expected to fail
 """`stop --timeout` fails in time, and boots the other guests again, if the agent restarts during it beside a QEMU that is held up.
 
 In the control the agent does not restart."""

@@ -1,4 +1,3 @@
-# Expected to fail
 """A VM's start hook waits for that of the VM which it comes `after`, also if its own agent restarts in the launch.
 
 In the control no agent restarts."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`stop --force --timeout` keeps its time if its runner is cut from the host between two steps of `after`.
 
 In the control there is no cut."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A VM that a failed launch has left unbegun does not run in a drain, ahead of the put-off guest that it comes `after`.
 
 In the control no VM fails."""

@@ -1,4 +1,3 @@
-# Expected to fail
 """A VM still waits for the put-off guest that it comes `after` if its new host's agent restarts in a drain.
 
 In the control no agent restarts."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `stop` that is refused, since a host is paused, changes nothing: a detached copy that waits for the link is still made."""
 
 import os

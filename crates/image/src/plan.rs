@@ -166,7 +166,10 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.firmware_vars = firmware_vars;
         for disk in &vm.disks {
             if disk.boot && spec.boot_disk.replace(disk.name.clone()).is_some() {
-                return Err(Error::Invalid(format!("{}: only one disk may have boot = true", vm.name)));
+                return Err(Error::Invalid(format!(
+                    "{}: only one disk may have boot = true",
+                    vm.name
+                )));
             }
             match disk.sector_size {
                 None | Some(512) => {}

@@ -72,8 +72,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_named_disk_needs_no_sector() {
-        let disks = ["data", "root"].map(|name| DiskSpec { name: name.parse().unwrap(), size: SECTOR });
-        let vm = VmSpec { boot_disk: "root".parse().ok(), ..VmSpec::new("vm".parse().unwrap(), disks.into()) };
+        let disks =
+            ["data", "root"].map(|name| DiskSpec { name: name.parse().unwrap(), size: SECTOR });
+        let vm = VmSpec {
+            boot_disk: "root".parse().ok(),
+            ..VmSpec::new("vm".parse().unwrap(), disks.into())
+        };
         assert_eq!(find(&vm, async |_| panic!("a sector was read")).await, 1);
     }
 
