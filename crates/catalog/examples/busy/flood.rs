@@ -61,19 +61,19 @@ pub async fn run(site: &'static Site, peak: f64) {
         times.sort_by(f64::total_cmp);
         let (all, done) = (times.len(), own().filter(|call| call.is_done).count());
         let (median, p99) = (times[all / 2], times[all * 99 / 100]);
-        println!("  {priority:?}: {done} of {all} done, median {median:.3} s, p99 {p99:.3} s");
+        let is_slow = |second: &usize| {
+            let is_then = |call: &&Call| call.began as usize == FLOOD_SECONDS as usize + second;
+            let then = || calls.iter().filter(is_then).filter(|it| it.priority == priority);
+            20 * then().filter(|it| !it.is_done || it.ended - it.began > 0.5).count()
+                > then().count()
+        };
+        let recovered = (0..CALM_SECONDS as usize).rfind(is_slow).map_or(0, |second| second + 1);
+        print!("  {priority:?}: {done} of {all} done, median {median:.3} s, p99 {p99:.3} s; ");
+        println!("over 5% took 0.5 s for {recovered} s of the calm");
     }
-    let is_slow = |second: &usize| {
-        let is_then = |call: &&Call| call.began as usize == FLOOD_SECONDS as usize + second;
-        let then = || calls.iter().filter(is_then);
-        20 * then().filter(|it| !it.is_done || it.ended - it.began > 0.5).count() > then().count()
-    };
-    let recovered = (0..CALM_SECONDS as usize).rfind(is_slow).map_or(0, |second| second + 1);
     let flooded = calls.iter().filter(|call| call.began < FLOOD_SECONDS);
     let drained = flooded.map(|call| call.ended - FLOOD_SECONDS).fold(0.0, f64::max);
-    println!(
-        "  95% of new calls take under 0.5 s after {recovered} s; backlog gone after {drained:.0} s"
-    );
+    println!("  the backlog is gone after {drained:.0} s");
     println!(
         "  elections: {}, a host shown down: {}",
         site.host(0).term() - term,

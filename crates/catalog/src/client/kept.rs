@@ -1,5 +1,6 @@
 //! A list that is read again and again, at the cost of its changes.
 
+use std::any::TypeId;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -18,10 +19,9 @@ use crate::{CatalogError, Priority, Record};
 type Records<R> = Arc<BTreeMap<String, Arc<R>>>;
 
 /// See [`Catalog::kept`]. Clones share one copy.
-pub struct Kept<R>(Arc<Shared<R>>);
+pub struct Kept<R>(Catalog, Arc<Shared<R>>);
 
 struct Shared<R> {
-    catalog: Catalog,
     rounds_begun: AtomicU64,
     copy: Mutex<Held<R>>,
 }
@@ -37,7 +37,7 @@ struct Held<R> {
 
 impl<R> Clone for Kept<R> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self(self.0.clone(), self.1.clone())
     }
 }
 
@@ -47,20 +47,29 @@ impl Catalog {
         let (revision, records, unreadable, rounds_begun) = Default::default();
         let copy =
             Held { prefix: path::<R>(prefix), revision, records, unreadable, round: (0, Ok(())) };
-        Kept(Arc::new(Shared { catalog: self.clone(), rounds_begun, copy: Mutex::new(copy) }))
+        Kept(self.clone(), Arc::new(Shared { rounds_begun, copy: Mutex::new(copy) }))
+    }
+
+    /// [`Kept::now`] for a whole table. This client and its clones keep one copy, from now on.
+    pub async fn table<R: Record + Send + Sync + 'static>(
+        &self,
+    ) -> Result<Records<R>, CatalogError> {
+        let new = || self.kept::<R>("").1 as _;
+        let shared = self.route.tables.lock().entry(TypeId::of::<R>()).or_insert_with(new).clone();
+        Kept(self.clone(), shared.downcast().expect("it is filed under its type")).now().await
     }
 }
 
 impl<R: Record + Send + Sync + 'static> Kept<R> {
     /// As [`Catalog::list`]. Callers that wait together share a round trip.
     pub async fn now(&self) -> Result<Records<R>, CatalogError> {
-        let (shared, priority) = (self.0.clone(), self.0.catalog.priority());
+        let (route, priority, shared) = (self.0.route.clone(), self.0.priority(), self.1.clone());
         apart(async move {
             let begun_before = shared.rounds_begun.load(SeqCst);
             let mut copy = shared.copy.lock().await;
             if copy.round.0 <= begun_before {
                 let number = shared.rounds_begun.fetch_add(1, SeqCst) + 1;
-                let result = copy.refresh(&shared.catalog.route, priority).await;
+                let result = copy.refresh(&route, priority).await;
                 // A failure does for all who are waiting by now, so that none waits for two.
                 let next = || shared.rounds_begun.fetch_add(1, SeqCst) + 1;
                 copy.round = (if result.is_ok() { number } else { next() }, result);

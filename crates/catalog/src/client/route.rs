@@ -1,5 +1,8 @@
 //! Finding the leader, and following it when it changes.
 
+use std::any::{Any, TypeId};
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -44,6 +47,8 @@ pub struct Route {
     pub detour: Detour,
     pub windows: [Window; Priority::COUNT],
     pub session: parking_lot::Mutex<Session>,
+    /// See [`super::Catalog::table`].
+    pub tables: parking_lot::Mutex<HashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
     searching: Mutex<()>,
     rounds: AtomicU64,
     /// The highest revision that this client has heard of.
@@ -66,6 +71,7 @@ impl Route {
             detour: Detour::default(),
             windows: Default::default(),
             session: parking_lot::Mutex::default(),
+            tables: parking_lot::Mutex::default(),
             searching: Mutex::new(()),
             rounds: AtomicU64::new(0),
             revision: AtomicU64::new(0),

@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 use super::checked::{Checked, FailedRead};
 use super::fates::Fates;
 use super::format1;
+use super::loading::Loading;
 use super::mark::Mark;
 use super::memo::Memo;
 use super::metrics::METRICS;
@@ -34,7 +35,8 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 
 const SLOW_SYNC: Duration = Duration::from_secs(1);
-const CACHE_BYTES: usize = 4 << 20;
+/// A checkpoint's pages fit, or else each would be written, read back for its checksum and written again.
+const CACHE_BYTES: usize = 32 << 20;
 /// Raft waits when this many updates are queued.
 const QUEUED_MAX: usize = 4096;
 
@@ -158,12 +160,12 @@ fn read(database: &Database) -> Result<Contents, DiskError> {
     };
     let (head, log) = read_log(&meta, &tx.open_table(LOG).map_err(failed)?)?;
     let (vote, purged) = (meta_value(&meta, "vote")?, meta_value(&meta, "purged")?);
-    let mut contents = Contents { vote, purged, log, image: Image { head, rows: Vec::new() } };
+    let mut rows = Loading::default();
     for item in tx.open_table(ROWS).map_err(failed)?.iter().map_err(failed)? {
         let (key, row) = item.map_err(failed)?;
-        contents.image.rows.push((key.value().into(), postcard::from_bytes(row.value())?));
+        rows.add(key.value(), row.value())?;
     }
-    Ok(contents)
+    Ok(Contents { vote, purged, log, image: Image { head, rows: rows.finish()? } })
 }
 
 fn read_log(

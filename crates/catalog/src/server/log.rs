@@ -57,8 +57,14 @@ impl Log {
         self.memory.lock().entries.values().cloned().collect()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.memory.lock().entries.values().map(size).sum()
+    /// The last entry that must go for the rest to fit in `bytes`, if any must.
+    pub fn last_beyond(&self, bytes: usize) -> Option<u64> {
+        let (memory, mut sum) = (self.memory.lock(), 0);
+        let mut is_beyond = |entry| {
+            sum += size(entry);
+            sum > bytes
+        };
+        memory.entries.iter().rev().find_map(|(index, entry)| is_beyond(entry).then_some(*index))
     }
 }
 

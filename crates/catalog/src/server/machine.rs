@@ -35,10 +35,14 @@ impl State {
         }
     }
 
-    pub fn image(&self) -> Image {
+    fn head(&self) -> Head {
         let fates = self.records.fates().clone();
+        Head { applied: self.applied, membership: self.membership.clone(), fates }
+    }
+
+    pub fn image(&self) -> Image {
         Image {
-            head: Head { applied: self.applied, membership: self.membership.clone(), fates },
+            head: self.head(),
             rows: self.records.rows().iter().map(|(key, row)| (key.clone(), row.clone())).collect(),
         }
     }
@@ -87,12 +91,18 @@ impl Watchers {
 #[derive(Clone)]
 pub struct Machine {
     pub state: Arc<Mutex<State>>,
+    /// The transactions that have been applied since the last checkpoint began.
+    pub unsaved: watch::Sender<usize>,
     disk: Disk,
 }
 
 impl Machine {
     pub fn new(disk: Disk, image: Image) -> Self {
-        Self { state: Arc::new(Mutex::new(State::new(image))), disk }
+        Self {
+            state: Arc::new(Mutex::new(State::new(image))),
+            unsaved: watch::Sender::new(0),
+            disk,
+        }
     }
 }
 
@@ -127,6 +137,7 @@ impl RaftStateMachine<Types> for Machine {
                 EntryPayload::Normal(batch) => {
                     let apply = |it| state.records.apply(it, |key| state.watchers.wake(key));
                     outcomes.extend(batch.0.iter().map(apply));
+                    self.unsaved.send_modify(|count| *count += outcomes.len());
                 }
                 EntryPayload::Membership(membership) => {
                     state.membership = Membership::new(Some(entry.log_id), membership);
@@ -142,11 +153,14 @@ impl RaftStateMachine<Types> for Machine {
     /// Queues the write here, not in the builder's own task, so that it cannot land on top of a
     /// snapshot that is installed later.
     async fn get_snapshot_builder(&mut self) -> Checkpoint {
-        let (image, changes) = {
+        let (head, changes) = {
             let mut state = self.state.lock();
-            (state.image(), state.records.take_unsaved())
+            (state.head(), state.records.take_unsaved())
         };
-        let queued = self.disk.begin(Update::Checkpoint(image.head.clone(), changes)).await;
+        self.unsaved.send_replace(0);
+        let queued = self.disk.begin(Update::Checkpoint(head.clone(), changes)).await;
+        // Raft takes only the position of what is built here, and asks for the rows if it needs them.
+        let image = Image { head, rows: Vec::new() };
         Checkpoint(Mutex::new(Some(async { queued?.await.map(|()| image) }.boxed())))
     }
 

@@ -13,6 +13,7 @@ mod image;
 mod keeper;
 mod lead;
 mod listings;
+mod loading;
 mod log;
 mod machine;
 mod mark;
@@ -79,6 +80,7 @@ pub struct Options {
     pub replace_after: Duration,
     /// A follower campaigns after silence for the end of this range plus a draw from it.
     pub election_ms: Range<u64>,
+    /// A checkpoint follows this many entries, or this many transactions.
     pub checkpoint_entries: u64,
     /// The cost of the transactions that the leader works on at once, and that of the reads. Twice as
     /// many requests of each priority may wait.
@@ -233,6 +235,8 @@ async fn run(
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let [commits, reads] = [options.under_way_max; 2].map(|max| Turns::new(max, 2 * max));
+    let ((commits, ready), (reads, waiting)) =
+        (commits::Commits::new(commits), reads::Reads::new(reads));
     let voter = Arc::new(Voter {
         raft: raft.await.map_err(io::Error::other)?,
         id,
@@ -246,8 +250,8 @@ async fn run(
         reserve,
         leader: watch::Sender::new(None),
         vouching: Default::default(),
-        commits: commits::Commits::new(commits),
-        reads: reads::Reads::new(reads),
+        commits,
+        reads,
         attendance: Mutex::default(),
         presence: watch::Sender::default(),
         gate,
@@ -257,6 +261,10 @@ async fn run(
         incoming: Mutex::default(),
         outgoing: Mutex::default(),
     });
+    let serving = voter.clone();
+    tokio::spawn(close_disk.clone().run_until_cancelled_owned(async move {
+        tokio::join!(biased; serving.log_commits(ready), serving.confirm_reads(waiting))
+    }));
     gated::serve(&voter, router);
     service::serve(&voter, router);
     survey::serve(&voter, router);
@@ -283,6 +291,7 @@ impl Voter {
                 self.watch_leader(),
                 self.stay_connected(),
                 self.lead(),
+                self.checkpoint_when_due(),
                 self.tidy(),
             )
         };

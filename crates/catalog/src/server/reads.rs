@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use openraft::ReadPolicy;
 use rpc::Call;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
 use super::metrics::METRICS;
@@ -16,14 +17,22 @@ const SHORT_LIST_MAX: usize = 256;
 const LONG_LISTS_AT_ONCE: usize = 2;
 const LONG_LISTS_WAITING_MAX: usize = 256;
 
+/// A read that waits for the lead to be confirmed. It is dropped if that fails.
+pub type Waiting = oneshot::Sender<()>;
+
 pub struct Reads {
     turns: Turns,
     long_lists: Turns,
+    /// The turns bound it.
+    waiting: mpsc::UnboundedSender<Waiting>,
 }
 
 impl Reads {
-    pub fn new(turns: Turns) -> Self {
-        Self { turns, long_lists: Turns::new(LONG_LISTS_AT_ONCE, LONG_LISTS_WAITING_MAX) }
+    /// The receiver is for [`Voter::confirm_reads`].
+    pub fn new(turns: Turns) -> (Self, mpsc::UnboundedReceiver<Waiting>) {
+        let (waiting, receiver) = mpsc::unbounded_channel();
+        let long_lists = Turns::new(LONG_LISTS_AT_ONCE, LONG_LISTS_WAITING_MAX);
+        (Self { turns, long_lists, waiting }, receiver)
     }
 }
 
@@ -76,7 +85,18 @@ impl Voter {
     /// rests on a round of heartbeats, never on a lease and its clock.
     async fn confirm_lead(&self) -> Result<(), NotLeader> {
         self.leading()?;
-        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map(drop).map_err(|_| NotLeader)
+        let (waiting, confirmed) = oneshot::channel();
+        drop(self.reads.waiting.send(waiting));
+        confirmed.await.map_err(|_| NotLeader)
+    }
+
+    /// All the reads that arrive during one round share the next.
+    pub(super) async fn confirm_reads(&self, mut waiting: mpsc::UnboundedReceiver<Waiting>) {
+        let mut round = Vec::new();
+        while waiting.recv_many(&mut round, usize::MAX).await > 0 {
+            let leads = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok();
+            round.drain(..).filter(|_| leads).for_each(|read| _ = read.send(()));
+        }
     }
 
     fn is_long(&self, query: &Query) -> bool {

@@ -19,6 +19,7 @@ const PERIOD: Duration = Duration::from_secs(1);
 const STALL_PERIODS: u32 = 2;
 /// Past this the log is checkpointed and purged, however few its entries.
 const LOG_BYTES_MAX: usize = 16 << 20;
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(50);
 /// A node that is behind, with no leader to catch it up, polls again this often.
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// A refused connection takes one round trip. Anything slower is left to the election timeout.
@@ -206,15 +207,38 @@ impl Voter {
         }
     }
 
+    /// Raft counts only entries, and one may hold many transactions.
+    pub(super) async fn checkpoint_when_due(&self) {
+        let mut unsaved = self.machine.unsaved.subscribe();
+        while unsaved.wait_for(|it| *it as u64 >= self.options.checkpoint_entries).await.is_ok() {
+            let _ = self.raft.trigger().snapshot().await;
+            sleep(CHECKPOINT_PAUSE).await;
+        }
+    }
+
+    /// A leader keeps what a member lacks, until sending it all the records would cost less.
+    async fn shorten_log(&self) {
+        let Some(due) =
+            self.log.last_beyond(LOG_BYTES_MAX).and(self.log.last_beyond(LOG_BYTES_MAX / 4))
+        else {
+            return;
+        };
+        let raft = self.raft.data_metrics().borrow_watched().clone();
+        let index = |log_id: &Option<_>| position_of(log_id.as_ref()).index;
+        let held_by_all = raft.replication.iter().flat_map(|it| it.values()).map(index).min();
+        let records_bytes = self.machine.state.lock().records.bytes();
+        let too_dear = self.log.last_beyond(LOG_BYTES_MAX + records_bytes).unwrap_or(0);
+        let last = held_by_all.map_or(due, |held| held.max(too_dear).min(due));
+        let _ = self.raft.trigger().purge_log(last.min(index(&raft.snapshot))).await;
+        if index(&raft.snapshot) < due {
+            let _ = self.raft.trigger().snapshot().await;
+        }
+    }
+
     pub(super) async fn tidy(&self) {
         loop {
             sleep(PERIOD).await;
-            let raft = self.raft.data_metrics().borrow_watched().clone();
-            if self.log.bytes() > LOG_BYTES_MAX {
-                let _ =
-                    self.raft.trigger().purge_log(position_of(raft.snapshot.as_ref()).index).await;
-                let _ = self.raft.trigger().snapshot().await;
-            }
+            self.shorten_log().await;
             if let Some(reserve) = &self.reserve {
                 METRICS.reserve_bytes.set(reserve.refill() as i64);
             }
