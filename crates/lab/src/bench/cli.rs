@@ -23,7 +23,10 @@ const STAGING_RATE: &str = "1gbit";
 
 /// Time a seeded workload on a fresh local cluster, checking every byte
 #[derive(Debug, clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Bench {
+    #[command(subcommand)]
+    other: Option<Other>,
     #[arg(long, default_value = "base-missing")]
     case: Case,
     /// What else happens during the moves
@@ -63,9 +66,17 @@ pub struct Bench {
     together: Option<PathBuf>,
 }
 
+#[derive(Debug, clap::Subcommand)]
+enum Other {
+    Estate(super::estate::Options),
+}
+
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        super::until_interrupted(self.measure(json)).await
+        match &self.other {
+            Some(Other::Estate(estate)) => super::until_interrupted(estate.measure(json)).await,
+            None => super::until_interrupted(self.measure(json)).await,
+        }
     }
 
     async fn measure(self, json: bool) -> anyhow::Result<()> {

@@ -2,6 +2,7 @@
 
 mod cli;
 mod demo;
+mod estate;
 mod figures;
 mod gauges;
 mod guests;
