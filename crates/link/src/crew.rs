@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use site::Site;
 
 use crate::calls::GetRate;
+use crate::plan::basis::Pinned;
 use crate::pulse::{Pulse, hedged};
 use crate::stranded::Stranded;
 use crate::{Class, LANE, LinkError, Tuning};
@@ -38,6 +39,7 @@ pub struct Crew {
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
     pulses: Arc<Mutex<HashMap<Name, Pulse>>>,
     pub stranded: Stranded,
+    pub pinned: Arc<Pinned>,
     /// See [`crate::Link::is_cut`].
     pub cut_off: Arc<Mutex<HashMap<Name, bool>>>,
     /// When [`crate::Link::answers`] last heard each site.
@@ -46,8 +48,8 @@ pub struct Crew {
 
 impl Crew {
     pub fn new(site: Site, tuning: &'static Tuning) -> Crew {
-        let (failed_at, pulses, stranded, cut_off, heard_at) = Default::default();
-        Crew { site, tuning, failed_at, pulses, stranded, cut_off, heard_at }
+        let (failed_at, pulses, stranded, pinned, cut_off, heard_at) = Default::default();
+        Crew { site, tuning, failed_at, pulses, stranded, pinned, cut_off, heard_at }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.

@@ -21,14 +21,16 @@ const SEARCH_ONE_IN: u32 = 32;
 pub struct Originals {
     site: Site,
     pages: Pages,
-    pinned: tokio::sync::Mutex<Option<(Instant, Arc<Vec<Root>>)>>,
+    pinned: basis::Pinned,
+    latest: tokio::sync::Mutex<Option<(Instant, Arc<[Root]>)>>,
     /// The original, or how many pieces have gone without one.
     found: Cache<Root, Result<Root, u32>>,
 }
 
 impl Originals {
     pub fn new(site: Site, pages: Pages) -> Originals {
-        Originals { site, pages, pinned: Default::default(), found: Cache::new(DISKS_MAX) }
+        let (pinned, latest) = Default::default();
+        Originals { site, pages, pinned, latest, found: Cache::new(DISKS_MAX) }
     }
 
     pub async fn of(&self, root: Root, leaves: &HashMap<u64, Leaf>) -> Option<Root> {
@@ -51,15 +53,15 @@ impl Originals {
         Some(original)
     }
 
-    async fn pinned(&self) -> Arc<Vec<Root>> {
-        let mut pinned = self.pinned.lock().await;
+    async fn pinned(&self) -> Arc<[Root]> {
+        let mut pinned = self.latest.lock().await;
         pinned.take_if(|(at, _)| at.elapsed() > PINS_AGE_MAX);
         if let Some((_, roots)) = &*pinned {
             return roots.clone();
         }
         // Stands if the catalog is slow, so that only one piece waits for it.
         *pinned = Some((Instant::now(), Arc::default()));
-        let roots = Arc::new(basis::pinned(&self.site).await);
+        let roots = self.pinned.get(&self.site).await;
         pinned.insert((Instant::now(), roots)).1.clone()
     }
 }

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use format::{Chunk, Extent, Fingerprint, Name, Root};
 use futures::future::{join_all, try_join_all};
@@ -25,6 +27,10 @@ const SAMPLED_BRANCHES: usize = 4;
 const CANDIDATES_MAX: usize = 128;
 /// About a page of the catalog. A year of snapshots is hundreds, and would hold up every first copy.
 const HISTORY_ROOTS_MAX: usize = 30_000;
+/// A longer list of pinned roots is kept, for this long for each, so that reading it takes a small,
+/// fixed share of a node's time however many copies begin. A basis that it lacks only costs bytes.
+const FRESH_ROOTS_MAX: usize = 1000;
+const LIFE_PER_ROOT: Duration = Duration::from_micros(500);
 const PROMPT_PAGES_MAX: usize = 8;
 
 /// Gives a basis to each disk that has none, if there is a good one. `source` reads their pages.
@@ -34,13 +40,13 @@ pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &m
     if orphans.is_empty() {
         return;
     }
-    let pinned = pinned(&crew.site).await;
+    let pinned = crew.pinned.get(&crew.site).await;
     orphans.retain(|disk| !alike(&pinned, disk.root).is_empty());
     let sizes = orphans.iter().map(|disk| disk.root.size).collect();
     // With no candidate these branches are not wasted: the search for families reads them next.
     let chosen = orphans.iter().map(|disk| sampled_leaves(source, disk.root, SAMPLED_LEAVES));
     let (candidates, chosen) =
-        tokio::join!(candidates(crew, from, pinned, sizes), join_all(Vec::from_iter(chosen)));
+        tokio::join!(candidates(crew, from, &pinned, sizes), join_all(Vec::from_iter(chosen)));
     let samples = orphans.iter().zip(chosen).map(|(disk, leaves)| {
         let (candidates, leaves) = (alike(&candidates, disk.root), leaves.unwrap_or_default());
         async move {
@@ -58,7 +64,23 @@ pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &m
 }
 
 /// The complete roots that are pinned here, but for most of a long history, by size and then the likeliest base first.
-pub async fn pinned(site: &Site) -> Vec<Root> {
+#[derive(Default)]
+pub struct Pinned(tokio::sync::Mutex<Option<(Instant, Arc<[Root]>)>>);
+
+impl Pinned {
+    pub async fn get(&self, site: &Site) -> Arc<[Root]> {
+        let (asked, mut kept) = (Instant::now(), self.0.lock().await);
+        if let Some((_, roots)) = kept.as_ref().filter(|(expires, _)| asked < *expires) {
+            return roots.clone();
+        }
+        let (began, (roots, count)) = (Instant::now(), read_pinned(site).await);
+        let life = LIFE_PER_ROOT * if count > FRESH_ROOTS_MAX { count as u32 } else { 0 };
+        kept.insert((began + life, roots.into())).1.clone()
+    }
+}
+
+/// Also returns how many were read, with repeats.
+async fn read_pinned(site: &Site) -> (Vec<Root>, usize) {
     let read = |tx: catalog::Txn| async move {
         let (mut pinned, mut history) = (HashMap::<Root, usize>::new(), 0);
         let count = |key: String, pin: Pin| {
@@ -77,27 +99,31 @@ pub async fn pinned(site: &Site) -> Vec<Root> {
     let pinned = site.catalog().transact(read).await.unwrap_or_default();
     // A base tends to be pinned often, and to hold less than its clones.
     let mut roots = Vec::from_iter(pinned.keys().copied());
-    roots
-        .sort_by_key(|root| (root.size, std::cmp::Reverse(pinned[root]), root.data_bytes(), *root));
-    roots
+    roots.sort_by_cached_key(|root| {
+        (root.size, std::cmp::Reverse(pinned[root]), root.data_bytes(), *root)
+    });
+    (roots, pinned.values().sum())
 }
 
-/// Those of `roots` that `root` may be a clone of.
+/// Those of `roots`, which are in order of size, that `root` may be a clone of.
 pub fn alike(roots: &[Root], root: Root) -> Vec<Root> {
-    let alike = roots.iter().filter(|other| other.size == root.size && **other != root);
-    alike.take(CANDIDATES_MAX).copied().collect()
+    of_size(roots, root.size).filter(|other| *other != root).take(CANDIDATES_MAX).collect()
+}
+
+fn of_size(roots: &[Root], size: u64) -> impl Iterator<Item = Root> {
+    let from = &roots[roots.partition_point(|root| root.size < size)..];
+    from.iter().copied().take_while(move |root| root.size == size)
 }
 
 /// Those of `roots` that have one of these sizes and that the source has too.
 async fn candidates(
     crew: &Crew,
     from: &Name,
-    mut roots: Vec<Root>,
+    roots: &[Root],
     sizes: BTreeSet<u64>,
 ) -> Vec<Root> {
-    roots.retain(|root| sizes.contains(&root.size));
-    let shared = roots.chunk_by(|a, b| a.size == b.size).map(|alike| async move {
-        let alike = &alike[..alike.len().min(CANDIDATES_MAX)];
+    let shared = sizes.into_iter().map(|size| async move {
+        let alike = Vec::from_iter(of_size(roots, size).take(CANDIDATES_MAX));
         let tops = alike.iter().filter_map(|root| Some(root.top?.page)).collect();
         let held = crew.relay(from, &Holds(tops)).await.unwrap_or_default();
         Vec::from_iter(alike.iter().zip(held).filter(|(_, held)| *held).map(|(root, _)| *root))
