@@ -155,6 +155,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Misses on large disks](large-misses.md) | One clone's leaves come early and predict the others'. Its link nodes kept free of bulk were [removed](hedged-misses.md#what-this-replaced) |
 | [One call for a miss](one-call-a-miss.md) | A host sends a miss straight to a link node, and the source reads at once: 103 ms instead of 118 |
 | [A chunk that bulk has asked for](overtaking.md) | A guest's chunk is taken out of its queued piece and sent alone, so it still crosses once |
+| [The slowest reads, and two stalls](slowest-reads.md) | The pacer judges whole chunks, and pieces take QUIC beside busy guests |
 | [Bulk after boots](bulk-after-boots.md) | A large flock's bulk waits up to 12 s while its guests miss, so they run sooner and the copy ends later |
 | [Slow link nodes](slow-link-nodes.md) | Hosts avoided nodes that lagged, and nothing tried helped boot sets. Superseded by the next entry |
 | [Hedged misses](hedged-misses.md) | A miss also asks another node once its own has been silent for 260 ms |

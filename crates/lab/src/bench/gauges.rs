@@ -22,7 +22,8 @@ pub async fn read(
     prefix: &str,
 ) -> anyhow::Result<Vec<(String, f64)>> {
     let nodes = live(lab, role).filter(|node| node.site == site);
-    try_join_all(nodes.map(async |node| Ok((node.name.clone(), sum(&page(&node).await?, prefix))))).await
+    try_join_all(nodes.map(async |node| Ok((node.name.clone(), sum(&page(&node).await?, prefix)))))
+        .await
 }
 
 /// A node's metrics.

@@ -116,12 +116,7 @@ fn of_size(roots: &[Root], size: u64) -> impl Iterator<Item = Root> {
 }
 
 /// Those of `roots` that have one of these sizes and that the source has too.
-async fn candidates(
-    crew: &Crew,
-    from: &Name,
-    roots: &[Root],
-    sizes: BTreeSet<u64>,
-) -> Vec<Root> {
+async fn candidates(crew: &Crew, from: &Name, roots: &[Root], sizes: BTreeSet<u64>) -> Vec<Root> {
     let shared = sizes.into_iter().map(|size| async move {
         let alike = Vec::from_iter(of_size(roots, size).take(CANDIDATES_MAX));
         let tops = alike.iter().filter_map(|root| Some(root.top?.page)).collect();

@@ -58,7 +58,8 @@ impl Flock {
         let boots = self.guests.iter().cloned().zip(uris).map(async |(guest, uri)| {
             tokio::spawn(async move { guest.lock().await.boot(uri).await }).await?
         });
-        let lost: Vec<_> = stream::iter(boots).buffer_unordered(BOOTS_AT_ONCE).try_collect().await?;
+        let lost: Vec<_> =
+            stream::iter(boots).buffer_unordered(BOOTS_AT_ONCE).try_collect().await?;
         Ok(lost.into_iter().flatten().min())
     }
 
@@ -101,7 +102,8 @@ async fn import_original(lab: &Lab, name: &str, base: u64, vms: u64) -> anyhow::
     let mut raw = File::create(&image)?;
     raw.write_all(&base_image(base))?;
     raw.set_len(DISK_BYTES)?;
-    let vm = |vm| json!({ "name": format!("vm{vm:03}"), "disks": [{ "name": "root", "image": image }] });
+    let vm =
+        |vm| json!({ "name": format!("vm{vm:03}"), "disks": [{ "name": "root", "image": image }] });
     let flock = json!({ "name": name, "vm": Vec::from_iter((0..vms).map(vm)) });
     std::fs::write(&file, toml::to_string(&flock)?)?;
     lab.json(&["import", text(&file), "east", "--snapshot", "base"]).await.map(drop)
@@ -114,7 +116,8 @@ pub async fn keep_writing(
     (per_s, seed): (u32, u64),
     times: Arc<parking_lot::Mutex<Vec<f64>>>,
 ) -> Infallible {
-    let (mut rng, mut ticks) = (rng(&[seed]), tokio::time::interval(Duration::from_secs(1) / per_s));
+    let (mut rng, mut ticks) =
+        (rng(&[seed]), tokio::time::interval(Duration::from_secs(1) / per_s));
     loop {
         ticks.tick().await;
         let Flock { guests, .. } = &flocks[uneven(&mut rng, flocks.len() as u64) as usize];
