@@ -162,12 +162,13 @@ struct Journal {
     broken: Broken,
     entries_max: u64,
     has_janitor: bool,
+    has_rolls: bool,
 }
 
-/// Two entries and a janitor together make too many states for a quick test.
+/// Two entries with a janitor or with rolls make too many states for a quick test.
 const SCOPES: [Journal; 2] = [
-    Journal { broken: Broken::Nothing, entries_max: 2, has_janitor: false },
-    Journal { broken: Broken::Nothing, entries_max: 1, has_janitor: true },
+    Journal { broken: Broken::Nothing, entries_max: 2, has_janitor: false, has_rolls: false },
+    Journal { broken: Broken::Nothing, entries_max: 1, has_janitor: true, has_rolls: true },
 ];
 
 /// Collects the successors of one world.
@@ -232,7 +233,7 @@ impl Journal {
     fn roll_steps(&self, steps: &mut Steps, old: usize) {
         let now = steps.from;
         let Segment { id: ticket, start: old_start, .. } = now.made[old].segment;
-        let may_list = now.made.len() < SEGMENTS_MAX && !now.revoked && now.chain.ticket == ticket;
+        let may_list = self.has_rolls && now.made.len() < SEGMENTS_MAX && !now.revoked && now.chain.ticket == ticket;
         for start in old_start..=now.acknowledged {
             let is_synced =
                 start <= now.flushed || self.broken == Broken::RollsBeforeTheOldIsSynced;

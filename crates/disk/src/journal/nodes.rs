@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rpc::{Method, Peer, RpcError};
 use site::Site;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::chain::Segment;
 use super::file::Label;
@@ -29,6 +29,9 @@ const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
 const LAG_MIN: Duration = Duration::from_secs(1);
+/// A node that lags by this much is pinged. Only one that answers may be merely slow, and gets the rest of its time.
+const PING_AFTER: Duration = Duration::from_millis(50);
+const PING_TIMEOUT: Duration = Duration::from_millis(200);
 /// Shorter lags add up to [`LAG_MIN`] too. A node is forgiven this share of the time that passes.
 const LAG_FORGIVEN: f64 = 0.25;
 /// Any node is the last by this much now and then, so it does not count.
@@ -37,6 +40,8 @@ const LAG_IGNORED: Duration = Duration::from_millis(50);
 const SUSPICION: Duration = Duration::from_secs(20);
 /// The same for one that hung up. Trying it costs a writer no wait, and it may be back already.
 const BRIEF_SUSPICION: Duration = Duration::from_secs(1);
+/// The same for one that missed a ping. If that lasts, the catalog soon calls it down.
+const FROZEN_SUSPICION: Duration = Duration::from_secs(3);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PLACEMENT_ROUNDS_MAX: usize = 4;
 
@@ -48,6 +53,8 @@ pub(super) enum Fault {
     Silent(String),
     #[error("{0}")]
     Absent(String),
+    #[error("it lags the others, and answers no ping")]
+    Frozen,
 }
 
 /// How long a node has lately kept writers waiting, as of its last late answer.
@@ -192,8 +199,16 @@ impl Nodes {
                 outcomes[index] = Some(outcome);
                 continue;
             }
-            let next = timeout_at(now + LAG_MIN.max(usual), calls.next()).await;
-            let Ok(Some((index, mut outcome))) = next else { break };
+            let awaited = outcomes.iter().position(Option::is_none).expect("a call is left");
+            let next = tokio::select! {
+                biased;
+                next = calls.next() => next,
+                is_frozen = self.patience(&nodes[awaited], now + LAG_MIN.max(usual)) => {
+                    outcomes.iter_mut().filter(|_| is_frozen).for_each(|it| _ = it.get_or_insert(Err(Fault::Frozen)));
+                    None
+                }
+            };
+            let Some((index, mut outcome)) = next else { break };
             if outcome.is_ok() && self.keeps_lagging(&nodes[index], now + LAG_IGNORED.max(usual)) {
                 outcome = Err(Fault::Silent("it keeps lagging the others".into()));
             }
@@ -208,6 +223,7 @@ impl Nodes {
                         // A node that merely restarted, or fenced the segment, is fit for a new one.
                         Fault::Refused(Refusal::Unknown | Refusal::Closed) => None,
                         Fault::Absent(_) => Some(BRIEF_SUSPICION),
+                        Fault::Frozen => Some(FROZEN_SUSPICION),
                         _ => Some(SUSPICION),
                     };
                     let until = suspicion.map(|time| (node.name.clone(), Instant::now() + time));
@@ -217,6 +233,18 @@ impl Nodes {
             }
         }
         (done, faults)
+    }
+
+    /// Waits until a node that lags need be waited for no longer. True if that is because it is frozen.
+    async fn patience(&self, node: &Peer, until: Instant) -> bool {
+        sleep(PING_AFTER).await;
+        let ping = || timeout(PING_TIMEOUT, catalog::reach::answers(self.site.endpoint(), node));
+        let frozen = Box::pin(async {
+            while ping().await.is_ok() {
+                sleep(PING_AFTER).await;
+            }
+        });
+        timeout_at(until, frozen).await.is_ok()
     }
 
     /// Notes an answer that was `due` then. Waits that overlap count once, however many disks share them.
