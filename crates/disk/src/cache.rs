@@ -128,7 +128,7 @@ impl Cache {
         self.items.insert(Key::Chunk(chunk.id()), Item::Chunk(bytes));
     }
 
-    fn chunk(&self, id: Fingerprint) -> Option<Bytes> {
+    pub fn chunk(&self, id: Fingerprint) -> Option<Bytes> {
         match self.items.get(&Key::Chunk(id))? {
             Item::Chunk(bytes) => Some(bytes),
             _ => None,

@@ -15,8 +15,8 @@ pub trait Exports: Sync {
 
 /// One disk. Ranges arrive checked: never empty, never past the end, at any alignment.
 ///
-/// Each call is first polled on the connection's own task, so one that needs no waiting costs no
-/// task switch. Any is dropped if the client hangs up, but for changes sent before a disconnect request.
+/// Each call is polled on the connection's own task, so it must leave long computations to
+/// another. Any is dropped if the client hangs up, but for changes sent before a disconnect request.
 ///
 /// The defaults suit a disk that takes no writes. One that does must also implement `flush`.
 pub trait Export: Send + Sync + 'static {

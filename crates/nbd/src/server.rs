@@ -1,21 +1,22 @@
 //! One client's connection, from handshake to hang-up.
 //!
 //! A single task reads requests, answers those that need no waiting on the spot, and sends all
-//! ready replies in one `writev`. Only a request that must wait gets a task of its own. When too
-//! much is in flight the socket is left unread, so memory stays bounded whatever the client does.
+//! ready replies in one `writev`. It also polls those that must wait, which saves waking other threads.
+//! When too much is in flight the socket is left unread, so memory stays bounded whatever the client does.
 //!
 //! A client that hangs up is owed nothing, and its requests are dropped. If it asked to disconnect
 //! first, the protocol demands that its changes are made, even those that are still in the socket.
 
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, stream};
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, poll, stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::clients::Seat;
@@ -61,8 +62,8 @@ pub(crate) async fn serve_in_turn<X: Exports>(
         closing: false,
         seat,
         ahead: Vec::new(),
-        queries: JoinSet::new(),
-        changes: JoinSet::new(),
+        queries: FuturesUnordered::new(),
+        changes: FuturesUnordered::new(),
         working_bytes: 0,
         outbox: Outbox::default(),
     };
@@ -72,7 +73,7 @@ pub(crate) async fn serve_in_turn<X: Exports>(
     };
     let result = result.await;
     // Before the socket closes, since the client may then dial again.
-    connection.changes.shutdown().await;
+    connection.changes.clear();
     result
 }
 
@@ -96,8 +97,8 @@ struct Connection<'a, E> {
     seat: Option<&'a Seat>,
     /// The clients that must finish before any more requests start.
     ahead: Vec<CancellationToken>,
-    queries: JoinSet<Finished>,
-    changes: JoinSet<Finished>,
+    queries: FuturesUnordered<BoxFuture<'static, Finished>>,
+    changes: FuturesUnordered<BoxFuture<'static, Finished>>,
     working_bytes: usize,
     outbox: Outbox,
 }
@@ -108,10 +109,11 @@ impl<E: Export> Connection<'_, E> {
         let (mut reader, mut writer) = tokio::io::split(stream);
         let mut hung_up = std::pin::pin!(OptionFuture::from(self.seat.map(Seat::hung_up)));
         loop {
-            while let Some(task) =
-                self.queries.try_join_next().or_else(|| self.changes.try_join_next())
-            {
-                self.finish(task?);
+            while let Poll::Ready(Some(finished)) = poll!(self.changes.next()) {
+                self.finish(finished);
+            }
+            while let Poll::Ready(Some(finished)) = poll!(self.queries.next()) {
+                self.finish(finished);
             }
             let starved = self.take_requests()?;
             let sending = self.outbox.has_remaining();
@@ -138,8 +140,8 @@ impl<E: Export> Connection<'_, E> {
                         return Ok(());
                     }
                 }
-                Some(task) = self.queries.join_next() => self.finish(task?),
-                Some(task) = self.changes.join_next() => self.finish(task?),
+                Some(finished) = self.queries.next() => self.finish(finished),
+                Some(finished) = self.changes.next() => self.finish(finished),
                 received = receive, if starved => {
                     if received? == 0 {
                         return Ok(());
@@ -164,7 +166,7 @@ impl<E: Export> Connection<'_, E> {
 
     /// Makes the changes of a client that takes no more answers, if it asked to disconnect.
     async fn wind_up(&mut self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
-        self.queries.abort_all();
+        self.queries.clear();
         let mut unread = Vec::new();
         if !self.closing {
             // Far more than a closed socket holds. A reset comes only after all that it holds.
@@ -175,10 +177,10 @@ impl<E: Export> Connection<'_, E> {
             self.export.disconnected();
             self.look_ahead()?;
         }
+        while self.changes.next().await.is_some() {}
         for client in &self.ahead {
             client.cancelled().await;
         }
-        while self.changes.join_next().await.is_some() {}
         let export = &*self.export;
         let change = |(request, data)| perform(export, request, data).map(drop);
         stream::iter(unread).for_each_concurrent(IN_FLIGHT_REQUESTS_MAX, change).await;
@@ -265,9 +267,9 @@ impl<E: Export> Connection<'_, E> {
         match (&mut work).now_or_never() {
             Some(finished) => self.finish(finished),
             None if matches!(request.command, command::READ | command::BLOCK_STATUS) => {
-                self.queries.spawn(work);
+                self.queries.push(work);
             }
-            None => drop(self.changes.spawn(work)),
+            None => self.changes.push(work),
         }
     }
 

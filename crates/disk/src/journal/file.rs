@@ -6,6 +6,7 @@
 //! The mark is a position (8 bytes) and its XXH3 (8 bytes). All before that position has been synced,
 //! so a bad entry there is damage and not a torn tail. It is written after each sync, since a tear
 //! would otherwise pass for damage, and is then synced too, or damage would pass for a tear.
+//! Small flushes go to the [flush log](super::flush_log) instead, and reach the mark later.
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
@@ -13,6 +14,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -28,6 +30,8 @@ use crate::DiskId;
 
 const MAGIC: &[u8; 4] = b"FSJ2";
 const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
+/// Journals leave this much free space for folds and collection.
+const FREE_BYTES_MIN: u64 = 64 << 20;
 const MARK_BYTES: usize = 16;
 const SECTOR_BYTES: usize = 4096;
 const LABEL_BYTES_MAX: usize = 64 << 10;
@@ -57,6 +61,8 @@ pub(super) struct SegmentFile {
 
 struct Tail {
     end: u64,
+    /// How far the file and the flush log together are durable, once the file's name is.
+    durable: Option<u64>,
     open: bool,
     vouched: bool,
     appended_at: Instant,
@@ -102,6 +108,7 @@ impl SegmentFile {
     fn new(path: PathBuf, file: File, label: Label, header_bytes: u64, found: Option<u64>) -> Self {
         let tail = Tail {
             end: label.start + found.unwrap_or(0),
+            durable: None,
             open: found.is_none(),
             vouched: found.is_none(),
             appended_at: Instant::now(),
@@ -113,6 +120,9 @@ impl SegmentFile {
 
     /// Waits until an append at `position` is next, or never will be.
     pub async fn await_turn(&self, position: u64) {
+        if *self.turn.borrow() >= position {
+            return;
+        }
         let mut turn = self.turn.subscribe();
         _ = tokio::time::timeout(TURN_WAIT_MAX, turn.wait_for(|end| *end >= position)).await;
     }
@@ -139,9 +149,19 @@ impl SegmentFile {
     /// and before the first sync perhaps no file. Nothing that FLUSH confirmed is among them.
     pub fn sync(&self) -> Result<(), Refusal> {
         let wanted = self.tail.lock().end;
+        self.sync_to(wanted)
+    }
+
+    /// Syncs what only the flush log has made durable.
+    pub fn take_over_from_log(&self) -> Result<(), Refusal> {
+        let logged = self.tail.lock().durable;
+        self.sync_to(logged.unwrap_or(0))
+    }
+
+    fn sync_to(&self, wanted: u64) -> Result<(), Refusal> {
         let mut synced = self.synced.lock();
         let end = match &*self.tail.lock() {
-            Tail { open: true, end, .. } => *end,
+            Tail { vouched: true, end, .. } => *end,
             _ => return Err(Refusal::Closed),
         };
         let outcome = match *synced {
@@ -149,10 +169,7 @@ impl SegmentFile {
             Some(_) => self.file.sync_data(),
             None => self.file.sync_all().and_then(|()| sync_parent(&self.path)),
         };
-        let outcome = outcome.and_then(|()| {
-            self.file.write_all_at(&mark(end), self.header_bytes - MARK_BYTES as u64)?;
-            self.file.sync_data()
-        });
+        let outcome = outcome.and_then(|()| self.set_mark(&self.file, end));
         if outcome.is_err() {
             // The kernel may have dropped the pages, and a second fsync would not say so.
             let mut tail = self.tail.lock();
@@ -161,11 +178,66 @@ impl SegmentFile {
         }
         outcome?;
         *synced = Some(end);
+        self.note_durable(end);
         Ok(())
+    }
+
+    fn set_mark(&self, file: &File, position: u64) -> io::Result<()> {
+        file.write_all_at(&mark(position), self.header_bytes - MARK_BYTES as u64)?;
+        file.sync_data()
+    }
+
+    /// Refuses a flush to `position` unless the segment is open, and has all before it.
+    pub fn require_open_to(&self, position: u64) -> Result<(), Refusal> {
+        let tail = self.tail.lock();
+        if tail.open && tail.end >= position { Ok(()) } else { Err(Refusal::Closed) }
+    }
+
+    /// `None` before the first sync.
+    pub fn unsynced(&self) -> Option<Range<u64>> {
+        let tail = self.tail.lock();
+        Some(tail.durable?..tail.end)
+    }
+
+    /// Those bytes and their position, unless they are too many or cannot be trusted.
+    pub fn read_unsynced(&self, bytes_max: u64) -> Option<(u64, Vec<u8>)> {
+        let range = self.unsynced().filter(|range| range.end - range.start <= bytes_max)?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut bytes, self.offset_of(range.start)).ok()?;
+        self.tail.lock().vouched.then_some((range.start, bytes))
+    }
+
+    pub fn note_durable(&self, position: u64) {
+        let mut tail = self.tail.lock();
+        tail.durable = tail.durable.max(Some(position));
+    }
+
+    /// Adds what the flush log has, by position, to a file that an earlier process made. Moves the
+    /// mark up to `synced`, and returns it.
+    pub fn restore<'a>(
+        &self,
+        parts: impl Iterator<Item = &'a (u64, &'a [u8])>,
+        synced: u64,
+    ) -> io::Result<u64> {
+        let marked = self.marked()?;
+        let file = File::options().write(true).open(&self.path)?;
+        for (at, bytes) in parts.filter(|(at, bytes)| at + bytes.len() as u64 > marked) {
+            file.write_all_at(bytes, self.offset_of(*at))?;
+        }
+        file.sync_data()?;
+        if synced > marked {
+            self.set_mark(&file, synced)?;
+        }
+        Ok(synced.max(marked))
     }
 
     /// A position up to which this copy is known to have been synced. It may have been further.
     pub fn synced_to(&self) -> Result<u64, Refusal> {
+        let durable = self.tail.lock().durable;
+        Ok(self.marked()?.max(durable.unwrap_or(0)))
+    }
+
+    fn marked(&self) -> io::Result<u64> {
         let mut head = vec![0; self.header_bytes as usize];
         self.file.read_exact_at(&mut head, 0)?;
         let found = head.last_chunk::<MARK_BYTES>().filter(|_| head.starts_with(MAGIC));
@@ -264,6 +336,12 @@ pub(super) fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
     let (sum, rest) = rest.split_first_chunk()?;
     (u64::from_le_bytes(*sum) == xxh3_64(label)).then_some(())?;
     Some((postcard::from_bytes(label).ok()?, (head.len() - rest.get(mark_bytes..)?.len()) as u64))
+}
+
+/// Whether the file system of `path` can spare these bytes.
+pub(super) fn has_room(path: &Path, bytes: u64) -> io::Result<bool> {
+    let space = rustix::fs::statvfs(path)?;
+    Ok(space.f_bavail.saturating_mul(space.f_frsize) >= FREE_BYTES_MIN + bytes)
 }
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {

@@ -7,6 +7,7 @@
 mod chain;
 mod copies;
 mod file;
+mod flush_log;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod janitor;
@@ -14,8 +15,10 @@ mod janitor;
 mod model;
 mod nodes;
 mod recover;
+mod replay;
 #[cfg(test)]
 mod restore_model;
+mod ring;
 mod service;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
 //! The journal's nodes as a client sees them: choosing some, and not waiting for a laggard.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,17 +99,29 @@ impl Nodes {
 
     /// The segment's nodes that are up and vouch for their copy. Any other copy may be an old one.
     pub(super) async fn vouchers(&self, segment: &Segment) -> Vec<Node> {
-        let (members, probe) = (self.members().await, &Probe { segment: segment.id });
+        let (names, members) = (self.vouchers_of(&[segment]).await, self.members().await);
+        names.iter().flatten().filter_map(|name| members.get(name).cloned()).collect()
+    }
+
+    /// The same for many segments, with one call to each node.
+    pub(super) async fn vouchers_of(&self, segments: &[&Segment]) -> Vec<Vec<Name>> {
+        let (members, mut by_node) = (self.members().await, BTreeMap::<_, Vec<_>>::new());
+        for (at, segment) in segments.iter().enumerate() {
+            segment.nodes.iter().for_each(|name| by_node.entry(name).or_default().push(at));
+        }
         let mut probes = Vec::new();
-        for node in segment.nodes.iter().filter_map(|name| members.get(name)) {
-            if members.is_up(&node.name) {
-                probes.push(async move {
-                    let answer = timeout(PROBE_TIMEOUT, self.call(&node.peer(), probe)).await;
-                    matches!(answer, Ok(Ok(true))).then(|| node.clone())
-                });
+        for (name, places) in &by_node {
+            let probe = Probe { segments: places.iter().map(|at| segments[*at].id).collect() };
+            let node = members.get(name).filter(|_| members.is_up(name)).map(Node::peer);
+            probes.push(async move { timeout(PROBE_TIMEOUT, self.call(&node?, &probe)).await.ok()?.ok() });
+        }
+        let (answers, mut vouchers) = (join_all(probes).await, vec![Vec::new(); segments.len()]);
+        for ((name, places), answer) in by_node.into_iter().zip(answers) {
+            for (at, vouches) in places.into_iter().zip(answer.into_iter().flatten()) {
+                vouchers[at].extend(vouches.then(|| name.clone()));
             }
         }
-        join_all(probes).await.into_iter().flatten().collect()
+        vouchers
     }
 
     /// Succeeds only if every node does, in good time, and the epoch of `term` has not ended.
@@ -160,7 +172,7 @@ impl Nodes {
     async fn disconnection(&self, segment: u64, node: &Peer) {
         // The probe covers a restart from before this connection was made.
         if let Ok(connection) = self.site.endpoint().pooled(LANE, node).await
-            && let Ok(Ok(true)) = connection.call(&Probe { segment }).await
+            && connection.call(&Probe { segments: vec![segment] }).await == Ok(Ok(vec![true]))
         {
             connection.closed().await;
         }
@@ -337,14 +349,11 @@ impl Nodes {
     ) -> Result<(), Fault> {
         let (label, term) = (create.label.clone(), self.catalog().term());
         self.call(node, &CreateInTerm { segment: create.segment, label, term }).await?;
-        let mut rest = backlog;
-        while let Some(first) = rest.first() {
-            let (batch, later) = rest.split_at(batch_length(rest));
-            let (segment, position) = (create.segment, first.position);
-            self.call(node, &Append { segment, position, bytes: encode(batch), term }).await?;
-            rest = later;
+        for append in appends(create.segment, backlog, term) {
+            self.call(node, &append).await?;
         }
-        self.call(node, &Sync { segment: create.segment, term }).await
+        let position = backlog.last().map_or(create.label.start, |last| last.end());
+        self.call(node, &Sync { segment: create.segment, position, term }).await
     }
 
     /// Frees segments that the catalog does not and will not list. Janitors catch what this misses.
@@ -372,6 +381,17 @@ pub(super) fn batch_length<'a>(entries: impl IntoIterator<Item = &'a Arc<Entry>>
         entry.position - *start.get_or_insert(entry.position) < BATCH_BYTES as u64
     };
     entries.into_iter().take_while(fits).count()
+}
+
+pub(super) fn appends(
+    segment: u64,
+    mut entries: &[Arc<Entry>],
+    term: u64,
+) -> impl Iterator<Item = Append> {
+    std::iter::from_fn(move || {
+        let batch = entries.split_off(..batch_length(entries))?;
+        Some(Append { segment, position: batch.first()?.position, bytes: encode(batch), term })
+    })
 }
 
 pub(super) fn encode(batch: &[Arc<Entry>]) -> Bytes {

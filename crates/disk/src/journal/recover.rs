@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::chain::{Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
-use super::wire::{Fence, Refusal, Salvage, SyncedTo};
+use super::wire::{Doubt, Fence, Refusal, Salvage, SyncedTo};
 use crate::DiskError;
 use crate::entry::Entry;
 use crate::live::whole_sectors;
@@ -68,7 +68,7 @@ async fn recover_segment(
         match next {
             Some((index, Ok(copy))) => {
                 faults
-                    .extend(copy.fault.clone().map(|fault| (segment.nodes[index].clone(), fault)));
+                    .extend(copy.faults().map(|fault| (segment.nodes[index].clone(), fault)));
                 copies[index] = Some(copy);
             }
             Some((index, Err(fault))) => faults.push((segment.nodes[index].clone(), fault)),
@@ -109,6 +109,14 @@ struct Copy {
     /// Why some sectors of `stream` are zeros. They may read again, so the copy counts as an answer
     /// only once the others have filled all its holes.
     fault: Option<Fault>,
+    doubt: Option<Doubt>,
+}
+
+impl Copy {
+    fn faults(&self) -> impl Iterator<Item = Fault> {
+        let in_log = self.doubt.as_ref().and_then(|doubt| doubt.fault.clone());
+        self.fault.clone().into_iter().chain(in_log.map(|cause| Refusal::Failed(cause).into()))
+    }
 }
 
 /// Pieces the entries together from all the copies so far, and says whether those are all.
@@ -116,14 +124,20 @@ fn judge(copies: &[Option<Copy>], from: u64, end: Option<u64>) -> (Verdict, Vec<
     let streams: Vec<_> = copies.iter().flatten().filter_map(|copy| copy.stream.clone()).collect();
     let entries = Entry::decode_all(from, &streams);
     let reach = entries.last().map_or(from, Entry::end);
+    // Like an empty disk, a copy that may have been longer than what was found has no say.
+    let doubt = |copy: &Copy| {
+        copy.doubt.clone().filter(|doubt| reach < doubt.may_reach.min(end.unwrap_or(u64::MAX)))
+    };
     let counts = |copy: &&Copy| {
         let has = from + copy.stream.as_ref().map_or(0, Bytes::len) as u64;
-        copy.fault.is_none() || reach >= end.unwrap_or(has).min(has)
+        (copy.fault.is_none() || reach >= end.unwrap_or(has).min(has))
+&& doubt(copy).is_none_or(|doubt| doubt.fault.is_none())
     };
     let copies = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().filter(counts)));
     let answered = || copies.iter().flatten();
     let found = |copy: &Copy| match copy {
         Copy { stream: None, .. } => Found::Nothing,
+        _ if doubt(copy).is_some() => Found::Nothing,
         Copy { is_whole: true, .. } => Found::Whole { end: reach },
         _ => Found::Part { end: reach },
     };
@@ -167,9 +181,9 @@ async fn read_copy(
             let entries = Entry::decode_all(from, std::slice::from_ref(&stream));
             let is_whole = vouched
                 && (fault.is_some() || entries.last().map_or(from, Entry::end) >= slice.end);
-            let sound_to =
-                if vouched { slice.end } else { synced_to(nodes, &node, segment).await? };
-            return Ok(Copy { stream: Some(stream), is_whole, sound_to, fault });
+            let (sound_to, doubt) =
+                if vouched { (slice.end, None) } else { synced_to(nodes, &node, segment).await? };
+            return Ok(Copy { stream: Some(stream), is_whole, sound_to, fault, doubt });
         }
         if own_turn.is_none() {
             own_turn = Some(turn.lock().await);
@@ -177,9 +191,9 @@ async fn read_copy(
     }
 }
 
-async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<u64, Fault> {
+async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<(u64, Option<Doubt>), Fault> {
     match nodes.catalog().endpoint().call(node, &SyncedTo { segment }, MARK_TIMEOUT).await {
-        Ok(Ok(position)) => Ok(position),
+        Ok(Ok(known)) => Ok(known),
         Ok(Err(refusal)) => Err(Fault::Refused(refusal)),
         Err(error) => Err(Fault::Silent(error.to_string())),
     }
@@ -201,7 +215,7 @@ mod tests {
             }
         }
         let (sound_to, fault) = (stream.len() as u64, Some(Refusal::Failed("EIO".into()).into()));
-        Copy { stream: Some(stream.into()), is_whole: is_vouched, sound_to, fault }
+        Copy { stream: Some(stream.into()), is_whole: is_vouched, sound_to, fault, doubt: None }
     }
 
     #[test]

@@ -3,36 +3,42 @@
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use catalog::Catalog;
 use format::Name;
 use parking_lot::Mutex;
-use rpc::{Method, Router};
+use rpc::{Method, Reply, Router};
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, is_unreadable, sync_parent};
+use super::file::{SegmentFile, has_room, is_unreadable, sync_parent};
+use super::flush_log::{FlushLog, draft_path};
 use super::janitor;
+use super::replay::replay;
 use super::wire::{
-    Append, Create, CreateInTerm, Delete, Fence, Probe, Refusal, Salvage, Sync, SyncedTo,
+    Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, Salvage, Sync, SyncedTo,
 };
 
-/// New segments are refused below this much free space, which is left for folds and collection.
-const FREE_BYTES_MIN: u64 = 64 << 20;
 /// Copying this much to the page cache is quicker than waking another thread to do it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
+const REPLAY_GAP: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct Shelf {
     dir: PathBuf,
+    log: Arc<FlushLog>,
+    /// While there are any, the last process's flush log is kept. It is their only record.
+    doubts: Mutex<HashMap<u64, Doubt>>,
+    replayed_at: Mutex<Instant>,
     segments: Mutex<HashMap<u64, Arc<SegmentFile>>>,
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
 }
 
-/// Starts the journal service of the storage node `me`. It owns the folder `dir`.
+/// Starts the journal service of the storage node `me`. It owns the folder `dir`, and
+/// `DIR.flushes` beside it.
 pub fn serve(
     dir: &Path,
     me: Name,
@@ -56,23 +62,45 @@ pub fn serve(
             if is_small { append() } else { blocking(append).await }
         }
     });
-    router.handle_with(&state, |(shelf, catalog), _, Sync { segment, term }| {
-        blocking(move || {
-            let file = shelf.get(segment)?;
-            in_term(&file, &catalog, term, || file.sync())
-        })
-    });
+    router.handle_with_reply(move |_, request: Sync, reply| sync(state.clone(), request, reply));
     route(router, &shelf, |shelf, Fence { segment, position }| {
+        shelf.replay_again(segment);
         shelf.get(segment)?.fence_and_read(position)
     });
     route(router, &shelf, |shelf, Salvage { segment, position }| {
         shelf.get(segment)?.fence_and_salvage(position)
     });
-    route(router, &shelf, |shelf, SyncedTo { segment }| shelf.get(segment)?.synced_to());
-    route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));
+    route(router, &shelf, |shelf, SyncedTo { segment }| {
+        let doubt = shelf.doubts.lock().get(&segment).cloned();
+        Ok((shelf.get(segment)?.synced_to()?, doubt))
+    });
+    route(router, &shelf, |shelf, Probe { segments }| {
+        let vouches = |id| shelf.get(id).is_ok_and(|file| file.is_vouched());
+        Ok(segments.into_iter().map(vouches).collect())
+    });
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
     tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));
     Ok(())
+}
+
+/// The reply leaves from the thread that has synced.
+async fn sync(
+    (shelf, catalog): (Arc<Shelf>, Catalog),
+    Sync { segment, position, term }: Sync,
+    reply: Reply<Result<(), Refusal>>,
+) {
+    let file = async {
+        let file = shelf.get(segment)?;
+        file.await_turn(position).await;
+        in_term(&file, &catalog, term, || file.require_open_to(position)).map(|()| file)
+    };
+    match file.await {
+        Ok(file) => {
+            let done = move |synced: Result<_, _>| reply.send(synced.and(admit(&catalog, term)));
+            shelf.log.flush(segment, file, Box::new(done));
+        }
+        Err(refusal) => reply.send(Err(refusal)),
+    }
 }
 
 fn admit(catalog: &Catalog, term: u64) -> Result<(), Refusal> {
@@ -110,14 +138,23 @@ async fn blocking<T: Send + 'static>(
 impl Shelf {
     fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        sync_parent(&std::path::absolute(dir)?)?;
-        let shelf = Self { dir: dir.to_owned(), ..Self::default() };
+        let dir = &std::path::absolute(dir)?;
+        sync_parent(dir)?;
+        let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
+        let (segments, unread, doubts) = Default::default();
+        let shelf = Self { dir: dir.to_owned(), log, doubts, replayed_at, segments, unread };
+        _ = fs::remove_file(draft_path(&log_path(dir)));
+        let mut segments = Vec::new();
         for found in fs::read_dir(dir)? {
             let path = found?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".segment"));
-            let Some(id) = name.and_then(|name| u64::from_str_radix(name, 16).ok()) else {
-                continue;
-            };
+            let id = name.and_then(|name| u64::from_str_radix(name, 16).ok());
+            segments.extend(id.map(|id| (id, path)));
+        }
+        let doubts = replay(&log_path(dir), &segments);
+        shelf.drop_log_unless(&doubts);
+        *shelf.doubts.lock() = doubts;
+        for (id, path) in segments {
             match shelf.take_up(id) {
                 Err(error) if is_unreadable(&error) => {
                     tracing::error!(?path, %error, "cannot read a journal segment");
@@ -127,6 +164,28 @@ impl Shelf {
             }
         }
         Ok(shelf)
+    }
+
+    /// Sees whether the error behind a doubt has passed.
+    fn replay_again(&self, id: u64) {
+        let (mut doubts, mut replayed_at) = (self.doubts.lock(), self.replayed_at.lock());
+        if doubts.get(&id).is_none_or(|it| it.fault.is_none()) || replayed_at.elapsed() < REPLAY_GAP
+        {
+            return;
+        }
+        let doubted = Vec::from_iter(doubts.keys().map(|id| (*id, self.path(*id))));
+        *doubts = replay(&log_path(&self.dir), &doubted);
+        // They may have grown, so each is opened again.
+        self.unread.lock().extend(doubted.iter().map(|(id, _)| id));
+        self.drop_log_unless(&doubts);
+        *replayed_at = Instant::now();
+    }
+
+    fn drop_log_unless(&self, doubts: &HashMap<u64, Doubt>) {
+        // One that stays, or comes back after a power cut, is replayed again to no effect.
+        if doubts.is_empty() {
+            _ = fs::remove_file(log_path(&self.dir));
+        }
     }
 
     /// Opens a file that an earlier process made.
@@ -145,8 +204,7 @@ impl Shelf {
     }
 
     fn create(&self, Create { segment, label }: Create) -> Result<(), Refusal> {
-        let space = rustix::fs::statvfs(&self.dir).map_err(io::Error::from)?;
-        if space.f_bavail.saturating_mul(space.f_frsize) < FREE_BYTES_MIN {
+        if !has_room(&self.dir, 0)? {
             return Err(Refusal::Full);
         }
         let file = SegmentFile::create(self.path(segment), label)?;
@@ -173,10 +231,22 @@ impl Shelf {
     }
 
     pub fn delete(&self, id: u64) -> io::Result<()> {
-        if self.unread.lock().remove(&id) {
-            return fs::remove_file(self.path(id));
-        }
+        let was_unread = self.unread.lock().remove(&id);
         let removed = self.segments.lock().remove(&id);
-        removed.map_or(Ok(()), |file| file.delete())
+        match removed {
+            Some(file) => file.delete()?,
+            None if was_unread => fs::remove_file(self.path(id))?,
+            None => {}
+        }
+        let mut doubts = self.doubts.lock();
+        if doubts.remove(&id).is_some() {
+            sync_parent(&self.path(id))?;
+            self.drop_log_unless(&doubts);
+        }
+        Ok(())
     }
+}
+
+fn log_path(dir: &Path) -> PathBuf {
+    dir.with_added_extension("flushes")
 }

@@ -64,8 +64,8 @@ method! {
 }
 
 method! {
-    /// Makes everything appended so far durable.
-    Sync "journal.sync.v1" { segment: u64, term: u64 } -> ()
+    /// Makes everything before `position` durable, once it has arrived.
+    Sync "journal.sync.v2" { segment: u64, position: u64, term: u64 } -> ()
 }
 
 method! {
@@ -80,11 +80,11 @@ method! {
 
 method! {
     /// Asks for a position up to which the node's copy is known to have been synced.
-    SyncedTo "journal.synced-to.v1" { segment: u64 } -> u64
+    SyncedTo "journal.synced-to.v2" { segment: u64 } -> (u64, Option<Doubt>)
 }
 method! {
-    /// Asks whether the node can still vouch for the segment alone.
-    Probe "journal.probe.v1" { segment: u64 } -> bool
+    /// Asks whether the node can still vouch for each of these segments alone.
+    Probe "journal.probe.v2" { segments: Vec<u64> } -> Vec<bool>
 }
 
 method! {
@@ -99,4 +99,13 @@ pub(super) struct Slice {
     pub end: u64,
     /// Whether the node has held the segment since it was made, without a restart or a disk error.
     pub vouched: bool,
+}
+
+/// A copy may lack flushed entries, because its node could not take them all from its flush log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Doubt {
+    /// None of them is beyond this position.
+    pub may_reach: u64,
+    /// An error that may pass. Without one, the log is damaged.
+    pub fault: Option<String>,
 }

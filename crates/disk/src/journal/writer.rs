@@ -4,38 +4,26 @@
 //! grow with the load. Large ones overlap. The writer keeps every entry until it is synced or
 //! folded, which lets it abandon a segment at any moment and start the next from that point.
 
-use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::sync::Arc;
-use std::time::Duration;
+mod feed;
+mod roll;
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use catalog::Priority;
 use futures::StreamExt;
-use futures::stream::FuturesOrdered;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
 
-use super::chain::Chain;
+use super::chain::{Chain, Segment};
 use super::file::Label;
-use super::nodes::{COPIES, Nodes, batch_length, encode};
-use super::wire::{Append, Sync};
+use super::nodes::Nodes;
 use crate::DiskError;
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::record::Lease;
-
-/// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
-const SEGMENT_BYTES_MAX: u64 = 256 << 20;
-/// Syncing unasked bounds what a new segment must start with.
-const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
-const APPENDS_MAX: usize = 8;
-/// Less than this waits for the appends in flight, and is joined by what comes meanwhile.
-const OVERLAP_BYTES_MIN: u64 = 128 << 10;
-/// A disk that is idle this long, with everything folded, gives up its segment.
-const IDLE: Duration = Duration::from_secs(60);
-/// How often a segment that is short of copies looks for more.
-const REVIEW: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Durability {
@@ -52,16 +40,40 @@ pub(crate) struct Writer {
     progress: watch::Sender<Progress>,
     to_append: Notify,
     to_sync: Notify,
+    to_roll: Notify,
     /// Signalled when a segment has lost a node. Folding restores its entries' three copies.
     pub weakened: Notify,
 }
 
+#[derive(Default)]
 struct Queue {
-    /// From `Progress::synced` onward.
+    /// From `Progress::synced` or `kept_from` onward.
     entries: VecDeque<Arc<Entry>>,
     end: u64,
     folded: u64,
+    sent: u64,
+    /// Where the next segment starts, until it has caught up.
+    kept_from: u64,
+    targets: Targets,
     sync_wanted: u64,
+    appends_since_flush: u32,
+    /// The last flush followed a single append. So the next append is synced before anyone asks.
+    expects_flush: bool,
+}
+
+/// A segment that is being written.
+struct Target {
+    id: u64,
+    start: u64,
+    nodes: Vec<Peer>,
+    term: u64,
+}
+
+/// An entry counts only once both have it.
+#[derive(Clone, Default)]
+struct Targets {
+    listed: Option<Arc<Target>>,
+    next: Option<Arc<Target>>,
 }
 
 struct Progress {
@@ -73,8 +85,6 @@ struct Progress {
 
 enum Ending {
     Failed(String),
-    /// The segment is sound, but a new one would be better.
-    Replace,
     Idle,
 }
 
@@ -86,10 +96,11 @@ impl Writer {
         Self {
             nodes,
             lease,
-            queue: Mutex::new(Queue { entries, end, folded, sync_wanted: folded }),
+            queue: Mutex::new(Queue { entries, end, folded, sync_wanted: folded, kept_from: u64::MAX, ..Queue::default() }),
             progress: watch::Sender::new(Progress { received: folded, synced: folded, full: None }),
             to_append: Notify::new(),
             to_sync: Notify::new(),
+            to_roll: Notify::new(),
             weakened: Notify::new(),
         }
     }
@@ -111,8 +122,13 @@ impl Writer {
     pub async fn reach(&self, position: u64, durability: Durability) -> Result<(), DiskError> {
         if durability == Durability::Synced {
             let mut queue = self.queue.lock();
-            queue.sync_wanted = queue.sync_wanted.max(position);
-            self.to_sync.notify_one();
+            if queue.appends_since_flush > 0 {
+                queue.expects_flush = std::mem::take(&mut queue.appends_since_flush) == 1;
+            }
+            if position > queue.sync_wanted {
+                queue.sync_wanted = position;
+                self.to_sync.notify_one();
+            }
         }
         let reached = |progress: &Progress| match durability {
             Durability::Received => progress.received >= position,
@@ -137,10 +153,10 @@ impl Writer {
         let mut queue = self.queue.lock();
         self.progress.send_modify(|progress| {
             progress.received = progress.received.max(received);
-            synced = synced.max(queue.folded.min(progress.received));
-            progress.synced = progress.synced.max(synced);
+            synced = synced.max(queue.folded.min(progress.received)).max(progress.synced);
+            progress.synced = synced;
         });
-        let spent = queue.entries.partition_point(|entry| entry.position < synced);
+        let spent = queue.entries.partition_point(|entry| entry.position < synced.min(queue.kept_from));
         queue.entries.drain(..spent);
     }
 
@@ -180,20 +196,25 @@ impl Writer {
     /// Starts a segment, and writes to it for as long as it is good.
     async fn write_segment(&self, ticket: &mut u64) -> Result<(), DiskError> {
         let members = self.nodes.members().await;
-        let term = self.nodes.catalog().term();
         let opened = self.open(ticket).await;
         let full = opened.as_ref().err().filter(|error| matches!(error, DiskError::Full(_)));
         self.progress.send_modify(|progress| progress.full = full.cloned());
-        let (id, start, nodes) = opened?;
+        let target = Arc::new(opened?);
+        {
+            let mut queue = self.queue.lock();
+            queue.sent = self.progress.borrow().received;
+            queue.targets = Targets { listed: Some(target.clone()), next: None };
+        }
+        // In a set it is polled only when it is woken itself, and not for every write.
+        let mut rolling = FuturesUnordered::from_iter([self.keep_rolling(target, members, ticket)]);
         let ending = tokio::select! {
-            ending = self.keep_appending(id, start, &nodes, term) => ending,
-            never = self.nodes.catalog().stay_vouched_for() => match never {},
-            Err(cause) = self.keep_syncing(id, &nodes, term) => Ending::Failed(cause),
-            cause = self.nodes.first_loss(id, &nodes, &members) => Ending::Failed(cause),
-            () = self.more_copies_possible(nodes.len()) => {
-                Ending::Failed("it is short of copies, and more nodes are fit now".into())
-            }
+            biased;
+            ending = self.keep_appending() => ending,
+            Err(cause) = self.keep_syncing() => Ending::Failed(cause),
+            Some(Err(cause)) = rolling.next() => Ending::Failed(cause),
         };
+        self.queue.lock().kept_from = u64::MAX;
+        self.advance(0, 0);
         if let Ending::Failed(cause) = ending {
             tracing::info!(disk = self.lease.disk, cause, "moving the journal to a new segment");
             self.weakened.notify_one();
@@ -201,19 +222,8 @@ impl Writer {
         Ok(())
     }
 
-    async fn more_copies_possible(&self, copies: usize) {
-        if copies == COPIES {
-            return std::future::pending().await;
-        }
-        loop {
-            tokio::time::sleep(REVIEW).await;
-            if self.nodes.strength().await > copies {
-                return;
-            }
-        }
-    }
-
-    async fn open(&self, ticket: &mut u64) -> Result<(u64, u64, Vec<Peer>), DiskError> {
+    async fn open(&self, ticket: &mut u64) -> Result<Target, DiskError> {
+        let term = self.nodes.catalog().term();
         let (start, end, backlog) = {
             let queue = self.queue.lock();
             let unfolded = queue.entries.iter().filter(|entry| entry.position >= queue.folded);
@@ -223,6 +233,13 @@ impl Writer {
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
         // The nodes first and the catalog second: listing the segment cuts the last one short.
         let (segment, nodes) = self.nodes.make(label, &backlog).await?;
+        let id = segment.id;
+        self.list(segment, ticket).await?;
+        self.advance(end, end);
+        Ok(Target { id, start, nodes, term })
+    }
+
+    async fn list(&self, segment: Segment, ticket: &mut u64) -> Result<(), DiskError> {
         let made_under = *ticket;
         // It may have been listed, so it cannot be discarded, and each further one would take room.
         let mut backoff = Backoff::default();
@@ -239,8 +256,7 @@ impl Writer {
             self.nodes.discard([segment]);
             return Err(DiskError::Unavailable("the journal was repaired meanwhile".into()));
         }
-        self.advance(end, end);
-        Ok((segment.id, start, nodes))
+        Ok(())
     }
 
     async fn retire(&self, ticket: &mut u64) -> Result<(), DiskError> {
@@ -259,76 +275,11 @@ impl Writer {
             record.save(&tx, &self.lease.disk);
             Ok::<_, DiskError>((before, record.journal))
         };
-        let (before, after) = self.nodes.catalog().transact(change).await?;
+        let (before, after) = self.nodes.catalog().with_priority(Priority::Guest).transact(change).await?;
         self.nodes.discard(before.dropped_from(&after));
         Ok(after)
     }
 
-    async fn keep_appending(&self, segment: u64, start: u64, nodes: &[Peer], term: u64) -> Ending {
-        let (mut sent, mut in_flight) = (self.progress.borrow().received, FuturesOrdered::new());
-        loop {
-            while let Some(batch) = self.next_batch(sent, in_flight.len()) {
-                let append = Append { segment, position: sent, bytes: encode(&batch), term };
-                sent += append.bytes.len() as u64;
-                in_flight.push_back(async move {
-                    self.nodes.call_all(nodes, term, &append).await.map(|()| sent)
-                });
-            }
-            // In order, so that `received` never passes an append that has not been answered.
-            let end = tokio::select! {
-                biased;
-                Some(appended) = in_flight.next() => match appended {
-                    Ok(end) => end,
-                    Err(cause) => return Ending::Failed(cause),
-                },
-                pushed = timeout(IDLE, self.to_append.notified()) => {
-                    if pushed.is_err() && !self.has_unfolded_or_unacknowledged() {
-                        return Ending::Idle;
-                    }
-                    continue;
-                }
-            };
-            self.advance(end, 0);
-            self.to_sync.notify_one();
-            if end - start >= SEGMENT_BYTES_MAX {
-                return Ending::Replace;
-            }
-        }
-    }
-
-    /// The entries to send next, from `position`, if it is time to.
-    fn next_batch(&self, position: u64, in_flight: usize) -> Option<Vec<Arc<Entry>>> {
-        let queue = self.queue.lock();
-        let waiting_bytes = queue.end - position;
-        let is_due = match in_flight {
-            0 => waiting_bytes > 0,
-            1..APPENDS_MAX => waiting_bytes >= OVERLAP_BYTES_MIN,
-            _ => false,
-        };
-        is_due.then(|| {
-            let sent = queue.entries.partition_point(|entry| entry.position < position);
-            let unsent = || queue.entries.range(sent..);
-            unsent().take(batch_length(unsent())).cloned().collect()
-        })
-    }
-
-    async fn keep_syncing(
-        &self,
-        segment: u64,
-        nodes: &[Peer],
-        term: u64,
-    ) -> Result<Infallible, String> {
-        loop {
-            let Progress { received, synced, .. } = *self.progress.borrow();
-            let wanted = self.queue.lock().sync_wanted.min(received);
-            if wanted > synced || received - synced >= UNSYNCED_BYTES_MAX {
-                self.nodes.call_all(nodes, term, &Sync { segment, term }).await?;
-                self.advance(received, received);
-            } else {
-                self.to_sync.notified().await;
-            }
-        }
-    }
 }
 
 #[cfg(test)]

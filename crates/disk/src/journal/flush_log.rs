@@ -1,0 +1,238 @@
+//! One sync for all the small flushes that are waiting on a node.
+//!
+//! Syncing a segment's own file takes two, and the file system's journal. So the unsynced bytes of
+//! every waiting segment are copied to one [ring](super::ring) that is only ever overwritten. The files
+//! are synced in the background, before the ring comes round. Nothing waits for the ring: without
+//! one, or without room in it, a flush syncs its file. See journal/flush-log.md.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use rustix::fs::{OFlags, fcntl_setfl};
+
+use super::file::{SegmentFile, has_room, sync_parent};
+use super::ring::{Cursor, PAGE_BYTES, PAGE_SECTORS, SECTOR_BYTES, sectors_for};
+use super::wire::Refusal;
+
+pub(super) const RING_BYTES: usize = 32 << 20;
+const RING_SECTORS: u64 = (RING_BYTES / SECTOR_BYTES) as u64;
+/// Writing more than this twice takes longer than a second sync.
+const FLUSH_BYTES_MAX: u64 = 256 << 10;
+/// A node makes its ring after this many small flushes, so one whose guests seldom flush has none.
+const FLUSHES_BEFORE_RING: u32 = 32;
+const FLUSHES_BEFORE_RETRY: u32 = 4096;
+
+/// Is told, on any thread, when what had been appended is durable.
+pub(super) type Done = Box<dyn FnOnce(Result<(), Refusal>) + Send>;
+
+pub(super) struct FlushLog {
+    path: PathBuf,
+    state: Mutex<State>,
+}
+
+struct State {
+    ring: Slot,
+    waiting: BTreeMap<u64, Flush>,
+    kept_from: u64,
+    /// The segments that have been logged since the last checkpoint began.
+    owed: BTreeMap<u64, Weak<SegmentFile>>,
+    is_checkpointing: bool,
+}
+
+enum Slot {
+    Absent { flushes_left: u32 },
+    /// It is being made, or has failed. One that failed is kept for the next start to read.
+    Unusable,
+    Idle(Ring),
+    Committing,
+}
+
+/// All who wait for one segment. A commit has one record for each, so that no tear leaves a gap.
+struct Flush {
+    file: Arc<SegmentFile>,
+    waiters: Vec<Done>,
+}
+
+impl Flush {
+    fn answer(self, outcome: &Result<(), Refusal>) {
+        self.waiters.into_iter().for_each(|done| done(outcome.clone()));
+    }
+
+    fn sync_file(self) {
+        rpc::spawn_blocking(move || {
+            let outcome = self.file.sync();
+            self.answer(&outcome);
+        });
+    }
+}
+
+impl FlushLog {
+    pub fn new(path: PathBuf) -> Arc<Self> {
+        let (waiting, owed, is_checkpointing) = Default::default();
+        let ring = Slot::Absent { flushes_left: FLUSHES_BEFORE_RING };
+        let state = State { ring, waiting, kept_from: RING_SECTORS, owed, is_checkpointing };
+        Arc::new(Self { path, state: Mutex::new(state) })
+    }
+
+    pub fn flush(self: &Arc<Self>, id: u64, file: Arc<SegmentFile>, done: Done) {
+        let is_small = file.unsynced().is_some_and(|it| it.end - it.start <= FLUSH_BYTES_MAX);
+        let (mut state, log) = (self.state.lock(), self.clone());
+        match &mut state.ring {
+            Slot::Idle(_) | Slot::Committing if is_small => {
+                let new = || Flush { file, waiters: Vec::new() };
+                state.waiting.entry(id).or_insert_with(new).waiters.push(done);
+                if let Slot::Idle(ring) = std::mem::replace(&mut state.ring, Slot::Committing) {
+                    drop(state);
+                    rpc::spawn_blocking(move || log.keep_committing(ring));
+                }
+                return;
+            }
+            Slot::Absent { flushes_left: 0 } => {
+                state.ring = Slot::Unusable;
+                rpc::spawn_blocking(move || log.make_ring());
+            }
+            Slot::Absent { flushes_left } => *flushes_left -= u32::from(is_small),
+            _ => {}
+        }
+        drop(state);
+        Flush { file, waiters: vec![done] }.sync_file();
+    }
+
+    fn make_ring(&self) {
+        let made = Ring::create(&self.path).map(Slot::Idle).unwrap_or_else(|error| {
+            tracing::warn!(path = ?self.path, %error, "no flush log yet, so flushes take two syncs");
+            _ = fs::remove_file(draft_path(&self.path));
+            Slot::Absent { flushes_left: FLUSHES_BEFORE_RETRY }
+        });
+        self.state.lock().ring = made;
+    }
+
+    fn keep_committing(self: Arc<Self>, mut ring: Ring) {
+        loop {
+            let mut state = self.state.lock();
+            if state.waiting.is_empty() {
+                return state.ring = Slot::Idle(ring);
+            }
+            ring.cursor.kept_from = state.kept_from;
+            if ring.room() < RING_SECTORS / 2 && !state.is_checkpointing {
+                state.is_checkpointing = true;
+                let (log, owed, end) =
+                    (self.clone(), std::mem::take(&mut state.owed), ring.cursor.next);
+                rpc::spawn_blocking(move || log.checkpoint(owed, end));
+            }
+            let flushes = std::mem::take(&mut state.waiting);
+            state.owed.extend(flushes.iter().map(|(id, it)| (*id, Arc::downgrade(&it.file))));
+            drop(state);
+            if let Err(error) = ring.commit(flushes) {
+                tracing::error!(path = ?self.path, %error, "the flush log is unused until a restart");
+                let mut state = self.state.lock();
+                state.ring = Slot::Unusable;
+                return std::mem::take(&mut state.waiting).into_values().for_each(Flush::sync_file);
+            }
+        }
+    }
+
+    /// Frees the sectors before `end`. A file that cannot be synced keeps them until it is deleted.
+    fn checkpoint(&self, mut owed: BTreeMap<u64, Weak<SegmentFile>>, end: u64) {
+        owed.retain(|_, file| file.upgrade().is_some_and(|file| file.take_over_from_log().is_err()));
+        let mut state = self.state.lock();
+        if owed.is_empty() {
+            state.kept_from = end;
+        }
+        state.owed.extend(owed);
+        state.is_checkpointing = false;
+    }
+}
+
+pub(super) fn draft_path(path: &Path) -> PathBuf {
+    path.with_added_extension("new")
+}
+
+struct Ring {
+    file: File,
+    cursor: Cursor,
+}
+
+impl Ring {
+    /// A power cut leaves a whole ring or none.
+    fn create(path: &Path) -> io::Result<Self> {
+        if path.try_exists()? {
+            return Err(io::Error::other("the last one is damaged, and is kept for its segments"));
+        }
+        let draft = draft_path(path);
+        let file = File::create(&draft)?;
+        if !has_room(&draft, 4 * RING_BYTES as u64)? {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        // Some file systems have no direct writes, and are only slower for it.
+        _ = fcntl_setfl(&file, OFlags::DIRECT);
+        let mut ring = Self { file, cursor: Cursor { next: 0, kept_from: RING_SECTORS } };
+        const STEP: u64 = RING_SECTORS / 128;
+        while ring.cursor.next < RING_SECTORS {
+            ring.write(STEP, |cursor, out| cursor.blanks_until(out, cursor.next + STEP))?;
+        }
+        ring.file.sync_all()?;
+        fs::rename(draft, path)?;
+        sync_parent(path)?;
+        Ok(ring)
+    }
+
+    fn room(&self) -> u64 {
+        self.cursor.kept_from + RING_SECTORS - self.cursor.next
+    }
+
+    /// Every flush is answered, whether or not this succeeds.
+    fn commit(&mut self, flushes: BTreeMap<u64, Flush>) -> io::Result<()> {
+        let (mut records, mut sectors) = (Vec::new(), 0);
+        for (id, flush) in flushes {
+            match flush.file.read_unsynced(FLUSH_BYTES_MAX) {
+                Some((_, bytes)) if bytes.is_empty() => flush.answer(&Ok(())),
+                Some((position, bytes)) if sectors + sectors_for(bytes.len()) <= self.room() => {
+                    sectors += sectors_for(bytes.len());
+                    records.push((id, position, bytes, flush));
+                }
+                _ => flush.sync_file(),
+            }
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
+        let written = self.write(sectors.next_multiple_of(PAGE_SECTORS), |cursor, out| {
+            records.iter().for_each(|(id, at, bytes, _)| cursor.record(out, *id, *at, bytes));
+            cursor.blanks_until(out, cursor.next.next_multiple_of(PAGE_SECTORS));
+        });
+        // A power cut before this returns leaves any of the sectors, and nothing was confirmed.
+        let synced = written.and_then(|()| self.file.sync_data());
+        for (_, position, bytes, flush) in records {
+            if synced.is_ok() {
+                flush.file.note_durable(position + bytes.len() as u64);
+                flush.answer(&Ok(()));
+            } else {
+                flush.sync_file();
+            }
+        }
+        synced
+    }
+
+    fn write(
+        &mut self,
+        sectors: u64,
+        fill: impl FnOnce(&mut Cursor, &mut Vec<u8>),
+    ) -> io::Result<()> {
+        let offset = (self.cursor.next % RING_SECTORS) as usize * SECTOR_BYTES;
+        // A direct write takes whole pages of memory.
+        let mut buffer = Vec::<u8>::with_capacity(sectors as usize * SECTOR_BYTES + PAGE_BYTES);
+        let skipped = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        buffer.resize(skipped, 0);
+        fill(&mut self.cursor, &mut buffer);
+        let bytes = &buffer[skipped..];
+        let (first, wrapped) = bytes.split_at(bytes.len().min(RING_BYTES - offset));
+        self.file.write_all_at(first, offset as u64)?;
+        self.file.write_all_at(wrapped, 0)
+    }
+}

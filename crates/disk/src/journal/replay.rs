@@ -1,0 +1,61 @@
+//! Moving what an earlier process left in its flush log into the segments' own files.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use super::file::SegmentFile;
+use super::flush_log::RING_BYTES;
+use super::ring::{PAGE_BYTES, Record, scan};
+use super::wire::Doubt;
+
+/// Returns the `segments` that may still lack something that was flushed. With none, the log is spent.
+/// It can be done again, and gives the same doubts unless an error has passed.
+pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
+    let Some((ring, fault)) = read(log) else { return HashMap::new() };
+    let contents = scan(&ring);
+    let mut records = HashMap::<u64, Vec<Record>>::new();
+    contents.records.into_iter().for_each(|it| records.entry(it.segment).or_default().push(it));
+    let replay_one = |(id, path): &(u64, PathBuf)| {
+        let records = records.remove(id).unwrap_or_default();
+        let end = records.last().map_or(0, |last| last.range.end);
+        let may_reach = if contents.may_hide_more { u64::MAX } else { end };
+        let fault = match restore(path, &records) {
+            Ok(synced) if synced >= may_reach => return None,
+            Ok(_) => fault.clone(),
+            Err(error) => Some(format!("{}: {error}", path.display())),
+        };
+        tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
+        Some((*id, Doubt { may_reach, fault }))
+    };
+    segments.iter().filter_map(replay_one).collect()
+}
+
+/// Returns how far the file is now known to have been synced.
+fn restore(path: &Path, records: &[Record]) -> io::Result<u64> {
+    let Some(last) = records.last() else { return Ok(0) };
+    let Some(file) = SegmentFile::open(path.to_owned())? else { return Ok(u64::MAX) };
+    // A damaged last record may be one that no other node has, and that was never confirmed.
+    let synced = if last.is_whole() { last.range.end } else { last.range.start };
+    file.restore(records.iter().flat_map(|record| &record.parts), synced)
+}
+
+/// The ring with zeros for what cannot be read, and why. `None` if there is no ring.
+fn read(log: &Path) -> Option<(Vec<u8>, Option<String>)> {
+    let describe = |error| Some(format!("{}: {error}", log.display()));
+    let file = match File::open(log) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
+        Err(error) => return Some((vec![0; RING_BYTES], describe(error))),
+        Ok(file) => file,
+    };
+    let (mut ring, mut fault) = (vec![0; RING_BYTES], None);
+    for (offset, page) in (0..).step_by(PAGE_BYTES).zip(ring.chunks_mut(PAGE_BYTES)) {
+        match file.read_exact_at(page, offset) {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => fault = describe(error),
+            _ => {}
+        }
+    }
+    Some((ring, fault))
+}

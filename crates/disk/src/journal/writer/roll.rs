@@ -1,0 +1,95 @@
+//! Watching the open segment, and replacing a sound one while writes go on.
+//!
+//! The next segment is fed beside the listed one until the catalog lists it. So whichever of them a
+//! recovery is sent to has every acknowledged entry.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::Members;
+
+use super::{Target, Targets, Writer};
+use crate::journal::file::Label;
+use crate::journal::nodes::{COPIES, appends};
+
+/// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
+pub(super) const SEGMENT_BYTES_MAX: u64 = 256 << 20;
+/// How often a segment that is short of copies looks for more.
+const REVIEW: Duration = Duration::from_secs(1);
+
+impl Writer {
+    /// Fails when a segment may have lost a copy, or the next could not be listed.
+    pub(super) async fn keep_rolling(
+        &self,
+        mut listed: Arc<Target>,
+        mut members: Arc<Members>,
+        ticket: &mut u64,
+    ) -> Result<Infallible, String> {
+        loop {
+            let roll = async {
+                tokio::select! {
+                    () = self.length_reached(&listed) => {}
+                    () = self.more_copies_possible(&listed) => {}
+                }
+                let members = self.nodes.members().await;
+                self.roll(ticket).await.map(|next| (next, members))
+            };
+            let rolled = tokio::select! {
+                biased;
+                rolled = roll => rolled?,
+                cause = self.nodes.first_loss(listed.id, &listed.nodes, &members) => return Err(cause),
+                never = self.nodes.catalog().stay_vouched_for() => match never {},
+            };
+            // Nothing watches the old segment any more, and it may be short of copies already.
+            self.weakened.notify_one();
+            (listed, members) = rolled;
+        }
+    }
+
+    async fn length_reached(&self, listed: &Target) {
+        while self.queue.lock().sent - listed.start < SEGMENT_BYTES_MAX {
+            self.to_roll.notified().await;
+        }
+    }
+
+    async fn more_copies_possible(&self, listed: &Target) {
+        if listed.nodes.len() == COPIES {
+            return std::future::pending().await;
+        }
+        loop {
+            tokio::time::sleep(REVIEW).await;
+            if self.nodes.strength().await > listed.nodes.len() {
+                return;
+            }
+        }
+    }
+
+    /// If this fails or is dropped, either segment may be the listed one, and both must be given up.
+    async fn roll(&self, ticket: &mut u64) -> Result<Arc<Target>, String> {
+        let term = self.nodes.catalog().term();
+        let start = {
+            let mut queue = self.queue.lock();
+            queue.kept_from = queue.sent;
+            queue.sent
+        };
+        let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
+        let (segment, nodes) = self.nodes.make(label, &[]).await.map_err(|it| it.to_string())?;
+        let next = Arc::new(Target { id: segment.id, start, nodes, term });
+        let missed = {
+            let queue = &mut *self.queue.lock();
+            (queue.targets.next, queue.kept_from) = (Some(next.clone()), u64::MAX);
+            let sent = start..queue.sent;
+            Vec::from_iter(queue.entries.iter().filter(|it| sent.contains(&it.position)).cloned())
+        };
+        for append in appends(next.id, &missed, term) {
+            self.nodes.call_all(&next.nodes, term, &append).await?;
+        }
+        drop(missed);
+        // Listing makes the old one end at `start`, and the new one answer for every flush since.
+        self.sync().await?;
+        self.list(segment, ticket).await.map_err(|it| it.to_string())?;
+        self.queue.lock().targets = Targets { listed: Some(next.clone()), next: None };
+        Ok(next)
+    }
+}
