@@ -43,7 +43,7 @@ pub(crate) struct Boot {
     /// `None` if the guest was running already when it got this disk.
     recorder: Option<Recorder>,
     /// The profile before this boot. Nothing is stored until it has been read.
-    earlier: Option<Profile>,
+    earlier: Option<Arc<Profile>>,
     /// Goes on from the heat in `earlier`, for as long as the guest runs.
     uses: Option<Counter>,
     /// The bytes that `earlier` covers.
@@ -84,12 +84,12 @@ fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
         return;
     }
     // A guest that boots again builds on its last boot, whether or not that was stored.
-    let earlier = current.as_mut().and_then(Boot::merged);
+    let earlier = current.as_mut().and_then(Boot::merger);
     *current = Some(boot);
     let disk = disk.clone();
     tokio::spawn(tasks.run_until_cancelled_owned(async move {
         let earlier = match earlier {
-            Some(earlier) => earlier,
+            Some(merge) => merge(),
             None => Box::pin(disk.stored_profile()).await,
         };
         let hot = earlier.heat.hot_levels(disk.state.lock().root.data_bytes());
@@ -97,7 +97,7 @@ fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
             boot.hot_level = hot.last().map(|(level, _)| *level);
             boot.expected = earlier.ranges().filter(|_| is_booting).collect();
             boot.uses = Some(Counter::new(disk.size.load(Relaxed), &earlier.heat));
-            boot.earlier = Some(earlier.clone());
+            boot.earlier = Some(Arc::new(earlier.clone()));
         }
         if !is_booting {
             return;
@@ -121,11 +121,15 @@ impl Boot {
         self.recorder.as_ref().map(Recorder::profile).filter(|profile| !profile.is_empty())
     }
 
-    fn merged(&mut self) -> Option<Profile> {
-        let mut merged =
-            self.earlier.as_ref()?.merge(self.recorded().unwrap_or(&Profile::default()));
-        merged.heat = self.uses.as_mut()?.heat().clone();
-        Some(merged)
+    /// The merge is left for later, since every request takes the lock around this.
+    fn merger(&mut self) -> Option<impl FnOnce() -> Profile + use<>> {
+        let (earlier, heat) = (self.earlier.clone()?, self.uses.as_mut()?.heat().clone());
+        let recorded = self.recorded().cloned().unwrap_or_default();
+        Some(move || {
+            let mut merged = earlier.merge(&recorded);
+            merged.heat = heat;
+            merged
+        })
     }
 }
 
@@ -173,11 +177,12 @@ impl Attached {
 
     /// The profile with this boot merged in and its sample, unless the catalog has it already.
     pub fn unsaved_profile(&self) -> Option<(Profile, Vec<u64>)> {
-        let (profile, sample) = {
+        let (merge, sample) = {
             let mut boot = self.boot.lock();
             let boot = boot.as_mut()?;
-            (boot.merged().filter(|profile| !profile.is_empty())?, boot.sample.clone())
+            (boot.merger()?, boot.sample.clone())
         };
+        let profile = Some(merge()).filter(|profile| !profile.is_empty())?;
         let (leaf, _) = format::Leaf::cut(profile.encode().into());
         let top = leaf.encode().map(|(page, _)| page);
         let state = self.state.lock();

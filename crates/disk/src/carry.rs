@@ -77,7 +77,7 @@ fn entries(mut position: u64, parts: impl Iterator<Item = (Range<u64>, Part)>) -
             Part::Zeroed => None,
             Part::Inherited => return None,
         };
-        let entry = Entry { position, range, data, _budget: None };
+        let entry = Entry::new(position, range, data);
         position = entry.end();
         Some(Arc::new(entry))
     };

@@ -16,6 +16,7 @@ use tree::ReadError;
 use crate::arrived::Arrived;
 use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
+use crate::entry::Entry;
 use crate::journal::{Nodes, Unreadable, recover};
 use crate::notices::Notices;
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
@@ -192,6 +193,9 @@ impl Disks {
             record.tell_holder(&tx, id);
             record.holder = Some(self.me.clone());
             record.journal.ticket = rand::random();
+            if record.journal.segments.is_empty() {
+                record.set_floor(&tx, id, None);
+            }
             record.save(&tx, id);
             close_fold_hold(&tx, id);
             Ok(record)
@@ -221,11 +225,33 @@ impl Shared {
         &self,
         id: &str,
         record: &DiskRecord,
-    ) -> Result<Vec<Arc<crate::entry::Entry>>, DiskError> {
+    ) -> Result<Vec<Arc<Entry>>, DiskError> {
+        let entries = self.read_journal(id, record).await?;
+        match crate::named::resolve(&self.site, id, record, entries).boxed().await {
+            Ok(entries) => Ok(entries),
+            failed => self.confirm(id, record, failed).await,
+        }
+    }
+
+    /// The same, with names in place of some data.
+    pub async fn read_journal(
+        &self,
+        id: &str,
+        record: &DiskRecord,
+    ) -> Result<Vec<Arc<Entry>>, DiskError> {
         if record.journal.segments.is_empty() {
             return Ok(Vec::new());
         }
         let recovered = recover(&self.nodes, id, record).boxed().await;
+        self.confirm(id, record, recovered).await
+    }
+
+    async fn confirm(
+        &self,
+        id: &str,
+        record: &DiskRecord,
+        recovered: Result<Vec<Arc<Entry>>, DiskError>,
+    ) -> Result<Vec<Arc<Entry>>, DiskError> {
         // A segment that someone has replaced meanwhile is being deleted, and the last copy left
         // might be a short one on an old disk.
         let now = self.catalog.get::<DiskRecord>(id).await?;

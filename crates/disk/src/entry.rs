@@ -6,9 +6,10 @@
 //! | bytes | field |
 //! |---|---|
 //! | 8 | XXH3 of the rest of the entry, seeded with the entry's position |
-//! | 1 | 1 for data, 2 for zeroes |
+//! | 1 | 1 for data, 2 for zeroes, 3 for [names](crate::named) |
 //! | 8 | offset on the disk |
 //! | 8 | length on the disk |
+//! | 4 | only with names: the length of their list, which follows in place of the data |
 
 use std::ops::Range;
 
@@ -16,18 +17,23 @@ use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::OwnedSemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::named::Named;
+
 const SUM_BYTES: usize = 8;
 const HEADER_BYTES: usize = SUM_BYTES + 17;
 const DATA: u8 = 1;
 const ZEROES: u8 = 2;
+const NAMES: u8 = 3;
+const LIST_START: usize = HEADER_BYTES + 4;
 
 #[derive(Debug)]
 pub(crate) struct Entry {
     pub position: u64,
     /// The bytes of the disk that it changes. Never empty.
     pub range: Range<u64>,
-    /// `None` stands for zeroes.
+    /// `None` stands for zeroes, unless there are names that have yet to be [resolved](crate::named::resolve).
     pub data: Option<Bytes>,
+    pub named: Option<Box<Named>>,
     /// The entry's share of its disk's memory, returned once it is both journalled and folded.
     pub _budget: Option<OwnedSemaphorePermit>,
 }
@@ -42,13 +48,27 @@ impl PartialEq for Entry {
 impl Eq for Entry {}
 
 impl Entry {
+    pub fn new(position: u64, range: Range<u64>, data: Option<Bytes>) -> Self {
+        Self { position, range, data, named: None, _budget: None }
+    }
+
+    /// Its data, if the journal does not have that.
+    pub fn named_bytes(&self) -> u64 {
+        if self.named.is_some() { self.range.end - self.range.start } else { 0 }
+    }
+
     /// The position of the next entry.
     pub fn end(&self) -> u64 {
-        self.position + (HEADER_BYTES + self.data.as_ref().map_or(0, Bytes::len)) as u64
+        let bytes = match &self.named {
+            Some(named) => LIST_START + named.list.len(),
+            None => HEADER_BYTES + self.data.as_ref().map_or(0, Bytes::len),
+        };
+        self.position + bytes as u64
     }
 
     /// What it puts in `part` of its range.
     pub fn slice(&self, part: &Range<u64>) -> Option<Bytes> {
+        assert!(self.data.is_some() || self.named.is_none(), "names must not read as zeroes");
         let within = |offset| (offset - self.range.start) as usize;
         self.data.as_ref().map(|data| data.slice(within(part.start)..within(part.end)))
     }
@@ -56,10 +76,19 @@ impl Entry {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_u64_le(0);
-        out.put_u8(if self.data.is_some() { DATA } else { ZEROES });
+        out.put_u8(match (&self.named, &self.data) {
+            (Some(_), _) => NAMES,
+            (None, Some(_)) => DATA,
+            (None, None) => ZEROES,
+        });
         out.put_u64_le(self.range.start);
         out.put_u64_le(self.range.end - self.range.start);
-        out.put_slice(self.data.as_deref().unwrap_or_default());
+        if let Some(named) = &self.named {
+            out.put_u32_le(named.list.len() as u32);
+            out.put_slice(&named.list);
+        } else {
+            out.put_slice(self.data.as_deref().unwrap_or_default());
+        }
         let sum = xxh3_64_with_seed(&out[start + SUM_BYTES..], self.position);
         out[start..start + SUM_BYTES].copy_from_slice(&sum.to_le_bytes());
     }
@@ -87,6 +116,7 @@ impl Entry {
         let end = match kind {
             DATA => usize::try_from(length).ok()?.checked_add(HEADER_BYTES)?,
             ZEROES => HEADER_BYTES,
+            NAMES => LIST_START + stream.get(HEADER_BYTES..LIST_START)?.get_u32_le() as usize,
             _ => return None,
         };
         let range = offset..offset.checked_add(length)?;
@@ -95,6 +125,13 @@ impl Entry {
             position,
             range,
             data: (kind == DATA).then(|| stream.slice(HEADER_BYTES..end)),
+            named: (kind == NAMES).then(|| {
+                Box::new(Named {
+                    list: stream.slice(LIST_START..end),
+                    floor: 0,
+                    chunks: Vec::new(),
+                })
+            }),
             _budget: None,
         })
     }
@@ -108,8 +145,8 @@ mod tests {
 
     fn two_entries() -> Vec<u8> {
         let data = Some(Bytes::from_static(b"abc"));
-        let write = Entry { position: 7, range: 513..516, data, _budget: None };
-        let zero = Entry { position: write.end(), range: 0..1 << 40, data: None, _budget: None };
+        let write = Entry::new(7, 513..516, data);
+        let zero = Entry::new(write.end(), 0..1 << 40, None);
         let mut stream = Vec::new();
         write.encode(&mut stream);
         zero.encode(&mut stream);

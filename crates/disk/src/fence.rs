@@ -51,6 +51,7 @@ pub async fn fence(
                     settled
                 {
                     _ = site.close_hold(&hold).await;
+                    _ = crate::named::renew(&shared.nodes, id).boxed().await;
                 }
                 settled
             }
@@ -72,7 +73,10 @@ pub async fn fence(
 pub async fn is_silenced(site: &Site, link: &Link, id: &str) -> Result<bool, DiskError> {
     let record = site.catalog().get::<DiskRecord>(id).await?;
     let Some(record) = record.filter(|record| record.holder.is_none()) else { return Ok(false) };
-    Shared::new(site.clone(), link.clone(), CACHE_BYTES).recover(id, &record).await.map(|_| true)
+    Shared::new(site.clone(), link.clone(), CACHE_BYTES)
+        .read_journal(id, &record)
+        .await
+        .map(|_| true)
 }
 
 /// Stops the writer from changing the record. Returns a hold if it left a journal.
@@ -90,10 +94,11 @@ async fn revoke(
         record.tell_holder(&tx, id);
         if record.holder.take().is_some() {
             record.journal.ticket = rand::random();
-            record.save(&tx, id);
             if !has_journal {
                 close_fold_hold(&tx, id);
+                record.set_floor(&tx, id, None);
             }
+            record.save(&tx, id);
         }
         let hold = if has_journal { Some(open_fold_hold(&tx, id).await?) } else { None };
         Ok((record, hold))
@@ -168,6 +173,7 @@ async fn settle(
             if is_whole {
                 record.journal.fold_to(end);
                 record.journal.close(rand::random());
+                record.set_floor(&tx, id, None);
             }
             record.save(&tx, id);
         }
@@ -184,7 +190,7 @@ async fn settle(
 }
 
 /// A chunk that a fence does not wait for.
-enum Lack {
+pub(crate) enum Lack {
     /// The writes that need it may be given up.
     Lost(Proof),
     /// They must be kept.
@@ -194,7 +200,7 @@ enum Lack {
 impl Lack {
     /// None while a node that was due to have the chunk is away, since the operator can start or remove
     /// that. A disk from a backup does not wait for one that was given up: its chunks may have been collected.
-    fn of(disk: &DiskRecord, id: Fingerprint, lookup: Lookup) -> Option<Self> {
+    pub fn of(disk: &DiskRecord, id: Fingerprint, lookup: Lookup) -> Option<Self> {
         match lookup {
             Lookup::Absent(proof) => Some(Self::Lost(proof)),
             Lookup::Present => None,

@@ -26,6 +26,7 @@ mod fold;
 pub mod journal;
 mod live;
 mod metrics;
+mod named;
 mod notices;
 mod overlay;
 mod read;
@@ -39,6 +40,7 @@ mod strays;
 pub mod testing;
 mod upkeep;
 mod windows;
+mod write;
 
 pub use borrow::borrow_profiles;
 pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut};

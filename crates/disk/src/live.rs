@@ -28,12 +28,11 @@ use crate::notices::Ear;
 use crate::overlay::{Overlay, Part};
 use crate::record::{Arriving, DiskRecord, Lease};
 use crate::upkeep::{Folding, Goal};
+use crate::write::Naming;
 use crate::{DiskError, DiskState, Held, Run, read};
 
 /// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
 pub(crate) const UNFOLDED_BYTES_MAX: usize = 64 << 20;
-/// Longer writes are split, so that no one entry can exceed the budget or a frame.
-const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 256;
 const SLOW_READ: Duration = Duration::from_secs(1);
@@ -71,7 +70,7 @@ pub(crate) struct Attached {
     pub folding: Folding,
     /// Set while folds fail for lack of space.
     pub site_full: watch::Sender<Option<DiskError>>,
-    budget: Arc<Semaphore>,
+    pub budget: Arc<Semaphore>,
     pub ear: Ear,
     /// What [`Self::rouse`] needs, until it has run.
     asleep: Mutex<Option<(Weak<Self>, Chain)>>,
@@ -96,6 +95,7 @@ pub(crate) struct State {
     /// The bytes that cuts and checkpoints have folded since the last fold in the background.
     pub folded_in_haste: u64,
     pub carried: Carried,
+    pub naming: Naming,
     /// The number of [`Held`]s. New writes wait while there is one.
     pub holds: usize,
     /// The positions that cuts still need. The root must not pass any of them.
@@ -109,7 +109,9 @@ pub(crate) struct State {
 
 impl State {
     pub fn unfolded_bytes(&self) -> u64 {
-        self.end - self.folded + (self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
+        self.end - self.folded
+            + self.naming.bytes
+            + (self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
     }
 }
 
@@ -149,6 +151,7 @@ impl LiveDisk {
             drafted_stretches: 0,
             folded_in_haste: 0,
             carried: Carried::default(),
+            naming: Naming::new(record.journal.floor),
             holds: 0,
             cuts: Vec::new(),
             idle_cuts: Vec::new(),
@@ -226,18 +229,12 @@ impl LiveDisk {
 
     /// Returns once the write would survive the loss of this host and of any one storage node.
     /// With `fua`, returns once it would survive a power cut of the whole site too.
-    pub async fn write(&self, offset: u64, mut data: Bytes, fua: bool) -> Result<(), DiskError> {
+    pub async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), DiskError> {
         let written = self.range(offset, data.len() as u64)?;
         self.disk.record_use(&written);
-        let mut offset = written.start;
         let write = async {
-            let mut end = 0;
-            while !data.is_empty() {
-                let part = data.split_to(data.len().min(ENTRY_BYTES_MAX));
-                let range = offset..offset + part.len() as u64;
-                offset = range.end;
-                end = self.disk.apply(range, Some(part)).await?;
-            }
+            let streaming = self.disk.streaming(data.len());
+            let end = self.disk.write(offset, data, streaming.as_ref()).await?;
             self.disk.journal.reach(end, durability(fua)).await
         };
         self.disk.serve(write).await
@@ -247,7 +244,7 @@ impl LiveDisk {
     pub async fn zero(&self, offset: u64, len: u64, fua: bool) -> Result<(), DiskError> {
         let range = self.range(offset, len)?;
         let zero = async {
-            let end = if range.is_empty() { 0 } else { self.disk.apply(range, None).await? };
+            let end = if range.is_empty() { 0 } else { self.disk.apply(range, None, None).await? };
             self.disk.journal.reach(end, durability(fua)).await
         };
         self.disk.serve(zero).await
@@ -316,7 +313,7 @@ impl LiveDisk {
 }
 
 /// What an entry takes of the budget.
-fn cost(data: Option<&Bytes>) -> u32 {
+pub(crate) fn cost(data: Option<&Bytes>) -> u32 {
     (ENTRY_OVERHEAD_BYTES + data.map_or(0, Bytes::len)) as u32
 }
 
@@ -406,35 +403,6 @@ impl Attached {
         .await
     }
 
-    /// Makes a change visible and hands it to the journal. Returns the position after it.
-    async fn apply(&self, range: Range<u64>, data: Option<Bytes>) -> Result<u64, DiskError> {
-        if let Some(error) = self.journal.full() {
-            return Err(error);
-        }
-        let mut site_full = self.site_full.subscribe();
-        let budget = tokio::select! {
-            biased;
-            budget = self.budget.clone().acquire_many_owned(cost(data.as_ref())) => budget.ok(),
-            Ok(full) = site_full.wait_for(Option::is_some) => {
-                return Err(full.clone().expect("it was waited for"));
-            }
-        };
-        loop {
-            let released = self.writes_released.notified();
-            {
-                let mut state = self.state.lock();
-                if state.detaching {
-                    return Err(self.lease.fenced());
-                }
-                if state.holds == 0 {
-                    let entry = Entry { position: state.end, range, data, _budget: budget };
-                    return Ok(self.append(&mut state, Arc::new(entry)));
-                }
-            }
-            released.await;
-        }
-    }
-
     pub fn append(&self, state: &mut State, entry: Arc<Entry>) -> u64 {
         let was_clean = state.entries.is_empty();
         if was_clean {
@@ -442,6 +410,7 @@ impl Attached {
             self.rouse();
         }
         state.end = entry.end();
+        state.naming.bytes += entry.named_bytes();
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);

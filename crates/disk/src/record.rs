@@ -226,6 +226,7 @@ pub async fn create(
     if let Some(replaced) = &replaced {
         replaced.tell_holder(tx, id);
         close_fold_hold(tx, id);
+        tx.delete::<HoldRecord>(&crate::named::hold_id(id));
         tx.delete::<Donor>(id);
     }
     let record = DiskRecord {
@@ -254,6 +255,7 @@ pub async fn remove(tx: &Txn, id: &str) -> Result<(), CatalogError> {
     tx.delete::<Donor>(id);
     tx.delete::<Pin>(&pin_key(id));
     close_fold_hold(tx, id);
+    tx.delete::<HoldRecord>(&crate::named::hold_id(id));
     Ok(())
 }
 

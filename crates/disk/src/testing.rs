@@ -57,3 +57,15 @@ pub async fn finish_upkeep(disk: &LiveDisk) {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }
+
+/// Waits until large writes go straight to chunks. One must have asked for that.
+pub async fn await_naming(disk: &LiveDisk) {
+    while disk.disk.state.lock().naming.grant.is_none() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+/// Does what a journal's nodes do once its host has been down for a while.
+pub async fn renew_hold(site: &Site, id: &str) {
+    crate::named::renew(&crate::journal::Nodes::new(site.clone()), id).await.unwrap();
+}

@@ -12,12 +12,14 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::DiskError;
+use crate::batches::Batches;
 use crate::disks::Need;
-use crate::draft::Draft;
+use crate::draft::{Draft, Pending};
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::live::{Attached, State};
+use crate::named::{fresh_floor, moved};
 use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 
@@ -54,6 +56,7 @@ pub(crate) struct Folding {
     awaited: watch::Sender<usize>,
     /// Set while folds in the background are being tried again because a chunk was missing.
     has_met_loss: AtomicBool,
+    profiled_at: parking_lot::Mutex<Option<Instant>>,
 }
 
 /// A fold that has not been committed.
@@ -64,6 +67,8 @@ struct Begun {
     edition: u64,
     parent_position: u64,
     draft: Draft,
+    /// The lowest floor of the [named](crate::named) chunks that it has not stored again.
+    relies_on: Option<u64>,
 }
 
 struct Awaited<'a>(&'a watch::Sender<usize>);
@@ -72,6 +77,13 @@ impl Folding {
     /// Keeps folds from beginning, unless one is under way.
     pub fn forestall(&self) -> Option<impl Drop> {
         self.turn.try_lock().ok()
+    }
+
+    /// A long profile takes 10 ms to merge, and a busy disk folds many times a second.
+    fn is_profile_due(&self, goal: Goal) -> bool {
+        let mut at = self.profiled_at.lock();
+        at.take_if(|at| at.elapsed() >= FOLD_AGE);
+        !matches!(goal, Goal::Background) || (at.is_none() && at.replace(Instant::now()).is_none())
     }
 
     fn awaited(&self) -> Awaited<'_> {
@@ -106,9 +118,13 @@ struct Outcome {
     left_out: Vec<Arc<Entry>>,
     profile: Option<(Root, Vec<u64>)>,
     hold: Option<Hold>,
+    relies_on: Option<u64>,
+    /// The floor that the writes after `position` need.
+    needed: Option<u64>,
 }
 
 pub(crate) enum Chore {
+    Grant,
     Draft,
     Fold,
 }
@@ -138,31 +154,47 @@ impl State {
 impl Attached {
     pub async fn keep_folding(&self) {
         loop {
-            if let Chore::Draft = self.next_chore().await {
-                self.draft_ahead().boxed().await;
-                continue;
-            }
-            let mut backoff = Backoff::default();
-            while let Err(error) = self.fold(Goal::Background).await {
-                let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
-                self.site_full.send_replace(full);
-                if matches!(error, DiskError::Missing(_) | DiskError::Unfound(_))
-                    && !self.folding.has_met_loss.swap(true, Relaxed)
-                {
-                    self.shared.site.doubt(self.state.lock().root.top.map(|top| top.page));
+            match self.next_chore().await {
+                Chore::Grant => {
+                    let _turn = self.folding.turn.lock().await;
+                    self.get_grant().boxed().await;
                 }
-                backoff.after(&self.lease.disk, "a fold", &error).await;
+                Chore::Draft => self.draft_ahead().boxed().await,
+                Chore::Fold => self.fold_until_done().await,
             }
-            self.site_full.send_replace(None);
-            self.folding.has_met_loss.store(false, Relaxed);
         }
+    }
+
+    async fn fold_until_done(&self) {
+        let mut backoff = Backoff::default();
+        while let Err(error) = self.fold(Goal::Background).await {
+            let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
+            self.site_full.send_replace(full);
+            if matches!(error, DiskError::Missing(_) | DiskError::Unfound(_))
+                && !self.folding.has_met_loss.swap(true, Relaxed)
+            {
+                self.shared.site.doubt(self.state.lock().root.top.map(|top| top.page));
+            }
+            if self.state.lock().naming.held.is_some() {
+                self.state.lock().naming.rest();
+                _ = crate::named::renew(&self.shared.nodes, &self.lease.disk).boxed().await;
+            }
+            backoff.after(&self.lease.disk, "a fold", &error).await;
+        }
+        self.site_full.send_replace(None);
+        self.folding.has_met_loss.store(false, Relaxed);
     }
 
     async fn next_chore(&self) -> Chore {
         loop {
             let due = {
                 let state = self.state.lock();
-                let due = (state.limit() > state.folded).then(|| state.dirty_since + FOLD_AGE);
+                if state.naming.wants_grant {
+                    return Chore::Grant;
+                }
+                let has_idle_hold = state.naming.held.is_some() && state.entries.is_empty();
+                let due = (state.limit() > state.folded || has_idle_hold)
+                    .then(|| state.dirty_since + FOLD_AGE);
                 match state.chore() {
                     Some(chore) if due.is_none_or(|due| due > Instant::now()) => return chore,
                     _ => due,
@@ -196,7 +228,7 @@ impl Attached {
             *turn = Some(begun.clone());
             let sink = self.shared.sink(begun.hold.as_ref().expect("there is work"), false);
             let nearby = self.nearby();
-            let pending = begun.draft.pending(&self.entries_before(position))?;
+            let pending = self.pending(&begun.draft, position, &sink, &mut begun.relies_on)?;
             begun.draft = begun.draft.extend(&nearby, &sink, pending).await?;
             sink.finish().await?;
             *turn = Some(begun);
@@ -226,21 +258,26 @@ impl Attached {
         let in_background = matches!(goal, Goal::Background);
         let turn = async {
             let _awaited = (!in_background).then(|| self.folding.awaited());
-            let (_turn, outcome) = loop {
+            let (_turn, mut outcome) = loop {
                 let mut turn = self.folding.turn.lock().await;
                 if let Some(outcome) = self.store(goal, &mut turn).boxed().await? {
                     break (turn, outcome);
                 }
             };
+            outcome.needed = self.state.lock().floor_needed_after(outcome.position);
             let doubts = self.state.lock().doubts;
             let commit = |tx| self.commit(tx, goal, &outcome);
-            let (record, before) = self.shared.catalog.transact(commit).await?;
+            let (record, before, fresh) = self.shared.catalog.transact(commit).await?;
             let folded_bytes = record.journal.folded - before.folded;
             self.shared.nodes.discard(before.dropped_from(&record.journal));
             self.adopt(&record);
             let mut state = self.state.lock();
             state.doubts -= doubts;
             state.idle_cuts.clear();
+            state.naming.grant = state.naming.grant.and(fresh.max(state.naming.grant));
+            if state.entries.is_empty() {
+                state.dirty_since = Instant::now();
+            }
             state.folded_in_haste =
                 if in_background { 0 } else { state.folded_in_haste + folded_bytes };
             Ok(Folded { root: outcome.root, left_out: outcome.left_out, record })
@@ -275,7 +312,21 @@ impl Attached {
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
         let draft = Draft::new(parent.root, parent_position);
-        Ok(Begun { hold, edition: parent.edition, parent_position, draft })
+        Ok(Begun { hold, edition: parent.edition, parent_position, draft, relies_on: None })
+    }
+
+    /// What `draft` lacks before `position`. `sink` is spared what those writes have stored themselves.
+    fn pending(
+        &self,
+        draft: &Draft,
+        position: u64,
+        sink: &Batches,
+        relies_on: &mut Option<u64>,
+    ) -> Result<Pending, DiskError> {
+        let entries = self.entries_before(position);
+        let new = &entries[entries.partition_point(|entry| entry.position < draft.position)..];
+        *relies_on = self.skip_stored(sink, new).into_iter().chain(*relies_on).min();
+        draft.pending(&entries)
     }
 
     fn entries_before(&self, position: u64) -> Vec<Arc<Entry>> {
@@ -299,9 +350,9 @@ impl Attached {
             let advances = position <= state.limit() || matches!(goal, Goal::Detach);
             (position, advances, position > state.folded)
         };
-        let profile = self.unsaved_profile();
+        let profile = self.folding.is_profile_due(goal).then(|| self.unsaved_profile()).flatten();
         let begun = left.take().filter(|begun| self.is_current(begun));
-        let Begun { hold, edition, parent_position, draft } = match begun {
+        let Begun { hold, edition, parent_position, draft, mut relies_on } = match begun {
             Some(begun) => begun,
             None => self.begin(goal, has_writes || profile.is_some()).await?,
         };
@@ -319,6 +370,8 @@ impl Attached {
             left_out: Vec::new(),
             profile: None,
             hold,
+            relies_on: None,
+            needed: None,
         };
         let Some(hold) = &outcome.hold else { return Ok(Some(outcome)) };
 
@@ -331,7 +384,8 @@ impl Attached {
             Goal::Checkpoint | Goal::Detach => Effort::Least,
         };
         let sink = &self.shared.sink(hold, effort != Effort::Full);
-        let mut pending = draft.pending(&self.entries_before(position))?;
+        let mut pending = self.pending(&draft, position, sink, &mut relies_on)?;
+        outcome.relies_on = relies_on;
         let has_loss = effort == Effort::Full && self.folding.has_met_loss.load(Relaxed);
         if arriving.is_some() || has_loss {
             outcome.left_out = self.carry_over(goal, position, &mut pending).await?;
@@ -340,7 +394,8 @@ impl Attached {
         let draft = if effort == Effort::Full && arriving.is_some() {
             // It may be waiting for blocks that a cut can do without.
             let Some(extended) = self.folding.unless_in_the_way(extend).await else {
-                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
+                *left =
+                    Some(Begun { hold: outcome.hold, edition, parent_position, draft, relies_on });
                 return Ok(None);
             };
             extended?
@@ -351,7 +406,8 @@ impl Attached {
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {
-                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
+                *left =
+                    Some(Begun { hold: outcome.hold, edition, parent_position, draft, relies_on });
                 return Ok(None);
             };
             root?
@@ -371,7 +427,7 @@ impl Attached {
         tx: Txn,
         goal: Goal<'_>,
         outcome: &Outcome,
-    ) -> Result<(DiskRecord, crate::journal::Chain), DiskError> {
+    ) -> Result<(DiskRecord, crate::journal::Chain, Option<u64>), DiskError> {
         let mut record = self.lease.load(&tx).await?;
         record.require_edition(outcome.edition).inspect_err(|_| self.adopt(&record))?;
         let before = record.journal.clone();
@@ -382,11 +438,16 @@ impl Attached {
         if let Some(hold) = &outcome.hold {
             hold.require(&tx).await?;
         }
+        if outcome.relies_on.is_some_and(|floor| before.floor.is_none_or(|held| held > floor)) {
+            return Err(DiskError::Unavailable("the journal's hold has moved; try again".into()));
+        }
         self.keep_idle_cuts(&tx, &mut record).await?;
         if outcome.advances {
             record.root = outcome.root;
             record.journal.fold_to(outcome.position);
             record.journal.has_left_out = Some(!outcome.left_out.is_empty());
+            let needed = outcome.needed.filter(|_| !matches!(goal, Goal::Detach));
+            record.set_floor(&tx, &self.lease.disk, moved(before.floor, needed));
         }
         if let Some((profile, sample)) = &outcome.profile {
             (record.profile, record.boot_sample) = (Some(*profile), sample.clone());
@@ -402,7 +463,8 @@ impl Attached {
         }
         close_fold_hold(&tx, &self.lease.disk);
         record.save(&tx, &self.lease.disk);
-        Ok((record, before))
+        let fresh = if outcome.needed.is_some() { Some(fresh_floor(&tx).await?) } else { None };
+        Ok((record, before, fresh))
     }
 
     /// Takes up the catalog's root, and lets go of the entries that it includes.
@@ -413,6 +475,7 @@ impl Attached {
             return;
         }
         (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
+        state.naming.held = record.journal.floor;
         let is_replaced = record.edition > std::mem::replace(&mut state.edition, record.edition);
         state.arriving.take_if(|_| is_replaced);
         if folded == state.folded && (is_replaced || record.root.size > state.root.size) {
@@ -425,6 +488,7 @@ impl Attached {
         state.drafted_stretches = 0;
         let count = state.entries.partition_point(|entry| entry.position < folded);
         let unfolded = state.entries.split_off(count);
+        state.naming.bytes = unfolded.iter().map(|entry| entry.named_bytes()).sum();
         let overlay = std::mem::replace(&mut state.overlay, unfolded.iter().cloned().collect());
         let spent = std::mem::replace(&mut state.entries, unfolded);
         drop(state);

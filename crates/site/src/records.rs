@@ -86,14 +86,14 @@ impl HoldRecord {
         self.renewed.unwrap_or(self.floor)
     }
 
-    /// Folds and cuts rely only on what they store and on a parent that stays pinned.
+    /// Folds, cuts and journals rely only on what they store and on a parent that stays pinned.
     pub fn trusts_seals(&self) -> bool {
-        ![Hold::FOLD, Hold::CUT].contains(&self.purpose.as_str())
+        ![Hold::FOLD, Hold::CUT, Hold::JOURNAL].contains(&self.purpose.as_str())
     }
 
     /// Whether others may close the hold once its owner seems gone. That only makes the owner's commit fail.
     pub fn expires(&self) -> bool {
-        !self.purpose.starts_with(Hold::TRANSFER)
+        !self.purpose.starts_with(Hold::TRANSFER) && self.purpose != Hold::JOURNAL
     }
 }
 
@@ -112,6 +112,8 @@ impl Hold {
     pub const TRANSFER: &str = "transfer";
     pub const IMPORT: &str = "import";
     pub const FOLD: &str = "fold";
+    /// Keeps acknowledged writes that no pin reaches yet, so only their disk's fold or removal ends it.
+    pub const JOURNAL: &str = "journal";
     pub const CUT: &str = "snapshot";
 
     /// Opens the hold, or returns it unchanged if it is open already.

@@ -23,6 +23,9 @@ pub(crate) struct Chain {
     /// segments the root is then no state that the disk had. A fold by 0.6.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub has_left_out: Option<bool>,
+    /// Of the hold that keeps the chunks which entries [name](crate::named), while there is one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -45,7 +45,9 @@ struct State {
 }
 
 enum Slot {
-    Absent { flushes_left: u32 },
+    Absent {
+        flushes_left: u32,
+    },
     /// It is being made, or has failed. One that failed is kept for the next start to read.
     Unusable,
     Idle(Ring),
@@ -139,7 +141,9 @@ impl FlushLog {
 
     /// Frees the sectors before `end`. A file that cannot be synced keeps them until it is deleted.
     fn checkpoint(&self, mut owed: BTreeMap<u64, Weak<SegmentFile>>, end: u64) {
-        owed.retain(|_, file| file.upgrade().is_some_and(|file| file.take_over_from_log().is_err()));
+        owed.retain(|_, file| {
+            file.upgrade().is_some_and(|file| file.take_over_from_log().is_err())
+        });
         let mut state = self.state.lock();
         if owed.is_empty() {
             state.kept_from = end;

@@ -21,7 +21,8 @@ pub fn segment(bytes: &[u8]) {
         let (entries, mut encoded) = (Entry::decode_all(0, &[stream.to_vec().into()]), Vec::new());
         entries.iter().for_each(|entry| entry.encode(&mut encoded));
         assert!(stream.starts_with(&encoded));
-        let overlay: Overlay = entries.into_iter().map(std::sync::Arc::new).collect();
+        let overlay: Overlay =
+            entries.into_iter().filter(|it| it.named.is_none()).map(std::sync::Arc::new).collect();
         let parts = overlay.parts(0..u64::MAX);
         assert_eq!(parts.iter().map(|(range, _)| range.end - range.start).sum::<u64>(), u64::MAX);
     }

@@ -22,6 +22,8 @@ use crate::record::DiskRecord;
 const PERIOD: Duration = Duration::from_secs(5);
 /// Visits to one segment thin out to this, which bounds what quiet disks cost the catalog.
 const GAP_MAX: Duration = Duration::from_secs(60);
+/// A host that counts as down may only be cut off from the catalog, and a renewal would stop its writes.
+const RENEW_AFTER: Duration = Duration::from_secs(60);
 
 struct Visit {
     at: Instant,
@@ -90,11 +92,20 @@ async fn tend(
     let listed = listed.find(|listed| listed.id == id && listed.nodes.contains(me)).cloned();
     let members = nodes.members().await;
     let has_writer = record.holder.as_ref().is_some_and(|host| members.is_running(host));
+    let rest = if record.holder.is_some() { RENEW_AFTER } else { PERIOD };
+    let is_abandoned = !has_writer
+        && record.journal.floor.is_some()
+        && file.idle_for() >= rest
+        && record.journal.segments.last() == listed.as_ref()
+        && listed.is_some();
     if let Some(segment) = &listed
         && (!has_writer || file.idle_for() >= PERIOD)
         && is_short(nodes, segment).await
     {
         rewrite(nodes, disk, record).await?;
+    }
+    if is_abandoned {
+        crate::named::renew(nodes, disk).await?;
     }
     Ok(listed)
 }

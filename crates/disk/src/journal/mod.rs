@@ -13,6 +13,8 @@ pub mod fuzzing;
 mod janitor;
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod names_model;
 mod nodes;
 mod recover;
 mod replay;

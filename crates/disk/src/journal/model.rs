@@ -233,7 +233,10 @@ impl Journal {
     fn roll_steps(&self, steps: &mut Steps, old: usize) {
         let now = steps.from;
         let Segment { id: ticket, start: old_start, .. } = now.made[old].segment;
-        let may_list = self.has_rolls && now.made.len() < SEGMENTS_MAX && !now.revoked && now.chain.ticket == ticket;
+        let may_list = self.has_rolls
+            && now.made.len() < SEGMENTS_MAX
+            && !now.revoked
+            && now.chain.ticket == ticket;
         for start in old_start..=now.acknowledged {
             let is_synced =
                 start <= now.flushed || self.broken == Broken::RollsBeforeTheOldIsSynced;

@@ -77,6 +77,10 @@ impl Nodes {
         Arc::new(Self { site, suspects: Mutex::default(), lags: Mutex::default() })
     }
 
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
     pub(super) fn catalog(&self) -> &Catalog {
         self.site.catalog()
     }
@@ -113,7 +117,9 @@ impl Nodes {
         for (name, places) in &by_node {
             let probe = Probe { segments: places.iter().map(|at| segments[*at].id).collect() };
             let node = members.get(name).filter(|_| members.is_up(name)).map(Node::peer);
-            probes.push(async move { timeout(PROBE_TIMEOUT, self.call(&node?, &probe)).await.ok()?.ok() });
+            probes.push(async move {
+                timeout(PROBE_TIMEOUT, self.call(&node?, &probe)).await.ok()?.ok()
+            });
         }
         let (answers, mut vouchers) = (join_all(probes).await, vec![Vec::new(); segments.len()]);
         for ((name, places), answer) in by_node.into_iter().zip(answers) {

@@ -67,8 +67,7 @@ async fn recover_segment(
         };
         match next {
             Some((index, Ok(copy))) => {
-                faults
-                    .extend(copy.faults().map(|fault| (segment.nodes[index].clone(), fault)));
+                faults.extend(copy.faults().map(|fault| (segment.nodes[index].clone(), fault)));
                 copies[index] = Some(copy);
             }
             Some((index, Err(fault))) => faults.push((segment.nodes[index].clone(), fault)),
@@ -131,7 +130,7 @@ fn judge(copies: &[Option<Copy>], from: u64, end: Option<u64>) -> (Verdict, Vec<
     let counts = |copy: &&Copy| {
         let has = from + copy.stream.as_ref().map_or(0, Bytes::len) as u64;
         (copy.fault.is_none() || reach >= end.unwrap_or(has).min(has))
-&& doubt(copy).is_none_or(|doubt| doubt.fault.is_none())
+            && doubt(copy).is_none_or(|doubt| doubt.fault.is_none())
     };
     let copies = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().filter(counts)));
     let answered = || copies.iter().flatten();
@@ -191,7 +190,11 @@ async fn read_copy(
     }
 }
 
-async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<(u64, Option<Doubt>), Fault> {
+async fn synced_to(
+    nodes: &Nodes,
+    node: &Peer,
+    segment: u64,
+) -> Result<(u64, Option<Doubt>), Fault> {
     match nodes.catalog().endpoint().call(node, &SyncedTo { segment }, MARK_TIMEOUT).await {
         Ok(Ok(known)) => Ok(known),
         Ok(Err(refusal)) => Err(Fault::Refused(refusal)),
@@ -208,8 +211,7 @@ mod tests {
         let mut stream = Vec::new();
         for number in 0..3 {
             let start = stream.len();
-            Entry { position: start as u64, range: 0..1, data: None, _budget: None }
-                .encode(&mut stream);
+            Entry::new(start as u64, 0..1, None).encode(&mut stream);
             if number == hole {
                 stream[start..].fill(0);
             }

@@ -23,9 +23,8 @@ fn writes_version_2_segments_and_opens_both_versions() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("segment");
     let label = Label { disk: "shop/db/root".into(), ticket: 77, start: 1000 };
-    let write =
-        Entry { position: 1000, range: 513..518, data: Some("hello".into()), _budget: None };
-    let zero = Entry { position: write.end(), range: 0..1 << 40, data: None, _budget: None };
+    let write = Entry::new(1000, 513..518, Some("hello".into()));
+    let zero = Entry::new(write.end(), 0..1 << 40, None);
     let file = SegmentFile::create(path.clone(), label.clone()).unwrap();
     file.append(1000, &encode(&[Arc::new(write), Arc::new(zero)])).unwrap();
     file.sync().unwrap();

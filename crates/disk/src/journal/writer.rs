@@ -55,6 +55,10 @@ struct Queue {
     /// Where the next segment starts, until it has caught up.
     kept_from: u64,
     targets: Targets,
+    /// What the listed segment holds or names, which a recovery from a backup reads all of.
+    load: u64,
+    /// As the chain had it along with the ticket.
+    floor: Option<u64>,
     sync_wanted: u64,
     appends_since_flush: u32,
     /// The last flush followed a single append. So the next append is synced before anyone asks.
@@ -64,7 +68,6 @@ struct Queue {
 /// A segment that is being written.
 struct Target {
     id: u64,
-    start: u64,
     nodes: Vec<Peer>,
     term: u64,
 }
@@ -96,7 +99,14 @@ impl Writer {
         Self {
             nodes,
             lease,
-            queue: Mutex::new(Queue { entries, end, folded, sync_wanted: folded, kept_from: u64::MAX, ..Queue::default() }),
+            queue: Mutex::new(Queue {
+                entries,
+                end,
+                folded,
+                sync_wanted: folded,
+                kept_from: u64::MAX,
+                ..Queue::default()
+            }),
             progress: watch::Sender::new(Progress { received: folded, synced: folded, full: None }),
             to_append: Notify::new(),
             to_sync: Notify::new(),
@@ -156,7 +166,8 @@ impl Writer {
             synced = synced.max(queue.folded.min(progress.received)).max(progress.synced);
             progress.synced = synced;
         });
-        let spent = queue.entries.partition_point(|entry| entry.position < synced.min(queue.kept_from));
+        let spent =
+            queue.entries.partition_point(|entry| entry.position < synced.min(queue.kept_from));
         queue.entries.drain(..spent);
     }
 
@@ -202,6 +213,7 @@ impl Writer {
         let target = Arc::new(opened?);
         {
             let mut queue = self.queue.lock();
+            queue.load = 0;
             queue.sent = self.progress.borrow().received;
             queue.targets = Targets { listed: Some(target.clone()), next: None };
         }
@@ -231,12 +243,25 @@ impl Writer {
             (backlog.first().map_or(queue.end, |entry| entry.position), queue.end, backlog)
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
+        self.store_again(&backlog).await?;
         // The nodes first and the catalog second: listing the segment cuts the last one short.
         let (segment, nodes) = self.nodes.make(label, &backlog).await?;
         let id = segment.id;
         self.list(segment, ticket).await?;
         self.advance(end, end);
-        Ok(Target { id, start, nodes, term })
+        Ok(Target { id, nodes, term })
+    }
+
+    /// Stores the chunks that a renewal of the hold may have missed, since they were not journalled yet.
+    async fn store_again(&self, entries: &[Arc<Entry>]) -> Result<(), DiskError> {
+        for entry in entries {
+            let Some(named) = &entry.named else { continue };
+            let floor = self.queue.lock().floor.filter(|floor| *floor > named.floor);
+            if let Some(floor) = floor {
+                Box::pin(self.nodes.site().put(named.chunks.clone(), floor)).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn list(&self, segment: Segment, ticket: &mut u64) -> Result<(), DiskError> {
@@ -275,11 +300,12 @@ impl Writer {
             record.save(&tx, &self.lease.disk);
             Ok::<_, DiskError>((before, record.journal))
         };
-        let (before, after) = self.nodes.catalog().with_priority(Priority::Guest).transact(change).await?;
+        let (before, after) =
+            self.nodes.catalog().with_priority(Priority::Guest).transact(change).await?;
+        self.queue.lock().floor = after.floor;
         self.nodes.discard(before.dropped_from(&after));
         Ok(after)
     }
-
 }
 
 #[cfg(test)]
@@ -303,7 +329,7 @@ mod tests {
         let cluster = crate::testing::cluster(1).await;
         let lease = Lease { disk: "d".into(), incarnation: 0, attachment: 0 };
         let writer = Writer::new(Nodes::new(cluster.site()), lease, 0, &[]);
-        let entry = Entry { position: 0, range: 0..1, data: Some("x".into()), _budget: None };
+        let entry = Entry::new(0, 0..1, Some("x".into()));
         let end = entry.end();
         writer.push(Arc::new(entry));
         let is_flushed = || writer.reach(end, Durability::Synced).now_or_never().is_some();

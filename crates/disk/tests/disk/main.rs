@@ -7,6 +7,7 @@ mod cuts;
 mod faults;
 mod folds;
 mod holes;
+mod large;
 mod lost;
 mod many;
 mod patches;

@@ -29,7 +29,7 @@ impl Writer {
         loop {
             let roll = async {
                 tokio::select! {
-                    () = self.length_reached(&listed) => {}
+                    () = self.length_reached() => {}
                     () = self.more_copies_possible(&listed) => {}
                 }
                 let members = self.nodes.members().await;
@@ -47,8 +47,8 @@ impl Writer {
         }
     }
 
-    async fn length_reached(&self, listed: &Target) {
-        while self.queue.lock().sent - listed.start < SEGMENT_BYTES_MAX {
+    async fn length_reached(&self) {
+        while self.queue.lock().load < SEGMENT_BYTES_MAX {
             self.to_roll.notified().await;
         }
     }
@@ -70,12 +70,12 @@ impl Writer {
         let term = self.nodes.catalog().term();
         let start = {
             let mut queue = self.queue.lock();
-            queue.kept_from = queue.sent;
+            (queue.kept_from, queue.load) = (queue.sent, 0);
             queue.sent
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
         let (segment, nodes) = self.nodes.make(label, &[]).await.map_err(|it| it.to_string())?;
-        let next = Arc::new(Target { id: segment.id, start, nodes, term });
+        let next = Arc::new(Target { id: segment.id, nodes, term });
         let missed = {
             let queue = &mut *self.queue.lock();
             (queue.targets.next, queue.kept_from) = (Some(next.clone()), u64::MAX);

@@ -1,0 +1,223 @@
+//! Large writes go straight to chunks, and the journal has only their names.
+//!
+//! No pin reaches such a chunk until a fold does. Meanwhile a hold keeps it, which never expires
+//! and whose floor is in the disk's [`Chain`](crate::journal::Chain). These rules keep every
+//! acknowledged name at or above that floor, and `journal/names_model.rs` searches them:
+//!
+//! - A fold raises the floor, or ends the hold, only as far as later writes allow.
+//! - Anyone may [`renew`] the hold. That fences the journal and changes its ticket.
+//! - A writer that finds the floor above an entry's stores its chunks again, and so does a fold.
+//!
+//! See journal/large-writes.md.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use catalog::Txn;
+use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Chunk, Fingerprint, Leaf, SPAN_BYTES};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use site::{Generation, Hold, HoldRecord, Site};
+use tree::{ChunkSource, ReadError};
+
+use crate::DiskError;
+use crate::entry::Entry;
+use crate::fence::Lack;
+use crate::journal::{Nodes, recover};
+use crate::record::DiskRecord;
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const READS_AT_ONCE: usize = 16;
+
+/// A write's bytes as the journal has them.
+#[derive(Debug)]
+pub(crate) struct Named {
+    /// The [`Piece`]s, encoded.
+    pub list: Bytes,
+    /// The chunks are stamped this or later.
+    pub floor: u64,
+    /// Empty in an entry that was read back.
+    pub chunks: Vec<Chunk>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Piece {
+    Bytes(Bytes),
+    Zeros(u32),
+    Chunk(Fingerprint),
+}
+
+impl Named {
+    /// Cuts a write as a fold will. Where its first and last chunks end depends on the writes beside
+    /// it, so those stay bytes. `None` if that leaves no chunk.
+    pub fn cut(range: Range<u64>, data: &Bytes, floor: u64) -> Option<Self> {
+        let within = |offset: u64| (offset - range.start) as usize;
+        let (mut pieces, mut chunks, mut listed) = (Vec::new(), Vec::new(), 0);
+        let gap = |gap: Range<usize>| match data.slice(gap) {
+            bytes if bytes.is_empty() => None,
+            bytes if format::is_zero(&bytes) => Some(Piece::Zeros(bytes.len() as u32)),
+            bytes => Some(Piece::Bytes(bytes)),
+        };
+        let (mut start, last) = (range.start.next_multiple_of(BLOCK), range.end / BLOCK * BLOCK);
+        while start < last {
+            let end = last.min((start + 1).next_multiple_of(SPAN_BYTES));
+            let (leaf, cut) = Leaf::cut(data.slice(within(start)..within(end)));
+            let (mut is_in_step, mut blocks_before) = (start.is_multiple_of(SPAN_BYTES), 0);
+            for (extent, chunk) in leaf.extents.iter().zip(cut) {
+                let (block, blocks) = (usize::from(extent.block), usize::from(extent.blocks));
+                let at = within(start) + block * BLOCK_BYTES;
+                let after = at + blocks * BLOCK_BYTES;
+                is_in_step |= block > blocks_before;
+                if is_in_step && (after < within(end) || end.is_multiple_of(SPAN_BYTES)) {
+                    pieces.extend(gap(listed..at).into_iter().chain([Piece::Chunk(chunk.id())]));
+                    chunks.push(chunk);
+                    listed = after;
+                }
+                // Only a cut that the content has chosen is the same wherever cutting began.
+                (is_in_step, blocks_before) =
+                    (is_in_step || blocks < CHUNK_BLOCKS_MAX, block + blocks);
+            }
+            start = end;
+        }
+        pieces.extend(gap(listed..data.len()));
+        let list = postcard::to_stdvec(&pieces).ok().filter(|_| !chunks.is_empty())?;
+        Some(Self { list: list.into(), floor, chunks })
+    }
+
+    fn pieces(&self) -> Result<Vec<Piece>, DiskError> {
+        postcard::from_bytes(&self.list).map_err(|_| malformed())
+    }
+
+    fn names(&self) -> Result<Vec<Fingerprint>, DiskError> {
+        let name = |piece| if let Piece::Chunk(id) = piece { Some(id) } else { None };
+        Ok(self.pieces()?.into_iter().filter_map(name).collect())
+    }
+
+    async fn read(&self, site: &Site, length: u64) -> Result<Bytes, DiskError> {
+        let names = self.names()?;
+        let chunks: HashMap<_, _> = names.iter().zip(site.get(&names).await?).collect();
+        let mut bytes = Vec::new();
+        for piece in self.pieces()? {
+            match piece {
+                Piece::Bytes(part) => bytes.extend_from_slice(&part),
+                Piece::Zeros(count) => bytes.resize(bytes.len() + count as usize, 0),
+                Piece::Chunk(id) => bytes.extend_from_slice(chunks[&id].bytes()),
+            }
+        }
+        (bytes.len() as u64 == length).then(|| bytes.into()).ok_or_else(malformed)
+    }
+}
+
+fn malformed() -> DiskError {
+    DiskError::Damaged("a journal's list of chunks is malformed".into())
+}
+
+/// The entries with their bytes in place of names, at the positions that this gives them. None is
+/// before its old one, so a fold of all of them passes the whole of the old journal.
+pub(crate) async fn resolve(
+    site: &Site,
+    disk: &str,
+    record: &DiskRecord,
+    entries: Vec<Arc<Entry>>,
+) -> Result<Vec<Arc<Entry>>, DiskError> {
+    if entries.iter().all(|entry| entry.named.is_none()) {
+        return Ok(entries);
+    }
+    let read = async |entry: &Arc<Entry>| match &entry.named {
+        Some(named) => named.read(site, entry.range.end - entry.range.start).await.map(Some),
+        None => Ok(entry.data.clone()),
+    };
+    let mut reads = stream::iter(Vec::from_iter(entries.iter().map(read))).buffered(READS_AT_ONCE);
+    let (mut resolved, mut position) = (Vec::new(), record.journal.folded);
+    while let Some(read) = reads.next().await {
+        let data = match read {
+            Ok(data) => data,
+            Err(error) => match explain(site, disk, record, error).await? {
+                // It was newer than the backup, and has been collected.
+                DiskError::Damaged(_) if record.journal.from_backup => break,
+                error => return Err(error),
+            },
+        };
+        let entry = Entry::new(position, entries[resolved.len()].range.clone(), data);
+        position = entry.end();
+        resolved.push(Arc::new(entry));
+    }
+    Ok(resolved)
+}
+
+async fn explain(
+    site: &Site,
+    disk: &str,
+    record: &DiskRecord,
+    error: DiskError,
+) -> Result<DiskError, DiskError> {
+    let (DiskError::Missing(cause) | DiskError::Unfound(cause)) = &error else { return Ok(error) };
+    let lookup = site.look_up(cause.absent().as_slice()).await?.pop();
+    let describe = |state, cause: &ReadError| {
+        format!(
+            "recent writes to disk {disk} are {state} ({cause}); bring back the nodes that had them, or \
+             `stop --force` the flock and `restore` a snapshot"
+        )
+    };
+    Ok(match cause.absent().zip(lookup).and_then(|(id, lookup)| Lack::of(record, id, lookup)) {
+        Some(Lack::Lost(_)) => DiskError::Damaged(describe("damaged or gone", cause)),
+        Some(Lack::OutOfReach(cause)) => DiskError::Doubtful(describe("out of reach", &cause)),
+        None => DiskError::Unavailable(format!(
+            "recent writes to disk {disk} cannot be read yet: {cause}"
+        )),
+    })
+}
+
+/// A floor never falls, and only a writer opens the hold.
+pub(crate) fn moved(floor: Option<u64>, needed: Option<u64>) -> Option<u64> {
+    Some(floor?.max(needed?))
+}
+
+pub(crate) async fn fresh_floor(tx: &Txn) -> Result<u64, DiskError> {
+    Ok(Generation::read(tx).await?.g - 1)
+}
+
+pub(crate) fn hold_id(disk: &str) -> String {
+    format!("journal/{disk}")
+}
+
+impl DiskRecord {
+    /// The caller saves the record.
+    pub(crate) fn set_floor(&mut self, tx: &Txn, disk: &str, floor: Option<u64>) {
+        match floor {
+            _ if std::mem::replace(&mut self.journal.floor, floor) == floor => {}
+            Some(floor) => tx.put(&hold_id(disk), &HoldRecord::new(floor, Hold::JOURNAL)),
+            None => tx.delete::<HoldRecord>(&hold_id(disk)),
+        }
+    }
+}
+
+/// Keeps a journal that is not being folded from holding collection back.
+pub(crate) async fn renew(nodes: &Nodes, disk: &str) -> Result<(), DiskError> {
+    let (site, catalog) = (nodes.site(), nodes.site().catalog());
+    let look =
+        |tx| async move { futures::try_join!(DiskRecord::require(&tx, disk), fresh_floor(&tx)) };
+    let (seen, fresh) = &catalog.transact(look).await?;
+    if seen.journal.floor.is_none_or(|floor| floor >= *fresh) {
+        return Ok(());
+    }
+    let mut names = Vec::new();
+    for entry in recover(nodes, disk, seen).await? {
+        names.extend(entry.named.as_deref().map(Named::names).transpose()?.into_iter().flatten());
+    }
+    if site.have(&names, *fresh).await?.contains(&false) {
+        return Err(DiskError::Unavailable("a chunk that the journal names was not found".into()));
+    }
+    let raise = |tx| async move {
+        let mut record = DiskRecord::require(&tx, disk).await?;
+        if record.journal == seen.journal {
+            record.journal.ticket = rand::random();
+            record.set_floor(&tx, disk, Some(*fresh));
+            record.save(&tx, disk);
+        }
+        Ok(())
+    };
+    catalog.transact(raise).await
+}
