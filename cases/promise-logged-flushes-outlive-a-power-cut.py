@@ -62,7 +62,9 @@ def trial(sites, control):
         return False, f"flushed writes are gone: {reply}"
 
     need(lambda: sites.status("east")["healthy"], 60, "three copies")
-    for log, place, length in zip(logs, flush_and_cut_power(reply, 9), (512, 4096, 8192), strict=True):
+    for log, place, length in zip(
+        logs, flush_and_cut_power(reply, 9), (512, 4096, 8192), strict=True
+    ):
         damage(log, place, length)
     done, reply = come_back()
     if not done:
