@@ -181,19 +181,23 @@ function pace(job) {
 const timeLeft = (count, perSecond) => (!count ? "" : perSecond ? span(count / perSecond) : "unknown");
 
 let isAnySilent = false;
+// The sums of the jobs that the site had too many of to list.
+let unlisted;
 function drawTotals(jobs) {
-  const count = (state) => jobs.filter((job) => job.state === state).length;
+  const count = (state) => jobs.filter((job) => job.state === state).length + unlisted[state];
+  const left = sum(jobs.map(toCome)) + unlisted.bytes_remaining;
   const totals = {
     "done": count("done"),
-    "under way": jobs.filter(isUnderWay).length,
+    "under way": jobs.filter(isUnderWay).length + unlisted.under_way,
     "queued": isAnySilent ? "unknown" : count("queued"),
     "failed": count("failed"),
-    "depend on their source": jobs.filter((job) => job.depends_on_source).length,
-    "left": bytes(sum(jobs.map(toCome))),
-    "time left": timeLeft(sum(jobs.map(toCome)), sum(jobs.map(pace))) || "none",
-    "arrived": bytes(sum(jobs.map(arrived))),
-    "over the link": bytes(sum(jobs.map((job) => job.link_bytes))),
-    "saved": bytes(sum(jobs.map(saved))),
+    "depend on their source": jobs.filter((job) => job.depends_on_source).length + unlisted.depend_on_source,
+    "left": bytes(left),
+    "time left": timeLeft(left, sum(jobs.map(pace))) || "none",
+    "arrived": bytes(sum(jobs.map(arrived)) + unlisted.arrived_bytes),
+    "over the link": bytes(sum(jobs.map((job) => job.link_bytes)) + unlisted.link_bytes),
+    "saved": bytes(sum(jobs.map(saved)) + unlisted.saved_bytes),
+    ...(unlisted.jobs ? { "not listed; search for them": unlisted.jobs } : {}),
   };
   fill("totals", Object.entries(totals).map(([name, value]) => make("div", { class: "dim", "data-total": name },
     make("b", { class: name === "failed" && value ? "failed" : "total" }, value), name)));
@@ -297,13 +301,15 @@ let arrivingJobs;
 const refreshMaps = () => drawMaps(arrivingJobs).then(drawFigures);
 
 async function refreshSite() {
-  const night = await get("/v1/night");
+  const wanted = new URLSearchParams({ search: searchBox.value, state: stateMenu.value.split(" ").join(",") });
+  const night = await get(unlisted?.jobs ? `/v1/night?${wanted}` : "/v1/night");
   const { status } = night;
   answered = { at_ms: performance.now(), time: new Date(siteNow()).toTimeString().slice(0, 8) };
   const isRecent = (job) => isOpen(job) || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "unknown", "running", "queued", "done", "cancelled"].indexOf(job.state);
   const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
   sight(shownJobs = jobs);
+  unlisted = night.unlisted;
   isAnySilent = night.silent_sites.length > 0;
   drawProblems(night);
   drawNodes(status);

@@ -95,6 +95,9 @@ pub struct DiskState {
     pub holder: Option<Name>,
     /// Whether there are, or may come, writes that `root` lacks. [`crate::fence`] settles them.
     pub journal_open: bool,
+    /// If not, `root` has every write that has been flushed.
+    #[serde(default)]
+    pub has_journal: bool,
     /// The transfer that is still bringing the disk's data.
     pub arriving: Option<Transfer>,
 }
@@ -152,6 +155,7 @@ impl DiskRecord {
             profile: self.profile,
             attachment: self.attachment,
             holder: self.holder.clone(),
+            has_journal: !self.journal.segments.is_empty(),
             journal_open: self.holder.is_some() || !self.journal.segments.is_empty(),
             arriving: self.arriving.as_ref().map(|arriving| arriving.transfer.clone()),
         }

@@ -1,10 +1,13 @@
 //! The handle that commands hang from, and what they all share.
 
 mod clock;
+mod outages;
 mod peers;
 mod queue;
+pub mod throttle;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use catalog::{Catalog, Members, Node, Role, Txn};
@@ -19,6 +22,7 @@ use serde::de::DeserializeOwned;
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
+use crate::board::Board;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
 use crate::{Error, Result, commands, mend, protect, runner, tidy, transfer};
@@ -42,6 +46,11 @@ pub struct Flocks {
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
     pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
+    pub(crate) outages: Arc<outages::Outages>,
+    pub(crate) throttles: Arc<throttle::Throttles>,
+    pub(crate) board: Arc<Board>,
+    /// See [`protect::idle`].
+    pub(crate) has_many_schedules: Arc<AtomicBool>,
 }
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -61,6 +70,7 @@ pub fn start(
     crate::unpair::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
+    outages::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
     mend::stuck::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);
@@ -68,6 +78,7 @@ pub fn start(
     protect::lateness::serve(&flocks, router);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
@@ -146,6 +157,7 @@ impl Flocks {
     pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
         let hosts = Hosts::new(site.clone(), link.clone());
         Self {
+            board: Arc::new(Board::new(site.catalog())),
             name,
             me,
             site,
@@ -154,6 +166,9 @@ impl Flocks {
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),
+outages: Arc::default(),
+throttles: Arc::default(),
+has_many_schedules: Arc::default(),
         }
     }
 

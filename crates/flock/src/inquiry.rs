@@ -247,10 +247,14 @@ impl Inquiry<'_> {
         let (me, key) = (&self.flocks.name, self.key);
         Error::Unavailable(match obstacle {
             Obstacle::Unheard(site) => {
-                let cause = silent.remove(&site).map(|error| error.to_string()).unwrap_or(format!(
-                    "site {site} may have {key}, and is not paired with this one; `site pair {me} {site}`"
-                ));
-                format!("{cause}. If it is gone for good, `site unpair {me} {site} --force`")
+                let cure = format!("If it is gone for good, `site unpair {me} {site} --force`");
+                match silent.remove(&site) {
+                    Some(Error::Unreachable(cause)) => return Error::Unreachable(format!("{cause}. {cure}")),
+                    Some(cause) => format!("{cause}. {cure}"),
+                    None => format!(
+                        "site {site} may have {key}, and is not paired with this one; `site pair {me} {site}`. {cure}"
+                    ),
+                }
             }
             Obstacle::Recovering(site, Recovery::PartnersUnknown) => format!(
                 "no node of site {site} is left that knows which sites it was paired with after its \

@@ -5,6 +5,7 @@
 //! over. [`handover`] holds the rules by which at most one site writes a flock's disks.
 
 mod acquaintance;
+mod board;
 pub mod census;
 mod commands;
 mod description;
@@ -58,5 +59,6 @@ pub use request::*;
 pub use retention::Keep;
 pub use tally::{Stored, Tally};
 pub use transfer::map::JobMap;
+pub use protect::lateness::Exposure;
 pub use unpair::{GoneSite, Stranded, Unpaired};
 pub use withdrawal::{Right, Withdrawal};

@@ -25,6 +25,7 @@ pub async fn watch(runner: &Runner) {
     loop {
         tokio::time::sleep(STALL_MIN / 2).await;
         if runner.stalled_for() >= STALL_MIN
+            && !runner.awaits_site()
             && let Ok(Some(other)) = better_runner(runner).await
             && runner.give_to(&other).await.is_ok()
         {

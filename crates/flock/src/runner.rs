@@ -4,79 +4,28 @@
 //! it. Every transaction checks the job's fencing number, so a runner that was given up for dead
 //! can change nothing when it wakes.
 
-use std::collections::BTreeMap;
+mod supervisor;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use catalog::{Mirror, Role, Txn};
+use catalog::{Priority, Txn};
 use format::Name;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::watch;
 
+pub use self::supervisor::supervise;
 use crate::commands::{evacuate, launch, promote, snapshot, stop};
-use crate::flocks::heir;
-use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Reading, Run, Task};
+use crate::records::{Flock, Job, Kind, Outcome, Progress, Reading, Run, Step, Task};
 use crate::transfer::{incoming, outgoing, sever};
-use crate::{Error, Flocks, Limits, Result, recover, relief, sparing};
+use crate::{Error, Flocks, Result, recover, relief, sparing};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
-
-/// Keeps one task going for each job that is this node's, or that falls to it since its runner is down.
-pub async fn supervise(flocks: Flocks) {
-    let catalog = flocks.catalog();
-    let (mut runs, limits, mut members) = tokio::join!(
-        catalog.mirror::<Run>(""),
-        catalog.mirror::<Limits>(""),
-        catalog.members_loaded()
-    );
-    let mut tasks: BTreeMap<String, (u64, AbortOnDropHandle<()>)> = BTreeMap::new();
-    loop {
-        let (now, up) = (runs.borrow_and_update().clone(), members.borrow_and_update().clone());
-        let hostless = up.up_with_role(Role::Host).next().is_none();
-        let since = *flocks.hostless.lock();
-        *flocks.hostless.lock() = hostless.then(|| since.unwrap_or_else(Instant::now));
-
-        let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
-        let is_fit = |name: &Name| {
-            up.works_as(name, Role::Link) && up.get(name).is_none_or(|node| node.has(Role::Link))
-        };
-        let mine = |id: &str, run: &Run| {
-            run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))
-        };
-        tasks.retain(|id, (fence, _)| {
-            now.get(id).is_some_and(|run| run.fence == *fence && mine(id, run))
-        });
-        for (id, run) in now.iter().filter(|(id, run)| mine(id, run)) {
-            tasks.entry(id.clone()).or_insert_with(|| {
-                let runner = Runner {
-                    flocks: flocks.clone(),
-                    id: id.clone(),
-                    fence: run.fence,
-                    runs: runs.clone(),
-                    limits: limits.clone(),
-                    noted: tokio::sync::Mutex::default(),
-                    stalled_since: Mutex::default(),
-                    heard: Mutex::default(),
-                    delivery: Mutex::default(),
-                };
-                let task = match run.runner == flocks.me {
-                    true => tokio::spawn(runner.run()),
-                    false => tokio::spawn(runner.take_over()),
-                };
-                (run.fence, AbortOnDropHandle::new(task))
-            });
-        }
-        drop((now, up));
-        let changed = tokio::select! {
-            changed = runs.changed() => changed,
-            changed = members.changed() => changed,
-        };
-        if changed.is_err() {
-            return;
-        }
-    }
-}
+/// A stall's cause is stored each time that it changes, this often. After that, changes wait.
+const CAUSES_AT_ONCE: u32 = 4;
+const CAUSE_PAUSE: Duration = Duration::from_secs(10);
 
 /// Makes a job's runner drop what it is doing and start again from what this transaction stores.
 pub async fn interrupt(tx: &Txn, id: &str) -> Result<()> {
@@ -91,8 +40,12 @@ pub struct Runner {
     pub flocks: Flocks,
     pub id: String,
     fence: u64,
-    runs: Mirror<Run>,
-    limits: Mirror<Limits>,
+    /// It is in no queue, or far enough up its own.
+    is_due: watch::Receiver<bool>,
+    /// See [`is_patient`].
+    is_patient: AtomicBool,
+    /// Its last attempt failed because another site could not be called.
+    awaits_site: AtomicBool,
     /// The job's progress as stored, once it has been read.
     noted: tokio::sync::Mutex<Option<Progress>>,
     stalled_since: Mutex<Option<Instant>>,
@@ -144,6 +97,16 @@ impl Runner {
 
     async fn step(&self) -> Result<()> {
         let job: Job = self.update(|_, job| async { Ok(job) }).await?;
+        self.is_patient.store(is_patient(&job), Relaxed);
+        let throttles = &self.flocks.throttles;
+        let _place = match job.task {
+            Task::Fence => Some(throttles.fences.enter().await),
+            // The first attempt is what fences the old home, or shows that it cannot.
+            Task::Announce(_) | Task::Confirm if !self.stalled_for().is_zero() => {
+                Some(throttles.censuses.enter().await)
+            }
+            _ => None,
+        };
         let step = match &job.task {
             Task::Snapshot { name, rescue } => snapshot::run(self, name.as_ref(), *rescue).boxed(),
             Task::Launch { disks_only, network, vms } => {
@@ -195,25 +158,34 @@ impl Runner {
         work: impl Fn() -> F,
     ) -> Result<T> {
         let mut backoff = rpc::Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
-        let mut cause = None;
+        let mut cause = Cause::default();
         loop {
-            match Box::pin(work()).await {
-                Err(error) if error.is_transient() => {
-                    self.stall(&error).await;
-                    cause = Some(error.to_string());
-                }
+            let mark = self.flocks.outages.mark();
+            let error = match Box::pin(work()).await {
+                Err(error) if error.is_transient() => error,
                 done => {
-                    if cause.is_some() {
-                        self.note(|progress| {
-                            drop(progress.stalled.take_if(|now| Some(&*now) == cause.as_ref()))
-                        })
-                        .await;
+                    if let Some(cause) = cause.shown.map(|(error, _)| error.to_string()) {
+                        self.awaits_site.store(false, Relaxed);
+                        self.note(|it| drop(it.stalled.take_if(|now| *now == cause))).await;
                     }
                     return done;
                 }
-            }
-            backoff.wait().await;
+            };
+            let awaits_site = matches!(error, Error::Unreachable(_));
+            // A first failure may come several steps after the job was found to be patient.
+            let is_repeat = self.awaits_site.swap(awaits_site, Relaxed);
+            self.stall(cause.after(error, mark, Instant::now())).await;
+            let park = async {
+                if awaits_site && is_repeat && self.is_patient.load(Relaxed) {
+                    self.flocks.outages.park(mark).await;
+                }
+            };
+            tokio::join!(backoff.wait(), park);
         }
+    }
+
+    pub fn awaits_site(&self) -> bool {
+        self.awaits_site.load(Relaxed)
     }
 
     /// A transaction on the job, which fails if this is no longer its runner.
@@ -258,7 +230,7 @@ impl Runner {
         let new = &progress;
         let store =
             |tx: Txn| async move { self.check_fence(&tx).await.map(|()| tx.put(&self.id, new)) };
-        if progress == stored || self.flocks.transact(store).await.is_ok() {
+        if progress == stored || Priority::Background.run(self.flocks.transact(store)).await.is_ok() {
             *noted = Some(progress);
         }
     }
@@ -294,21 +266,13 @@ impl Runner {
 
     /// Waits until the job is far enough up its queue. Costs no catalog round trip.
     pub async fn take_turn(&self) {
-        let (mut runs, mut limits) = (self.runs.clone(), self.limits.clone());
-        let is_due = |runs: &mut Mirror<Run>, limits: &mut Mirror<Limits>| {
-            let limits = limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default();
-            is_due(&runs.borrow_and_update(), &self.id, limits)
-        };
-        if is_due(&mut runs, &mut limits) {
+        let mut is_due = self.is_due.clone();
+        if *is_due.borrow() {
             return self.note(|progress| progress.waiting = None).await;
         }
         let turn = async {
-            while !is_due(&mut runs, &mut limits) {
-                tokio::select! {
-                    Ok(()) = runs.changed() => {}
-                    Ok(()) = limits.changed() => {}
-                    else => std::future::pending().await,
-                }
+            if is_due.wait_for(|is_due| *is_due).await.is_err() {
+                std::future::pending().await
             }
         };
         self.wait_for("earlier jobs".into(), turn).await;
@@ -360,17 +324,59 @@ impl Runner {
     }
 }
 
-/// Whether fewer jobs than its lane's limit are ahead of job `id`.
-fn is_due(runs: &BTreeMap<String, Run>, id: &str, limits: Limits) -> bool {
-    let Some((lane, since)) = runs.get(id).and_then(|run| run.queue) else { return true };
-    let is_ahead = |(other, run): &(&String, &Run)| {
-        run.queue.is_some_and(|(its_lane, its_since)| {
-            its_lane == lane && (its_since, other.as_str()) < (since, id)
-        })
-    };
-    let limit = match lane {
-        Lane::Moves => limits.moves,
-        Lane::Copies => limits.copies,
-    };
-    runs.iter().filter(is_ahead).count() < limit as usize
+/// Whether the job can be parked while another site is out of reach, since no guest and no deadline
+/// depends on how long that lasts.
+fn is_patient(job: &Job) -> bool {
+    match &job.task {
+        Task::Send(task) if !matches!(task.step, Step::Following | Step::Parting) => {
+            task.moving.is_none() && task.detached
+        }
+        _ => !job.locked,
+    }
+}
+
+/// Which error a stall shows. Most differ from the last only in which node was tried, and each that
+/// is shown costs a commit.
+#[derive(Default)]
+struct Cause {
+    shown: Option<(Error, Instant)>,
+    /// The outages' mark at the last attempt.
+    mark: u64,
+    changes: u32,
+}
+
+impl Cause {
+    fn after(&mut self, error: Error, mark: u64, now: Instant) -> &Error {
+        let is_same_outage = std::mem::replace(&mut self.mark, mark) == mark;
+        let is_outdated = |(shown, since): &mut (Error, Instant)| match (&*shown, &error) {
+            (Error::Unreachable(_), Error::Unreachable(_)) => !is_same_outage,
+            (Error::Unreachable(_), _) | (_, Error::Unreachable(_)) => true,
+            _ => *shown != error && (self.changes < CAUSES_AT_ONCE || now - *since > CAUSE_PAUSE),
+        };
+        if self.shown.take_if(is_outdated).is_some() {
+            self.changes += 1;
+        }
+        &self.shown.get_or_insert((error, now)).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_stall_whose_error_keeps_changing_shows_few() {
+        let shown_in_a_minute = |kind: fn(String) -> Error| {
+            let (mut cause, began) = (Cause::default(), Instant::now());
+            let attempt = |second: u64| {
+                let now = began + Duration::from_secs(second);
+                cause.after(kind(second.to_string()), second / 30, now).to_string()
+            };
+            BTreeSet::from_iter((0..60).map(attempt)).len()
+        };
+        assert_eq!(shown_in_a_minute(Error::Unreachable), 2);
+        assert_eq!(shown_in_a_minute(Error::Unavailable), 10);
+    }
 }

@@ -1,9 +1,9 @@
 //! Pruning what nobody will ask for again: old jobs, old request ids and idle leases.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Priority, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use tokio::time::Instant;
@@ -12,24 +12,37 @@ use crate::commands::lease::{self, Lease, Purpose};
 use crate::flocks::heir;
 use crate::protect::deletion::LastPlan;
 use crate::records::{
-    Horizon, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
+    Horizon, Job, Outcome, Placed, Progress, Receipt, SCHEDULED, Task, is_scheduled,
 };
 use crate::{Flocks, Result};
 
-const PERIOD: Duration = Duration::from_secs(15 * 60);
+const PERIOD: Duration = Duration::from_secs(60);
+/// Schedules' jobs are pruned in every period, and the rest in one of this many.
+const PERIODS_PER_TIDY: u64 = 15;
 const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
 /// For a schedule's jobs that went well. A week of them would be most of the catalog.
 const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
+/// Beyond this many of those the oldest go early, but not before [`KEEP_SCHEDULED_MIN`].
+const SCHEDULED_MAX: usize = 5000;
+const KEEP_SCHEDULED_MIN: SignedDuration = SignedDuration::from_mins(5);
+const DELETIONS_PER_COMMIT: usize = 256;
 
 /// When this node first saw each lease, by its id and [`Lease::touched`].
 pub type Sightings = BTreeMap<(String, Timestamp), Instant>;
 
 pub async fn run(flocks: Flocks) {
-    loop {
+    for period in 1u64.. {
         tokio::time::sleep(PERIOD).await;
-        if heir(&flocks.members(), "tidy").is_some_and(|node| node.name == flocks.me)
-            && let Err(error) = flocks.tidy(Timestamp::now()).await
-        {
+        if heir(&flocks.members(), "tidy").is_none_or(|node| node.name != flocks.me) {
+            continue;
+        }
+        let tidy = async {
+            match period % PERIODS_PER_TIDY {
+                0 => flocks.tidy(Timestamp::now()).await,
+                _ => flocks.prune_jobs(Timestamp::now(), SignedDuration::MAX).await,
+            }
+        };
+        if let Err(error) = Priority::Background.run(tidy).await {
             tracing::warn!(%error, "could not prune old jobs; trying again later");
         }
     }
@@ -41,10 +54,14 @@ impl Flocks {
         let catalog = self.catalog();
         let is_old = |time: Timestamp| now.duration_since(time) > KEEP;
         // Receipts go first, so that none names a job or an import that is gone.
-        for (key, _) in
-            catalog.list::<Receipt>("").await?.iter().filter(|(_, receipt)| is_old(receipt.at))
-        {
-            catalog.delete::<Receipt>(key).await?;
+        let mut receipts = catalog.list::<Receipt>("").await?;
+        receipts.retain(|(_, receipt)| is_old(receipt.at));
+        for some in receipts.chunks(DELETIONS_PER_COMMIT) {
+            self.transact(|tx| async move {
+                some.iter().for_each(|(key, _)| tx.delete::<Receipt>(key));
+                Ok(())
+            })
+            .await?;
         }
         let leases = catalog.list::<Lease>("").await?;
         let sighted = Instant::now();
@@ -62,20 +79,36 @@ impl Flocks {
             })
             .await?;
         }
-        let (jobs, runs) = catalog.snapshot2::<Job, Run>().await?;
-        let running: BTreeSet<_> = runs.into_iter().map(|(id, _)| id).collect();
-        for (id, job) in jobs.iter().filter(|(id, _)| !running.contains(id)) {
-            let is_routine = is_scheduled(id) && job.outcome == Some(Outcome::Done);
-            let keep = if is_routine { KEEP_SCHEDULED } else { KEEP };
+        self.prune_jobs(now, KEEP).await?;
+        self.prune_twins(now).await
+    }
+
+    /// `keep` is for all but a schedule's jobs that went well.
+    async fn prune_jobs(&self, now: Timestamp, keep: SignedDuration) -> Result<()> {
+        let jobs = self.board.jobs().await?;
+        let is_routine = |job: &Job| is_scheduled(&job.id) && job.outcome == Some(Outcome::Done);
+        let ends = jobs.all.values().filter(|job| is_routine(job)).filter_map(|job| job.ended);
+        let keep_routine = keep_scheduled(ends.map(|ended| now.duration_since(ended)).collect());
+        let old = Vec::from_iter(jobs.all.values().filter(|job| {
+            let keep = if is_routine(job) { keep_routine } else { keep };
             let is_old = |time: Timestamp| now.duration_since(time) > keep;
             // A time from a clock that was ahead would make the horizon refuse every new job.
             let is_misdated = matches!(job.task, Task::Receive(_)) && !is_old(job.created);
-            if job.ended.is_some_and(is_old) && !is_misdated {
-                self.link.forget(id).await;
-                self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
-            }
+            job.ended.is_some_and(is_old) && !is_misdated && !jobs.runs.contains_key(&job.id)
+        }));
+        for some in old.chunks(DELETIONS_PER_COMMIT) {
+            let transfers = some.iter().filter(|job| job.task.partner().is_some());
+            let forgotten = Vec::from_iter(transfers.map(|job| self.link.forget(&job.id)));
+            futures::future::join_all(forgotten).await;
+            self.transact(|tx| async move {
+                for job in some {
+                    delete_job(&tx, job).await?;
+                }
+                Ok(())
+            })
+            .await?;
         }
-        self.prune_twins(now).await
+        Ok(())
     }
 
     fn sight(&self, leases: &[(String, Lease)], now: Instant) -> Sightings {
@@ -84,6 +117,11 @@ impl Flocks {
         *known = keys.map(|key| (key.clone(), *known.get(&key).unwrap_or(&now))).collect();
         known.clone()
     }
+}
+
+fn keep_scheduled(mut ages: Vec<SignedDuration>) -> SignedDuration {
+    ages.sort_unstable();
+    ages.get(SCHEDULED_MAX).map_or(KEEP_SCHEDULED, |&age| age.clamp(KEEP_SCHEDULED_MIN, KEEP_SCHEDULED))
 }
 
 /// Schedules have a horizon of their own, or theirs would refuse any move that had queued for an hour.

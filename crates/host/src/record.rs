@@ -216,14 +216,15 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
 
 /// How many VMs each host has been given, with those that a live move is bringing or has paused.
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
-    let (loads, berths) = catalog.snapshot2::<Load, crate::Berth>().await?;
-    let assigned = loads.into_iter().map(|(_, load)| (load.host, load.id.flock, load.id.vm));
-    let moving = berths.into_iter().map(|(_, berth)| (berth.host, berth.flock, berth.spec.name));
-    let mut counts = BTreeMap::new();
-    for (host, ..) in std::collections::BTreeSet::from_iter(assigned.chain(moving)) {
-        *counts.entry(host).or_default() += 1;
+    let (loads, berths) = tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Berth>(""))?;
+    let moving = berths.iter().map(|(_, it)| (&it.host, &it.flock, &it.spec.name));
+    let (mut moving, mut counts) = (std::collections::BTreeSet::from_iter(moving), BTreeMap::new());
+    for load in loads.values() {
+        moving.remove(&(&load.host, &load.id.flock, &load.id.vm));
+        *counts.entry(&load.host).or_default() += 1;
     }
-    Ok(counts)
+    moving.into_iter().for_each(|(host, ..)| *counts.entry(host).or_default() += 1);
+    Ok(counts.into_iter().map(|(host, count)| (host.clone(), count)).collect())
 }
 
 /// Withdraws every assignment from a catalog backup that is about to be restored. The VMs may have

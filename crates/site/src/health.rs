@@ -12,6 +12,7 @@ use rpc::Peer;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use crate::Trouble;
 use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
 use crate::wire::{Inspect, Report};
@@ -40,7 +41,8 @@ pub struct Health {
     pub healthy: bool,
     pub state: State,
     /// What is wrong, and what to do about it.
-    pub problems: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub problems: Vec<Trouble>,
     /// Snapshots that have lost chunks, as `PROJECT/FLOCK@SNAPSHOT`, and flocks whose present state has.
     #[serde(default)]
     pub damaged: Vec<String>,
@@ -131,7 +133,7 @@ impl NodeHealth {
 
 impl Health {
     /// Adds problems that cost no chunk a copy, and so leave `healthy` as it is.
-    pub fn degrade(&mut self, problems: impl IntoIterator<Item = String>) {
+    pub fn degrade(&mut self, problems: impl IntoIterator<Item = Trouble>) {
         self.problems.extend(problems);
         if self.state == State::Ok && !self.problems.is_empty() {
             self.state = State::Degraded;
@@ -146,11 +148,11 @@ impl Health {
             }
             self.healthy = false;
             self.state = if self.state == State::Ok { State::Degraded } else { self.state };
-            self.problems.push(format!(
+            self.problems.push(Trouble::of("removed voter", &voter.name, format!(
                 "{}: removed, but the catalog still needs its vote; leave it running if it is, and \
                  start or join other catalog nodes",
                 voter.name
-            ));
+            )));
         }
         let is_leaving = |node: &NodeHealth| node.state == NodeState::Draining;
         let stays = |node: &NodeHealth| node.roles.contains(&Role::Catalog) && !is_leaving(node);
@@ -238,7 +240,7 @@ impl Site {
         if !self.catalog().is_vouched_for(&members).await? {
             let problem = "too few storage nodes are up for the catalog to take any change, even a \
                            removal; start them, or run `site recover --lost` if they are off for good";
-            health.degrade([problem.to_owned()]);
+            health.degrade([Trouble::new("unvouched", problem)]);
         }
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
@@ -355,8 +357,8 @@ fn assess(
     let copies = wanted.iter().filter(|member| member.weight > 0).count().min(COPIES);
     let fewest = layout.map_or(0, |layout| fewest_good_owners(layout, reports, unreached));
 
-    let naming = |has: fn(&NodeHealth) -> bool, problem: &str| {
-        names(&described, has).map(|names| format!("{names}: {problem}"))
+    let naming = |has: fn(&NodeHealth) -> bool, problem: &'static str| {
+        names(&described, has).map(|names| Trouble::naming(names, problem))
     };
     let mut problems = Vec::new();
     problems.extend(naming(|node| !node.up, "down; start the node, or remove it if it is lost"));
@@ -376,7 +378,7 @@ fn assess(
     let (repair_chunks, repair_partitions) =
         (sum(|node| node.repair_chunks), sum(|node| node.repair_partitions));
     if layout.is_none() {
-        problems.push("no storage node has started yet".into());
+        problems.push(Trouble::new("no storage", "no storage node has started yet"));
     } else if fewest < copies || repair_chunks + repair_partitions > 0 {
         let repair = match awaited {
             [] => "runs by itself".into(),
@@ -385,17 +387,17 @@ fn assess(
                 Vec::from_iter(awaited.iter().map(Name::as_str)).join(", ")
             ),
         };
-        problems.push(format!("some chunks may have fewer than {copies} copies; repair {repair}"));
+        problems.push(Trouble::new("short of copies", format!("some chunks may have fewer than {copies} copies; repair {repair}")));
     }
     let healthy = problems.is_empty();
     problems.extend(reports.iter().filter(|(_, report)| report.has_gaps).map(|(name, _)| {
-        format!(
+        Trouble::of("log gaps", name, format!(
             "{name}: a part of its log gives read errors, and may hold the only copy of a chunk; \
              mend its disk, or have three runs of `gc` or a `node remove` find every chunk elsewhere"
-        )
+        ))
     }));
     let full = names(&described, |node| node.full);
-    problems.extend(full.map(|names| tree::WriteError::Full(names).to_string()));
+    problems.extend(full.map(|names| Trouble::of("full", names.clone(), tree::WriteError::Full(names).to_string())));
 
     let has_planner = nodes.iter().any(|node| node.has(Role::Storage) && is_up(&node.name));
     let has_returned =

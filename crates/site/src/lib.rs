@@ -9,6 +9,7 @@ mod balance;
 mod client;
 mod fill;
 mod health;
+mod trouble;
 mod layout;
 mod leaving;
 mod loss;
@@ -28,6 +29,7 @@ mod wire;
 
 pub use admin::AdminError;
 pub use client::{Bid, Claims, Site, StorageNode, Verdict, Writer};
+pub use trouble::Trouble;
 pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use loss::{Damage, Doubt, Loss};

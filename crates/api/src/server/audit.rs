@@ -5,6 +5,7 @@
 
 mod entry;
 mod retention;
+pub mod writer;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -17,7 +18,7 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use catalog::{Catalog, CatalogError, Record};
+use catalog::{CatalogError, Record};
 use jiff::Timestamp;
 use serde_json::Value;
 use utoipa_axum::router::OpenApiRouter;
@@ -64,7 +65,7 @@ pub async fn record_refusal(
     {
         let mut entry = begin(&api, &caller, address, uri.path()).await?;
         entry.conclude(false, &read(&mut response).await?);
-        retention::append(api.site.catalog(), &new_key(&entry), &entry).await?;
+        retention::append(&api, &new_key(&entry), &entry).await?;
         tracing::info!(entry = %serde_json::json!(entry), "audit");
         retention::trim_sometimes(api.site.catalog()).await?;
     }
@@ -98,7 +99,7 @@ async fn record_and_run(
     let mut entry = begin(&api, caller, address, head.uri.path()).await?;
     entry.details = entry::details(&parse(&body));
     let key = new_key(&entry);
-    retention::append(api.site.catalog(), &key, &entry).await?;
+    retention::append(&api, &key, &entry).await?;
 
     let mut response = next.run(Request::from_parts(head, body.into())).await;
     let is_ok = response.status().is_success();
@@ -106,7 +107,7 @@ async fn record_and_run(
     tokio::spawn(async move {
         entry.conclude(is_ok, &reply);
         tracing::info!(entry = %serde_json::json!(entry), "audit");
-        if let Err(error) = finish(api.site.catalog(), &key, &entry).await {
+        if let Err(error) = finish(&api, &key, &entry).await {
             tracing::warn!(%error, "could not complete an entry of the audit log");
         }
     });
@@ -178,9 +179,9 @@ fn time_key(time: Timestamp) -> String {
     format!("{:020}", time.as_nanosecond().max(0))
 }
 
-async fn finish(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
-    catalog.put(key, entry).await?;
-    retention::trim_sometimes(catalog).await
+async fn finish(api: &Api, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
+    api.audit.put(key, entry).await?;
+    retention::trim_sometimes(api.site.catalog()).await
 }
 
 /// Searches the audit log of the request's project, or with none of the whole site.
@@ -192,6 +193,8 @@ async fn search(
     Query(search): Query<AuditSearch>,
 ) -> Reply<AuditLog> {
     let (project, search) = (caller.projects(Role::Admin)?.map(|name| name.as_str()), &search);
+    // For the outcome of a request that has just been answered.
+    tokio::time::sleep(2 * writer::LINGER).await;
     let limit = search.limit.map_or(PAGE_ENTRIES_DEFAULT, Into::into);
     let find = |tx: catalog::Txn| async move {
         let (mut found, mut has_more) = (VecDeque::new(), false);

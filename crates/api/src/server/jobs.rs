@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use flock::{JobView, Limits, Until};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
@@ -54,8 +55,10 @@ async fn list_jobs(
     Extension(caller): Extension<Caller>,
     Query(listing): Query<Listing>,
 ) -> Reply<JobPage> {
-    let all = api.flocks.jobs(caller.projects(Role::ReadOnly)?).await?.jobs;
-    let (jobs, next) = listing.page(all, |job| {
+    let time = |key: &str| Timestamp::from_nanosecond(key.split_once('.')?.0.parse::<i64>().ok()?.into()).ok();
+    let since = listing.after().and_then(time).unwrap_or(Timestamp::MIN);
+    let all = api.flocks.jobs_since(caller.projects(Role::ReadOnly)?, since).await?;
+    let (jobs, next) = listing.page_of_sorted(all, |job| {
         let key = format!("{:020}.{}", job.created.as_nanosecond(), job.job);
         Listed { key, name: &job.flock, state: job.state }
     })?;

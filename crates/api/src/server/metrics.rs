@@ -1,14 +1,13 @@
 //! Prometheus metrics of the site as a whole. Each node serves its own on a port of its own.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicU64;
 
 use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use flock::{JobState, JobView, Protection, Setbacks};
-use format::Name;
+use flock::{Exposure, JobState, JobView, Setbacks};
 use jiff::Timestamp;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
@@ -23,6 +22,8 @@ use super::auth::Caller;
 use crate::{LinkStatus, Problem, Role};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// In each series by job. The oldest that are not at zero come first.
+const JOBS_NAMED_MAX: usize = 50;
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(site_metrics))
@@ -39,8 +40,8 @@ async fn site_metrics(
     let holds = api.site.catalog().list::<HoldRecord>("");
     let (status, jobs, protected, holds) = tokio::join!(
         super::status::status(&api),
-        api.flocks.jobs(None),
-        api.flocks.protections(),
+        api.flocks.jobs_of_note(),
+        api.flocks.exposures(),
         holds
     );
     let (status, now) = (status?, Timestamp::now());
@@ -48,8 +49,8 @@ async fn site_metrics(
     gauges.health(&status.health);
     gauges.link(&status.link);
     gauges.setbacks(&status.setbacks, &status.link);
-    gauges.jobs(&jobs?.jobs);
-    gauges.protection(&protected?, now);
+    gauges.jobs(&jobs?);
+    gauges.protection(&protected?);
     gauges.collection(&status.collection, &holds?, now);
     let mut text = String::new();
     encode(&mut text, &gauges.0).expect("a string takes any text");
@@ -58,6 +59,11 @@ async fn site_metrics(
 
 /// Label values are names or ids, which hold nothing that needs escaping.
 type Labels = Vec<(&'static str, String)>;
+
+fn flock_labels(path: &str) -> Option<Labels> {
+    let (project, flock) = path.split_once('/')?;
+    Some(vec![("project", project.into()), ("flock", flock.into())])
+}
 
 struct Gauges(Registry);
 
@@ -114,10 +120,7 @@ impl Gauges {
 
     fn setbacks(&mut self, setbacks: &Setbacks, link: &LinkStatus) {
         let flocks = |paths: &BTreeSet<String>| {
-            let row = |(project, flock): (&str, &str)| {
-                (vec![("project", project.into()), ("flock", flock.into())], 1)
-            };
-            Vec::from_iter(paths.iter().filter_map(|path| path.split_once('/')).map(row))
+            Vec::from_iter(paths.iter().filter_map(|path| Some((flock_labels(path)?, 1))))
         };
         let help = "A read or a write of the flock has stalled";
         self.each("flock_stalled", help, flocks(&setbacks.stalled_flocks));
@@ -138,8 +141,19 @@ impl Gauges {
     }
 
     fn jobs(&mut self, jobs: &[JobView]) {
+        let all = Vec::from_iter(jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source));
+        let count = |is: fn(&JobView) -> bool| all.iter().filter(|job| is(job)).count() as u64;
+        self.one("jobs_open", "Jobs that have not ended, or still bring data", count(|_| true));
+        self.one("jobs_queued", "Jobs that wait their turn", count(|it| it.state == JobState::Queued));
+        self.one("jobs_stalled", "Jobs that are stalled", count(|it| it.stalled));
+        let help = "Jobs from whose source a flock still reads";
+        self.one("jobs_depending_on_source", help, count(|it| it.depends_on_source));
+        let bytes = all.iter().filter_map(|job| job.bytes_remaining).sum();
+        self.one("jobs_remaining_bytes", "Logical bytes that all jobs have yet to bring", bytes);
         let open = |value: fn(&JobView) -> u64| {
-            jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source).map(move |job| {
+            let mut named = all.clone();
+            named.sort_by_key(|job| value(job) == 0);
+            named.into_iter().take(JOBS_NAMED_MAX).map(move |job| {
                 let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
                 (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
             })
@@ -161,18 +175,14 @@ impl Gauges {
         self.one("jobs_failed_lately", "Jobs that failed in the last 30 minutes", count as u64);
     }
 
-    /// Each is given with its project and its flock.
-    fn protection(&mut self, protected: &[(Name, Name, Protection)], now: Timestamp) {
-        let schedules = |seconds: fn(&Protection, Timestamp) -> f64| {
-            protected.iter().map(move |(project, flock, protection)| {
-                let labels = vec![("project", project.to_string()), ("flock", flock.to_string())];
-                (labels, seconds(protection, now) as u64)
-            })
+    fn protection(&mut self, protected: &BTreeMap<String, Exposure>) {
+        let schedules = |seconds: fn(&Exposure) -> f64| {
+            protected.iter().filter_map(move |(path, it)| Some((flock_labels(path)?, seconds(it) as u64)))
         };
-        let ages = schedules(Protection::exposure_s);
+        let ages = schedules(|it| it.age_s);
         let help = "The age of the newest complete copy, or of the schedule if there is none";
         self.each("protection_age_seconds", help, ages);
-        let intervals = schedules(|it, _| it.every_s);
+        let intervals = schedules(|it| it.every_s);
         self.each("protection_interval_seconds", "The time between scheduled snapshots", intervals);
     }
 

@@ -86,6 +86,7 @@ struct Shared {
     link: link::Link,
     flocks: flock::Flocks,
     enrol: Enrol,
+    audit: audit::writer::Writer,
     strangers: Strangers,
     turns: Arc<Turns>,
     credentials: Recent<Credential>,
@@ -109,6 +110,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     rayon::spawn(|| ());
     tokio::spawn(stop.clone().run_until_cancelled_owned(history::record(site.catalog().clone())));
     let api = Api(Arc::new(Shared {
+        audit: audit::writer::Writer::start(site.catalog().clone()),
         name,
         ca_pem,
         site,

@@ -1,6 +1,9 @@
 //! The web page that shows the night at a glance, and the routes that only it needs.
 
 pub mod problems;
+mod rows;
+
+use std::collections::HashSet;
 
 use axum::Extension;
 use axum::extract::State;
@@ -14,8 +17,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::problems::StandingProblem;
+use self::rows::{Unlisted, Wanted};
 use super::auth::Caller;
-use super::extract::{Path, Reply, reply};
+use super::extract::{Path, Query, Reply, reply};
 use super::history::{self, LinkHistory};
 use super::{Api, status};
 use crate::{Problem, Role, Status};
@@ -58,28 +62,34 @@ struct Night {
     status: Status,
     /// What `status` says is wrong, and since when.
     problems: Vec<StandingProblem>,
-    /// This site's jobs, and then those that are queued for it at other sites.
+    /// This site's jobs, and then those that are queued for it at other sites. At most 150.
     jobs: Vec<flock::JobView>,
+    unlisted: Unlisted,
     /// The paired sites that did not say what they have queued.
     silent_sites: Vec<String>,
 }
 
 /// Gives the site's state, its problems with their ages, and its jobs with those queued for it.
-#[utoipa::path(get, path = "/v1/night", tag = "site", responses((status = OK, body = Night)))]
-async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Night> {
+#[utoipa::path(get, path = "/v1/night", tag = "site", params(Wanted), responses((status = OK, body = Night)))]
+async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>, Query(wanted): Query<Wanted>) -> Reply<Night> {
     caller.whole_site(Role::ReadOnly)?;
     let (status, queues) = tokio::join!(status::status(&api), api.flocks.queued_elsewhere());
     // After the queues, so that a job that is offered meanwhile is in one list at least.
-    let (status, mut jobs) = (status?, api.flocks.jobs_to_watch().await?);
+    let (status, mut jobs) = (status?, api.flocks.jobs(None).await?.jobs);
+    api.flocks.guess_sizes(&mut jobs).await?;
     let mut silent_sites = Vec::new();
     for (site, queued) in queues? {
         silent_sites.extend(queued.is_none().then(|| site.to_string()));
         let mut queued = queued.unwrap_or_default();
-        queued.retain(|job| jobs.iter().all(|known| known.job != job.job));
+        if !queued.is_empty() {
+ let known: HashSet<_> = jobs.iter().map(|job| &job.job).collect();
+ queued.retain(|job| !known.contains(&job.job));
+}
         jobs.extend(queued);
     }
     let problems = problems::date(&api, &status).await?;
-    Ok(Night { status, problems, jobs, silent_sites }.into())
+    let (jobs, unlisted) = rows::choose(jobs, &wanted, jiff::Timestamp::now());
+    Ok(Night { status, problems, jobs, unlisted, silent_sites }.into())
 }
 
 /// Gives the last day's bytes on the link, by class, in steps of ten seconds.

@@ -36,19 +36,33 @@ impl Listing {
         mut all: Vec<T>,
         listed: impl Fn(&T) -> Listed<State>,
     ) -> Result<(Vec<T>, Option<String>), crate::Problem> {
+        all.sort_by_cached_key(|one| listed(one).key);
+        self.page_of_sorted(all.into_iter(), listed)
+    }
+
+    pub fn after(&self) -> Option<&str> {
+        self.after.as_deref()
+    }
+
+    /// As [`Self::page`]. It takes no more of `all` than it must.
+    pub fn page_of_sorted<T, State: PartialEq + serde::de::DeserializeOwned>(
+        &self,
+        all: impl Iterator<Item = T>,
+        listed: impl Fn(&T) -> Listed<State>,
+    ) -> Result<(Vec<T>, Option<String>), crate::Problem> {
         let words = self.state.iter().flat_map(|states| states.split(','));
         let states: Result<Vec<State>, _> =
             words.map(|word| serde_json::from_value(word.into())).collect();
         let states =
             states.map_err(|error| crate::Code::Invalid.because(format!("state: {error}")))?;
-        all.retain(|one| {
+        let all = all.filter(|one| {
             let Listed { key, name, state } = listed(one);
             self.name.as_ref().is_none_or(|part| name.contains(part))
                 && (states.is_empty() || states.contains(&state))
                 && self.after.as_ref().is_none_or(|after| key > *after)
         });
-        all.sort_by_cached_key(|one| listed(one).key);
         let limit = self.limit.map_or(usize::MAX, NonZeroUsize::get);
+        let mut all = Vec::from_iter(all.take(limit.saturating_add(1)));
         let next = (all.len() > limit).then(|| listed(&all[limit - 1]).key);
         all.truncate(limit);
         Ok((all, next))

@@ -8,6 +8,7 @@ use axum::response::IntoResponse;
 use catalog::{Fitness, Members};
 use futures::{StreamExt, TryStreamExt, stream};
 use link::{Class, PairedSite};
+use site::Trouble;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -49,13 +50,15 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     // It would call sound storage nodes down.
     require_storage(api)?;
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, setbacks, pairs, usage, lost_routes, collection) = tokio::join!(
+    let (health, setbacks, pairs, usage, lost_routes, collection, vms, imports) = tokio::join!(
         disk::journal::health(&api.site),
         Box::pin(api.flocks.setbacks()),
         pairs,
         api.link.usage(),
         api.link.lost_routes(),
-        collect::status(&api.site)
+        collect::status(&api.site),
+        host::vm_counts(api.site.catalog()),
+        api.flocks.open_imports()
     );
     let pair =
         |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
@@ -70,29 +73,28 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
         classes: Class::ALL.into_iter().enumerate().map(class).collect(),
     };
     let mut health = health?;
-    let vms = host::vm_counts(api.site.catalog()).await?;
+    let vms = vms?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
     let (setbacks, problems) = setbacks?;
     api.flocks.add_problems(&mut health, &lost_routes, &setbacks).await?;
     health.degrade(problems);
     health.degrade(unfit_nodes(&api.site.catalog().members().borrow()));
-    let imports = api.flocks.open_imports().await?;
     Ok(Status {
         site: api.name.to_string(),
         health,
         setbacks,
         link,
-        imports,
+        imports: imports?,
         collection: collection?,
     })
 }
 
 /// What the nodes that are running say is wrong with them.
-fn unfit_nodes(members: &Members) -> Vec<String> {
-    let naming = |has: fn(&Fitness) -> bool, problem: &str| {
+fn unfit_nodes(members: &Members) -> Vec<Trouble> {
+    let naming = |has: fn(&Fitness) -> bool, problem: &'static str| {
         let nodes = members.nodes().filter(|it| has(&it.fitness) && members.is_running(&it.name));
         let names = Vec::from_iter(nodes.map(|node| node.name.as_str())).join(", ");
-        (!names.is_empty()).then(|| format!("{names}: {problem}"))
+        (!names.is_empty()).then(|| Trouble::naming(names, problem))
     };
     let problems = [
         naming(

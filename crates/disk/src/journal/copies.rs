@@ -6,7 +6,7 @@ use catalog::{CatalogError, NodeState, Record, Role};
 use format::Name;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use site::{AdminError, Health, Site, State};
+use site::{Trouble, AdminError, Health, Site, State};
 
 use super::chain::Segment;
 use super::nodes::{COPIES, COPIES_MIN, Nodes};
@@ -44,7 +44,7 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
         let record = site.catalog().get::<DiskRecord>(&disk).await?;
         if record.is_some_and(|record| segments.iter().all(|id| record.journal.lists(*id))) {
             (health.healthy, health.state) = (false, State::AtRisk);
-            health.problems.insert(0, problem);
+            health.problems.insert(0, Trouble::of("unreadable journal", disk, problem));
         }
     }
     let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
@@ -79,10 +79,10 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
             names.join(", ")
         ),
     };
-    health.problems.push(format!(
+    health.problems.push(Trouble::new("short journals", format!(
         "recent writes to {} have fewer than {full_count} copies; repair {repair}",
         name_disks(&short)
-    ));
+    )));
     health.state = match health.state {
         State::Ok | State::Degraded if fewest >= full_count.min(COPIES_MIN) => State::Degraded,
         _ => State::AtRisk,
@@ -130,9 +130,9 @@ async fn find(
     is_short: impl Fn(&Copies) -> bool + Sync,
 ) -> Result<Vec<Copies>, CatalogError> {
     let mut looks = Vec::new();
-    for (disk, record) in nodes.catalog().list::<DiskRecord>("").await? {
+    for (disk, record) in nodes.catalog().table::<DiskRecord>().await?.iter() {
         if !record.journal.segments.is_empty() {
-            looks.push(look(nodes, disk, record, &is_short));
+            looks.push(look(nodes, disk.clone(), DiskRecord::clone(record), &is_short));
         }
     }
     let found: Vec<_> = stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await;

@@ -2,16 +2,16 @@
 
 pub mod setbacks;
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use catalog::Txn;
 use format::Name;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use link::PairedSite;
-use site::{Damage, Health, Loss, State};
+use site::{Damage, Health, Loss, State, Trouble};
 
 use self::setbacks::Setbacks;
-use crate::records::{Incoming, Job, Key, Progress, Reached, Run, Task};
+use crate::records::{Incoming, Job, Key, Reached, Task};
 use crate::transfer::dependents;
 use crate::{Flocks, Result};
 
@@ -32,7 +32,7 @@ impl Flocks {
         let unreadable = damage.iter().filter(|(_, damage)| damage.is_unreadable());
         health.damaged.extend(unreadable.flat_map(|(flock, damage)| names(flock, damage, true)));
         let mut lost: Vec<_> =
-            damage.iter().filter_map(|(flock, damage)| describe(flock, damage)).collect();
+            damage.iter().filter_map(|(flock, damage)| Some(Trouble::of("damaged", flock, describe(flock, damage)?))).collect();
         for (names, problem) in crate::mend::stuck::list(self).await? {
             health.damaged.extend(names);
             lost.push(problem);
@@ -40,24 +40,23 @@ impl Flocks {
         let is_away =
             |node: &site::NodeHealth| !node.up && node.roles.contains(&catalog::Role::Storage);
         if !lost.is_empty() && health.nodes.iter().any(is_away) {
-            lost.push("a storage node that is down may have those chunks; start it before you `rm` anything".into());
+            lost.push(Trouble::new("chunks on a down node", "a storage node that is down may have those chunks; start it before you `rm` anything"));
         }
-        lost.extend(damage.iter().filter_map(|(flock, it)| describe_out_of_reach(flock, it)));
+        lost.extend(damage.iter().filter_map(|(flock, it)| Some(Trouble::of("out of reach", flock, describe_out_of_reach(flock, it)?))));
         if damage.iter().any(|(_, it)| !it.out_of_reach.is_empty())
             && self.catalog().get::<site::Reprieve>(site::Reprieve::KEY).await?.is_some()
         {
             lost.push(
-                "what was collected after the catalog's backup is out of reach too; `rm` that, or \
-                 `restore` a whole snapshot over it"
-                    .into(),
+                Trouble::new("collected", "what was collected after the catalog's backup is out of reach too; `rm` that, or \
+                 `restore` a whole snapshot over it"),
             );
         }
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
-            lost.push("chunks may have been lost; wait while the snapshots are checked".into());
+            lost.push(Trouble::new("unsurveyed", "chunks may have been lost; wait while the snapshots are checked"));
         }
         for flock in crate::recover::mixed(self.catalog()).await? {
             health.damaged.push(flock.key.path());
-            lost.push(flock.why_mixed());
+            lost.push(Trouble::of("mixed", flock.key.path(), flock.why_mixed()));
         }
         let mut named = BTreeSet::new();
         health.damaged.retain(|name| named.insert(name.clone()));
@@ -74,20 +73,14 @@ impl Flocks {
         Ok(())
     }
 
-    async fn jobs_held_up(&self, cut_off: &BTreeSet<String>) -> Result<Vec<String>> {
-        let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
-        let mut progress: HashMap<_, _> = progress.into_iter().collect();
-        let jobs = try_join_all(runs.iter().map(|(id, _)| self.catalog().get::<Job>(id))).await?;
-        let jobs = Vec::from_iter(
-            jobs.into_iter()
-                .flatten()
-                .map(|job| (progress.remove(&job.id).and_then(|progress| progress.stalled), job)),
-        );
+    async fn jobs_held_up(&self, cut_off: &BTreeSet<String>) -> Result<Vec<Trouble>> {
+        let all = self.board.jobs().await?;
+        let jobs = Vec::from_iter(all.running().map(|job| (all.progress(job).stalled, job)));
         // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
         let waiting = jobs.iter().filter(|(stalled, _)| stalled.is_none());
         let mut silent = BTreeSet::from_iter(waiting.filter_map(|(_, job)| partner(job)));
         let is_silent = async |site: &Name| {
-            cut_off.contains(site.as_str()) || self.queued_at(site).await.is_none()
+            cut_off.contains(site.as_str()) || !self.is_answered_by(site).await
         };
         let mut answers =
             join_all(Vec::from_iter(silent.iter().copied().map(is_silent))).await.into_iter();
@@ -96,7 +89,7 @@ impl Flocks {
         let (mut problems, mut causes) = (Vec::new(), Vec::new());
         for (stalled, job) in &jobs {
             if let Some(stranded) = self.describe_stranded(job).await? {
-                problems.push(stranded);
+                problems.push(Trouble::of("stranded", &job.id, stranded));
                 continue;
             }
             let silence = partner(job).filter(|site| silent.contains(site));
@@ -107,15 +100,15 @@ impl Flocks {
                     Task::Receive(_) => "; if its source is lost for good, `salvage` the flock",
                     _ => "",
                 };
-                problems.push(format!(
+                problems.push(Trouble::of("VMs wait", id, format!(
                     "VMs of {flock} wait for data of job {id}, which is stalled: {cause}{cure}"
-                ));
+                )));
             } else if job.outcome.is_none() {
                 causes.push((&job.id, cause));
             }
         }
         problems.extend(causes.first().map(|(id, cause)| {
-            format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len())
+            Trouble::new("stalled jobs", format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len()))
         }));
         Ok(problems)
     }
@@ -143,13 +136,13 @@ impl Flocks {
     }
 
     /// The layers below know a disk only by an id, which no command takes.
-    async fn name_disks(&self, problems: &mut [String]) -> Result<()> {
+    async fn name_disks(&self, problems: &mut [Trouble]) -> Result<()> {
         if !problems.iter().any(|problem| problem.contains('/')) {
             return Ok(());
         }
         for (id, path) in self.disk_owners().await? {
             let (id, name) = (format!("{id}/"), format!("{path}/"));
-            problems.iter_mut().for_each(|problem| *problem = problem.replace(&id, &name));
+            problems.iter_mut().for_each(|problem| problem.text = problem.replace(&id, &name));
         }
         Ok(())
     }
@@ -182,10 +175,9 @@ pub(super) fn describe_silence(site: &Name) -> String {
     format!("site {site} does not answer; check the link")
 }
 
-fn describe_route((node, site): &(Name, Name)) -> String {
-    format!(
+fn describe_route((node, site): &(Name, Name)) -> Trouble { Trouble::of("lost route", format!("{node}/{site}"), format!(
         "{node}: cannot reach site {site}, though another link node can; check its routes and firewall"
-    )
+    ))
 }
 
 fn names(flock: &str, damage: &Damage, out_of_reach: bool) -> Vec<String> {

@@ -1,13 +1,14 @@
 //! `job ls`, `job show`, `job wait` and `job cancel`, and the queue's limits.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
+use jiff::Timestamp;
 use site::Hold;
 
 use super::health::{describe_silence, partner};
+use crate::board::Jobs;
 use crate::handover::{Arrival, Departure};
 use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
@@ -29,31 +30,36 @@ const GIVEN_UP: &str = "the job was given up before every site had been told, bu
 impl Flocks {
     /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
     pub async fn jobs(&self, project: Option<&Name>) -> Result<JobList> {
-        let catalog = self.catalog();
-        let ((jobs, progress), runs) =
-            tokio::try_join!(catalog.snapshot2::<Job, Progress>(), catalog.list::<Run>(""))?;
-        let runs: HashMap<_, _> = runs.into_iter().collect();
-        let mut progress: HashMap<_, _> = progress.into_iter().collect();
-        let is_routine = |job: &Job| {
-            matches!(
-                job.task,
-                Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::StopVms(..)
-            )
-        };
-        // Nobody waits for a schedule's job, so nothing else would tell of its failure.
-        let is_news = |job: &Job| match job.outcome {
-            Some(Outcome::Failed(_)) => is_scheduled(&job.id),
-            _ => job.outcome.is_none(),
-        };
-        let is_listed = |job: &Job| belongs(job, project) && (is_news(job) || !is_routine(job));
-        let listed = jobs.into_iter().filter(|(_, job)| is_listed(job));
-        let mut jobs: Vec<_> = listed
-            .map(|(id, job)| {
-                self.view(&job, progress.remove(&id).unwrap_or_default(), runs.get(&id))
-            })
-            .collect();
-        jobs.sort_by_key(|job| job.created);
-        Ok(JobList { jobs })
+        Ok(JobList { jobs: self.jobs_since(project, Timestamp::MIN).await?.collect() })
+    }
+
+    /// Those of [`Self::jobs`] that were not created before `since`, by that time and then by id.
+    pub async fn jobs_since(
+        &self,
+        project: Option<&Name>,
+        since: Timestamp,
+    ) -> Result<impl Iterator<Item = JobView>> {
+        let jobs = self.board.jobs().await?;
+        let listed = jobs.all.values().filter(|job| job.created >= since && belongs(job, project) && is_listed(job));
+        let mut listed = Vec::from_iter(listed.map(|job| (job.created, job.clone())));
+        listed.sort_by_key(|(created, _)| *created);
+        Ok(listed.into_iter().map(move |(_, job)| self.view_among(&jobs, &job)))
+    }
+
+    /// Those of [`Self::jobs`] that have work left or have failed.
+    pub async fn jobs_of_note(&self) -> Result<Vec<JobView>> {
+        let jobs = self.board.jobs().await?;
+        let failed = jobs.all.values().filter(|job| {
+            matches!(job.outcome, Some(Outcome::Failed(_))) && !jobs.runs.contains_key(&job.id)
+        });
+        let listed = jobs.running().chain(failed).filter(|job| is_listed(job));
+        let mut views = Vec::from_iter(listed.map(|job| self.view_among(&jobs, job)));
+        views.sort_by_key(|job| job.created);
+        Ok(views)
+    }
+
+    fn view_among(&self, jobs: &Jobs, job: &Job) -> JobView {
+        self.view(job, jobs.progress(job), jobs.runs.get(&job.id).map(|run| &**run))
     }
 
     pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
@@ -370,6 +376,18 @@ fn summarise(task: &Task) -> Summary {
 
 pub fn cannot_cancel(id: &str, reason: &str) -> Error {
     Error::Conflict(format!("job {id} cannot be cancelled: {reason}"))
+}
+
+fn is_listed(job: &Job) -> bool {
+    let is_routine = matches!(
+        job.task,
+        Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::StopVms(..)
+    );
+    // Nobody waits for a schedule's job, so nothing else would tell of its failure.
+    match job.outcome {
+        Some(Outcome::Failed(_)) if is_scheduled(&job.id) => true,
+        _ => job.outcome.is_none() || !is_routine,
+    }
 }
 
 fn belongs(job: &Job, project: Option<&Name>) -> bool {

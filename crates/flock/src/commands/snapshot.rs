@@ -4,8 +4,8 @@ use catalog::Txn;
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
-use crate::protect::scheduler;
-use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
+use crate::protect::{idle, scheduler};
+use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms};
@@ -112,6 +112,7 @@ impl Flocks {
             let mut job =
                 Job::new(&self.name, &flock, Task::Snapshot { name: name.clone(), rescue });
             if job.try_lock(&mut flock) {
+                open_hold(&tx, &job, &flock).await?;
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))
@@ -123,6 +124,14 @@ impl Flocks {
         };
         Ok(job.snapshot.expect("a job that has made its cut names its snapshot"))
     }
+}
+
+/// Spares the cut of a job that begins with its flock's lock a commit of its own.
+pub async fn open_hold(tx: &Txn, job: &Job, flock: &Flock) -> Result<()> {
+    if flock.mode().is_some() {
+        site::Hold::open(tx, &job.cut_hold(), "snapshot").await?;
+    }
+    Ok(())
 }
 
 pub async fn run(runner: &Runner, name: Option<&Name>, rescue: Option<Rescue>) -> Result<()> {
@@ -167,6 +176,14 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
             hold.require(&tx).await?;
         }
         let (label, arriving) = (flock.label_at(*began, name, purpose), flock.arriving().cloned());
+        if label.is_scheduled()
+            && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
+            && idle::note(&runner.flocks, &tx, (&flock, &mut schedule), Some(description), *began).await?
+        {
+            tx.put(&flock.key.path(), &schedule);
+            job.finish(&tx, Some(flock), Outcome::Done);
+            return Ok((label.name, true));
+        }
         flock.require_free(&label.name)?;
         let is_excused = label.is_scheduled()
             && runner.flocks.is_crowded_by_wrong_dates(&tx, &flock.key.project).await?;

@@ -18,7 +18,10 @@ impl Flocks {
     ) -> Result<T> {
         match self.link.call(site, question, timeout).await {
             Ok(answer) => answer,
-            Err(error) => Err(unanswered(self, site, error).await),
+            Err(error) => {
+self.outages.note(site);
+Err(unanswered(self, site, error).await)
+}
         }
     }
 

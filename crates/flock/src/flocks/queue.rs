@@ -2,7 +2,6 @@
 //!
 //! A source offers a job only once it leaves the queue, so a destination has to ask for the rest.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use format::Name;
@@ -28,8 +27,9 @@ impl Method for ListQueued {
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, ListQueued| async move {
         let to = flocks.caller(&call).await?;
-        let mut jobs = flocks.jobs_to_watch().await?;
+        let mut jobs = flocks.jobs_of_note().await?;
         jobs.retain(|job| job.to.as_deref() == Some(to.as_str()) && is_unoffered(job));
+        flocks.guess_sizes(&mut jobs).await?;
         Ok(serde_json::to_string(&jobs).expect("a job has only text keys"))
     });
 }
@@ -44,23 +44,26 @@ impl Flocks {
         &self.me
     }
 
-    /// Every job. One that has yet to cut its disks is given the size of its flock's newest snapshot.
-    pub async fn jobs_to_watch(&self) -> Result<Vec<JobView>> {
-        let mut jobs = self.jobs(None).await?.jobs;
-        let is_unsized = |job: &JobView| !job.offered && job.logical_bytes == 0;
-        if jobs.iter().any(is_unsized) {
-            let flocks: HashMap<_, _> = HashMap::from_iter(self.catalog().list::<Flock>("").await?);
-            for job in jobs.iter_mut().filter(|job| is_unsized(job)) {
-                let flock = flocks.get(&format!("{}/{}", job.project, job.flock));
-                let newest = flock.and_then(|flock| flock.snapshots.last());
-                job.logical_bytes = newest.map_or(0, |entry| entry.logical_bytes);
-                job.bytes_remaining = Some(job.logical_bytes);
+    /// Gives each transfer that has yet to cut its disks the size of its flock's newest snapshot.
+    pub async fn guess_sizes(&self, jobs: &mut [JobView]) -> Result<()> {
+        let (guesses, mut new) = (&self.board.guessed_bytes, Vec::new());
+        for job in jobs.iter_mut().filter(|it| it.to.is_some() && !it.offered && it.logical_bytes == 0) {
+            match guesses.lock().get(&job.job) {
+                Some(&bytes) => (job.logical_bytes, job.bytes_remaining) = (bytes, Some(bytes)),
+                None => new.push(job),
             }
         }
-        Ok(jobs)
+        let paths = &Vec::from_iter(new.iter().map(|job| format!("{}/{}", job.project, job.flock)));
+        let flocks = self.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) }).await?;
+        for (job, flock) in new.into_iter().zip(flocks) {
+            let bytes = flock.and_then(|it| Some(it.snapshots.last()?.logical_bytes)).unwrap_or(0);
+            (job.logical_bytes, job.bytes_remaining) = (bytes, Some(bytes));
+            guesses.lock().insert(job.job.clone(), bytes);
+        }
+        Ok(())
     }
 
-    pub(crate) async fn queued_at(&self, site: &Name) -> Option<Vec<JobView>> {
+    async fn queued_at(&self, site: &Name) -> Option<Vec<JobView>> {
         serde_json::from_str(&self.link.call(site, &ListQueued, TIMEOUT).await.ok()?.ok()?).ok()
     }
 

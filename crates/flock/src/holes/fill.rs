@@ -62,7 +62,7 @@ pub async fn run(flocks: &Flocks) {
 
 async fn answering_sites(flocks: &Flocks) -> Vec<Name> {
     let paired = flocks.catalog().list::<PairedSite>("").await.unwrap_or_default();
-    let ask = async |site: Name| flocks.queued_at(&site).await.map(|_| site);
+    let ask = async |site: Name| flocks.is_answered_by(&site).await.then_some(site);
     let asks = Vec::from_iter(paired.into_iter().map(|(_, site)| ask(site.name)));
     join_all(asks).await.into_iter().flatten().collect()
 }

@@ -141,7 +141,7 @@ impl Flocks {
     }
 
     /// What `status` says of each flock that has holes.
-    pub(crate) async fn describe_holes(&self) -> Result<Vec<String>> {
+    pub(crate) async fn describe_holes(&self) -> Result<Vec<site::Trouble>> {
         let mut problems = Vec::new();
         for (path, _) in self.catalog().list::<MayHaveHoles>("").await? {
             let Some(flock) = self.catalog().get::<Flock>(&path).await? else { continue };
@@ -154,11 +154,11 @@ impl Flocks {
             let mut names = Vec::from_iter(shortfalls.iter().take(STATES_NAMED_MAX).map(name));
             let more = shortfalls.len() - names.len();
             names.extend((more > 0).then(|| format!("and {more} more of its snapshots")));
-            problems.push(format!(
+            problems.push(site::Trouble::of("holes", &path, format!(
                 "{}: salvaged, so up to {most} bytes that never arrived read as errors; they are \
                  filled once a paired site has them, or else write over them, or `rm` what lacks them",
                 names.join(", ")
-            ));
+            )));
         }
         Ok(problems)
     }

@@ -87,7 +87,7 @@ async fn certainly_absent(flocks: &Flocks, ids: &[Fingerprint]) -> Result<Vec<Fi
 }
 
 /// For each transfer that has any, the names of its damaged states and what to tell the operator.
-pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, String)>> {
+pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, site::Trouble)>> {
     let mut listed = Vec::new();
     for (id, stuck) in flocks.catalog().list::<Stuck>("").await? {
         // Some may have been deleted, or have arrived, since the last look.
@@ -107,7 +107,7 @@ pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, String)>> {
              `salvage` what has arrived, or `stop` and `rm` what is damaged",
             names.join(", ")
         );
-        listed.push((names, problem));
+        listed.push((names, site::Trouble::of("stuck arrival", id, problem)));
     }
     Ok(listed)
 }

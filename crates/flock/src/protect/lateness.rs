@@ -1,6 +1,6 @@
 //! Which protected flocks' copies are late.
 //!
-//! The link node that runs a schedule keeps its deadline in memory, so asking reads no record.
+//! The link node that runs a schedule keeps its [`Exposure`] in memory, so asking reads no record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 
-use super::Protection;
-use crate::Flocks;
+use super::{Protection, idle, view};
+use crate::records::Flock;
+use crate::{Flocks, Result};
 
 /// However short the interval, a copy has this long to arrive. packaging/alerts.yml has the same rule.
 const GRACE_S_MIN: f64 = 10.;
@@ -27,20 +28,33 @@ impl Protection {
         self.age_s.unwrap_or(now.duration_since(since).abs().as_secs_f64())
     }
 
-    /// When it will be late, unless another copy arrives. It must have been read `now`.
-    fn deadline(&self, now: Timestamp) -> Timestamp {
-        let left_s = self.every_s + self.every_s.max(GRACE_S_MIN) - self.exposure_s(now);
-        now + Duration::from_secs_f64(left_s.max(0.))
+    /// It must have been read `now`.
+    fn exposure(&self, now: Timestamp) -> Exposure {
+        Exposure { age_s: self.exposure_s(now), every_s: self.every_s }
     }
 }
 
-/// One schedule's. It counts for as long as its task holds it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Exposure {
+    /// See [`Protection::exposure_s`].
+    pub age_s: f64,
+    pub every_s: f64,
+}
+
+impl Exposure {
+    fn is_late(&self) -> bool {
+        self.age_s >= self.every_s + self.every_s.max(GRACE_S_MIN)
+    }
+}
+
+/// One schedule's, with the time that it was read. It counts for as long as its task holds it.
 #[derive(Default)]
-pub struct Deadline(Mutex<Option<Timestamp>>);
+pub struct Deadline(Mutex<Option<(Exposure, Timestamp)>>);
 
 impl Deadline {
     pub fn set(&self, protection: Option<&Protection>) {
-        *self.0.lock() = protection.map(|it| it.deadline(Timestamp::now()));
+        let now = Timestamp::now();
+        *self.0.lock() = protection.map(|it| (it.exposure(now), now));
     }
 }
 
@@ -55,41 +69,67 @@ impl Deadlines {
         deadline
     }
 
-    fn missed(&self, now: Timestamp) -> Vec<String> {
-        let mut all = self.0.lock();
+    fn exposures(&self) -> BTreeMap<String, Exposure> {
+        let (mut all, now) = (self.0.lock(), Timestamp::now());
         all.retain(|_, deadline| deadline.strong_count() > 0);
-        let due = |deadline: &Weak<Deadline>| *deadline.upgrade()?.0.lock();
-        let missed = all.iter().filter(|(_, deadline)| due(deadline).is_some_and(|due| due <= now));
-        missed.map(|(path, _)| path.clone()).collect()
+        let present = |(path, deadline): (&String, &Weak<Deadline>)| {
+            let (then, read) = (*deadline.upgrade()?.0.lock())?;
+            let age_s = then.age_s + now.duration_since(read).as_secs_f64().max(0.);
+            Some((path.clone(), Exposure { age_s, ..then }))
+        };
+        all.iter().filter_map(present).collect()
     }
 }
 
 #[derive(Serialize, Deserialize)]
-struct ListLate;
+struct ListExposures;
 
-rpc::method!(ListLate, "flock.late.v1" -> Vec<String>);
+rpc::method!(ListExposures, "flock.exposures.v1" -> BTreeMap<String, Exposure>);
 
 pub fn serve(flocks: &Flocks, router: &Router) {
-    router.handle_with(flocks, |flocks, _, ListLate| async move {
-        flocks.deadlines.missed(Timestamp::now())
+    router.handle_with(flocks, |flocks, _, ListExposures| async move {
+        flocks.deadlines.exposures()
     });
 }
 
 /// The flocks whose copies are late, and the link nodes that are up and did not say.
-pub async fn survey(flocks: &Flocks) -> (BTreeSet<String>, BTreeSet<format::Name>) {
+pub async fn late(flocks: &Flocks) -> (BTreeSet<String>, BTreeSet<format::Name>) {
+    let (all, silent) = survey(flocks).await;
+    (all.into_iter().filter(|(_, it)| it.is_late()).map(|(path, _)| path).collect(), silent)
+}
+
+impl Flocks {
+    /// Of every protected flock that lives or has its standby here, by `PROJECT/FLOCK`.
+    pub async fn exposures(&self) -> Result<BTreeMap<String, Exposure>> {
+        let schedules = self.board.schedules.now().await?;
+        let is_cheap = schedules.len() <= idle::FEW_SCHEDULES;
+        let mut all = if is_cheap { BTreeMap::new() } else { survey(self).await.0 };
+        let has_rule = |path: &String| schedules.get(path).is_some_and(|it| it.plan.rule.is_some());
+        all.retain(|path, _| has_rule(path));
+        let rest = &Vec::from_iter(schedules.keys().filter(|it| has_rule(it) && !all.contains_key(*it)).cloned());
+        let flocks = self.transact(|tx| async move { Ok(tx.get_many::<Flock>(rest).await?) }).await?;
+        for (path, flock) in rest.iter().zip(flocks) {
+            let protection = flock.and_then(|flock| view(&schedules[path], &flock, &self.name));
+            all.extend(protection.map(|it| (path.clone(), it.exposure(Timestamp::now()))));
+        }
+        Ok(all)
+    }
+}
+
+async fn survey(flocks: &Flocks) -> (BTreeMap<String, Exposure>, BTreeSet<format::Name>) {
     let members = flocks.members();
     let ask = async |node: &Node| {
-        let late = flocks.site.endpoint().call(&node.peer(), &ListLate, TIMEOUT).await;
-        late.map_err(|_| node.name.clone())
+        let theirs = flocks.site.endpoint().call(&node.peer(), &ListExposures, TIMEOUT).await;
+        theirs.map_err(|_| node.name.clone())
     };
     let others = members.up_with_role(Role::Link).filter(|node| node.name != flocks.me);
-    let mut late = BTreeSet::from_iter(flocks.deadlines.missed(Timestamp::now()));
+    let mut all = flocks.deadlines.exposures();
     let mut silent = BTreeSet::new();
     for answer in join_all(Vec::from_iter(others.map(ask))).await {
         match answer {
-            Ok(theirs) => late.extend(theirs),
+            Ok(theirs) => all.extend(theirs),
             Err(node) => _ = silent.insert(node),
         }
     }
-    (late, silent)
+    (all, silent)
 }

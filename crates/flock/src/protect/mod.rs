@@ -1,6 +1,7 @@
 //! `protect`: keeping a recent copy of a flock at another site. The [`scheduler`] does the work.
 
 pub mod deletion;
+pub mod idle;
 pub mod lateness;
 pub mod notice;
 pub mod scheduler;
@@ -63,7 +64,7 @@ pub struct Protection {
     pub since: Timestamp,
     /// The newest snapshot that is complete at that site, once there is one.
     pub snapshot: Option<String>,
-    /// Its age, which is how much work would be lost with the flock's home.
+    /// The time since the flock was last the same as it, which is how much work would be lost with the flock's home.
     pub age_s: Option<f64>,
     /// When it arrived at this site, if that was before its own date. It is at least so old.
     #[serde(skip)]
@@ -108,23 +109,6 @@ impl Flocks {
             })
         })
         .await
-    }
-
-    /// Every flock that lives or has its standby here, with its project and name.
-    pub async fn protections(&self) -> Result<Vec<(Name, Name, Protection)>> {
-        let (schedules, flocks) = self
-            .transact(|tx| async move {
-                let schedules = tx.list::<Schedule>("").await?;
-                let paths: Vec<_> = schedules.iter().map(|(path, _)| path).collect();
-                let flocks = tx.get_many::<Flock>(&paths).await?;
-                Ok((schedules, flocks))
-            })
-            .await?;
-        let view = |((_, schedule), flock): ((_, Schedule), Option<Flock>)| {
-            let protection = view(&schedule, flock.as_ref()?, &self.name)?;
-            flock.map(|flock| (flock.key.project, flock.key.name, protection))
-        };
-        Ok(schedules.into_iter().zip(flocks).filter_map(view).collect())
     }
 
     pub(crate) async fn protection(&self, tx: &Txn, flock: &Flock) -> Result<Option<Protection>> {
@@ -221,7 +205,13 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let rule = schedule.rule_at(flock, me)?;
     let copy = rule.newest_copy(flock, me).map(|entry| &entry.label);
     let copy = copy.filter(|label| schedule.plan.counts(label));
-    let age_s = copy.map(|label| Timestamp::now().duration_since(label.created).as_secs_f64());
+    let now = Timestamp::now();
+    let age_s = copy.map(|label| {
+        let unchanged = schedule.unchanged.as_ref().filter(|(id, _)| *id == label.id);
+        let age_s = |time| now.duration_since(time).as_secs_f64();
+        let since_s = unchanged.map(|(_, time)| age_s(*time)).filter(|age_s| *age_s >= -CLOCK_SKEW_S_MAX);
+        since_s.into_iter().fold(age_s(label.created), f64::min)
+    });
     let is_misdated = age_s.is_some_and(|age_s| age_s < -CLOCK_SKEW_S_MAX);
     let early = schedule.early.as_ref().filter(|(id, _)| copy.is_some_and(|label| label.id == *id));
     Some(Protection {

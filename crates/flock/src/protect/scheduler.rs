@@ -1,25 +1,29 @@
 //! Runs the schedules, each on one link node.
 //!
-//! A turn is one transaction, which starts whatever the records show to be due. Nothing is kept in
-//! memory, so any node can take a schedule over, and two that both do start nothing twice.
+//! A turn is one transaction, which starts whatever the records show to be due. Nothing that matters
+//! is kept in memory, so any node can take a schedule over, and two that both do start nothing twice.
 //!
 //! Snapshots do not wait for copies: they go on while the link is down, and the next copy sends the
 //! newest. See journal/schedules.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Priority, Txn};
 use format::Name;
 use futures::future::select_all;
 use jiff::Timestamp;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::lateness::Deadline;
-use super::{Protection, notice, stock, view};
+use super::{Protection, idle, notice, stock, view};
+use crate::commands::snapshot;
 use crate::flocks::heir;
+use crate::flocks::throttle::Place;
 use crate::handover::Term;
 use crate::records::{
     Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
@@ -35,28 +39,49 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 /// How long jobs have to take the flock's lock between two cuts that would follow each other at once.
 const YIELD_TIME: Duration = Duration::from_secs(1);
 const REPRIEVE_PERIOD: Duration = Duration::from_secs(5);
+const HEAD_START: Duration = Duration::from_secs(10);
+/// How long a cut waits for a copy that is queued, at a site with many schedules.
+const DEFERRAL_MAX: Duration = Duration::from_secs(60);
+/// A pass looks at every schedule, so passes are this far apart for each 100.
+const PASS_PAUSE: Duration = Duration::from_millis(20);
+
+/// Follows [`Schedule::unchanged`].
+pub type Unchanged = watch::Receiver<Option<Timestamp>>;
+
+struct Followed {
+    task: AbortOnDropHandle<()>,
+    plan: Plan,
+    unchanged: watch::Sender<Option<Timestamp>>,
+}
 
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
     let (mut schedules, mut members) =
         tokio::join!(catalog.mirror::<Schedule>(""), catalog.members_loaded());
-    let mut tasks: BTreeMap<String, (Plan, AbortOnDropHandle<()>)> = BTreeMap::new();
+    let mut tasks: BTreeMap<String, Followed> = BTreeMap::new();
     loop {
         let (now, up) =
             (schedules.borrow_and_update().clone(), members.borrow_and_update().clone());
         let has_work = |it: &Schedule| it.plan.rule.is_some() || !it.untold.is_empty();
         let mine: BTreeMap<_, _> = (now.iter().filter(|(_, schedule)| has_work(schedule)))
             .filter(|(path, _)| heir(&up, path).is_some_and(|node| node.name == flocks.me))
-            .map(|(path, schedule)| (path, &schedule.plan))
             .collect();
-        tasks.retain(|path, (plan, task)| mine.get(path) == Some(&&*plan) && !task.is_finished());
-        for (path, plan) in mine {
-            tasks.entry(path.clone()).or_insert_with(|| {
-                let task = tokio::spawn(follow(flocks.clone(), path.clone()));
-                (plan.clone(), AbortOnDropHandle::new(task))
+        let count = now.values().filter(|it| has_work(it)).count();
+        flocks.has_many_schedules.store(count > idle::FEW_SCHEDULES, Relaxed);
+        tasks.retain(|path, it| mine.get(path).is_some_and(|now| now.plan == it.plan) && !it.task.is_finished());
+        for (path, Schedule { plan, unchanged, .. }) in mine {
+            let time = unchanged.as_ref().map(|(_, time)| *time);
+            let followed = tasks.entry(path.clone()).or_insert_with(|| {
+                let (unchanged, changes) = watch::channel(time);
+                let task = tokio::spawn(follow(flocks.clone(), path.clone(), plan.clone(), changes));
+                Followed { task: AbortOnDropHandle::new(task), plan: plan.clone(), unchanged }
             });
+            followed.unchanged.send_if_modified(|was| std::mem::replace(was, time) != time);
         }
         drop((now, up));
+        if count >= 100 {
+            sleep(PASS_PAUSE * (count / 100) as u32).await;
+        }
         tokio::select! {
             Ok(()) = schedules.changed() => {}
             Ok(()) = members.changed() => {}
@@ -65,18 +90,19 @@ pub async fn run(flocks: Flocks) {
     }
 }
 
-async fn follow(flocks: Flocks, path: String) {
+async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged) {
+    let checks = stock::watch(&flocks, &path, &plan, unchanged.clone());
     tokio::select! {
         biased;
-        () = take_turns(&flocks, &path) => {}
-        () = stock::watch(&flocks, &path) => {}
+        () = Priority::Background.run(take_turns(&flocks, &path, unchanged)) => {}
+        () = Priority::Background.run(checks) => {}
     }
 }
 
-async fn take_turns(flocks: &Flocks, path: &str) {
-    let deadline = flocks.deadlines.add(path);
+async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
+    let (deadline, mut place) = (flocks.deadlines.add(path), None);
     loop {
-        match take_turn(flocks, path, &deadline).await {
+        match take_turn(flocks, path, &deadline, &mut unchanged, &mut place).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -101,11 +127,23 @@ pub(super) struct Rest {
 }
 
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
-async fn take_turn(flocks: &Flocks, path: &str, deadline: &Deadline) -> Result<bool> {
+/// The turn's `place` is kept until its cut is made, and the copy of that has been started.
+async fn take_turn(
+    flocks: &Flocks,
+    path: &str,
+    deadline: &Deadline,
+    unchanged: &mut Unchanged,
+    place: &mut Option<Place>,
+) -> Result<bool> {
+    let entered = match place.take() {
+        Some(kept) => kept,
+        None => flocks.throttles.schedules.enter().await,
+    };
     let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
     let Some(Rest { flock, protection, copy, next_cut, is_overdue, restored }) = rest.await? else {
         return Ok(false);
     };
+    *place = flock.busy.as_deref().is_some_and(is_scheduled).then_some(entered);
     deadline.set(protection.as_ref());
     let catalog = flocks.catalog();
     let copied = async {
@@ -121,9 +159,11 @@ async fn take_turn(flocks: &Flocks, path: &str, deadline: &Deadline) -> Result<b
         changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => {
             changed?;
             if is_overdue {
+                *place = None;
                 sleep(YIELD_TIME).await;
             }
         }
+        Ok(()) = unchanged.changed(), if !flock.standing.live => {}
         ended = copied => drop(ended?),
         () = sleep(next_cut.unwrap_or_default()), if next_cut.is_some() => {}
     }
@@ -173,11 +213,17 @@ pub(super) async fn act(
         let is_here = flock.live().is_ok() && flock.arriving().is_none();
         if is_here && is_leaving(tx, &flock).await? {
             rest = (None, Some(left));
+        } else if let Some(left) = head_start(flocks, &schedule, now).filter(|_| is_here) {
+            rest = (None, Some(left));
         } else if is_here {
             let is_due =
                 |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
             if schedule.cut.as_ref().is_none_or(is_due) {
                 match &flock.busy {
+                    None if idle::note(flocks, tx, (&flock, &mut schedule), None, now).await? => {
+                        schedule.cut = Some((now, None));
+                    }
+                    None if is_backed_up(flocks, tx, &schedule, now).await? => {}
                     None => schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?)),
                     Some(holder) => is_overdue = is_scheduled(holder),
                 }
@@ -224,9 +270,28 @@ async fn is_leaving(tx: &Txn, flock: &Flock) -> Result<bool> {
     Ok(job?.is_some_and(|job| job.task.round_heard > 0) && waiting.or(stalled).is_none())
 }
 
+/// What is left of the time that launches have to themselves after a promotion, which at a site with
+/// many schedules may be one of a thousand.
+fn head_start(flocks: &Flocks, schedule: &Schedule, now: Timestamp) -> Option<Duration> {
+    let promoted = schedule.promoted.filter(|_| flocks.has_many_schedules.load(Relaxed))?;
+    HEAD_START.checked_sub(now.duration_since(promoted).unsigned_abs())
+}
+
+/// Whether the last copy is still queued, so that a cut now would only add to the load that holds it up.
+async fn is_backed_up(flocks: &Flocks, tx: &Txn, schedule: &Schedule, now: Timestamp) -> Result<bool> {
+    if flocks.has_many_schedules.load(Relaxed)
+        && let (Some((cut, _)), Some((_, copy))) = (&schedule.cut, &schedule.copy)
+        && now.duration_since(*cut).unsigned_abs() < DEFERRAL_MAX
+        && tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none())
+    {
+        return Ok(tx.get::<Progress>(copy).await?.is_some_and(|it| it.waiting.is_some()));
+    }
+    Ok(false)
+}
+
 /// The number of the interval that `time` falls in, and how much of that interval is left. Each
 /// flock's intervals start at a phase of its own, so a site's flocks are not all cut at once.
-fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration) {
+pub fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration) {
     let (phase, every) = (xxhash_rust::xxh3::xxh3_64(flock.lineage.as_bytes()), every.as_nanos());
     let (time, every) = (time.as_nanosecond() + i128::from(phase), every as i128);
     (time.div_euclid(every), Duration::from_nanos((every - time.rem_euclid(every)) as u64))
@@ -290,6 +355,7 @@ async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<Stri
     let task = Task::Snapshot { name: None, rescue: None };
     let mut job = Job::new(&flocks.name, flock, task).scheduled();
     job.seize(flock);
+    snapshot::open_hold(tx, &job, flock).await?;
     Ok(Some(flocks.enqueue(tx, &job, None)))
 }
 
@@ -332,6 +398,7 @@ async fn copy(
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
     job.task.is_unoffered = true;
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
+    schedule.copied_as = idle::manner(flock);
     if let Some(refusal) = refusal {
         job.finish(tx, None, Outcome::Failed(refusal));
         return Ok(None);

@@ -7,12 +7,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::Txn;
+use jiff::Timestamp;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use site::Damage;
 
 use super::notice;
-use crate::records::{Flock, Job, Key, Schedule};
+use super::scheduler::Unchanged;
+use crate::records::{Flock, Job, Key, Plan, Schedule};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -24,20 +26,34 @@ struct Check {
     flock: Key,
     lineage: String,
     snapshot: String,
+    /// See [`Schedule::unchanged`].
+    unchanged: Option<Timestamp>,
 }
 
 rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
-        let (home, Check { flock, lineage, snapshot }) = (&flocks.caller(&call).await?, &check);
+        let (home, Check { flock, lineage, snapshot, unchanged }) = (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
-            let damage = tx.get::<Damage>(&flock.path()).await?.unwrap_or_default();
-            let flock = Flock::find_of(&tx, flock, lineage).await?;
+            let path = &flock.path();
+            let (damage, schedule, flock) = tokio::join!(tx.get::<Damage>(path), tx.get::<Schedule>(path), Flock::find_of(&tx, flock, lineage));
+            let (damage, flock) = (damage?.unwrap_or_default(), flock?);
             let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
             let whole = labels.filter(|label| !damage.snapshots.contains(&label.name));
             let whole = BTreeSet::from_iter(whole.map(|label| label.id.clone()));
             let is_news = !whole.contains(snapshot) && !notice::is_due(&tx, home, lineage).await?;
+            if let Some((flock, time)) = flock.zip(*unchanged)
+                && whole.contains(snapshot)
+                && flock.standing.term.home == *home
+                && let Some(schedule) = schedule?
+            {
+                // A time from a clock that is ahead would make the copy look new later on.
+                let unchanged = Some((snapshot.clone(), time.min(Timestamp::now())));
+                if unchanged != schedule.unchanged {
+                    tx.put(path, &Schedule { unchanged, ..schedule });
+                }
+            }
             Ok(is_news.then_some(whole))
         };
         flocks.transact(answer).await
@@ -45,10 +61,15 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 /// Never returns.
-pub async fn watch(flocks: &Flocks, path: &str) {
+pub async fn watch(flocks: &Flocks, path: &str, plan: &Plan, mut unchanged: Unchanged) {
+    let mut told = None;
     loop {
-        tokio::time::sleep(PERIOD).await;
-        if let Err(error) = look(flocks, path).await {
+        _ = tokio::time::timeout(PERIOD, unchanged.changed()).await;
+        let may_answer = |site| site != &flocks.name && !flocks.outages.includes(site);
+        if !plan.rule.iter().any(|rule| may_answer(&rule.from) || may_answer(&rule.to)) {
+            continue;
+        }
+        if let Err(error) = look(flocks, path, &mut told).await {
             tracing::debug!(flock = path, %error, "cannot check the standby's copy");
         }
     }
@@ -59,15 +80,18 @@ async fn find(tx: &Txn, path: &str) -> Result<Option<(Flock, Schedule)>> {
     Ok(flock.filter(|flock| flock.standing.live).zip(schedule))
 }
 
-async fn look(flocks: &Flocks, path: &str) -> Result<()> {
+async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Result<()> {
     let found = flocks.transact(|tx| async move { find(&tx, path).await }).await?;
     let Some((before, schedule)) = &found else { return Ok(()) };
     let Some(rule) = schedule.rule_at(before, &flocks.name) else { return Ok(()) };
     let Some(copy) = rule.newest_copy(before, &flocks.name) else { return Ok(()) };
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
-    let (standby, check) =
-        (rule.standby(before), Check { flock, lineage, snapshot: copy.label.id.clone() });
-    let Some(whole) = flocks.ask(standby, &check, TIMEOUT).await? else { return Ok(()) };
+    let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
+    let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
+    let check = Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
+    let answer = flocks.ask(standby, &check, TIMEOUT).await?;
+    *told = unchanged;
+    let Some(whole) = answer else { return Ok(()) };
     // A copy that has ended since the question was put is not among these.
     let counted = before.snapshots.iter().filter(|entry| entry.shared.contains(standby));
     let gone = counted.map(|entry| &entry.label.id).filter(|id| !whole.contains(*id));

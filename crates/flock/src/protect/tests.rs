@@ -171,6 +171,42 @@ async fn a_schedule_goes_on_while_a_move_is_queued() {
 }
 
 #[tokio::test]
+async fn among_many_schedules_only_a_change_or_a_failed_copy_makes_a_snapshot() {
+    let west = West::start().await;
+    west.flocks.has_many_schedules.store(true, std::sync::atomic::Ordering::Relaxed);
+    west.put(&home(term(0, "west")), &[], |_| {}).await;
+    west.protect_hourly().await(0).await;
+    let catalog = west.flocks.catalog();
+    let schedule = async || catalog.get::<Schedule>("acme/shop").await.unwrap().unwrap();
+    let is_skipped = async || {
+        let last = west.shop().await.snapshots.pop().unwrap().label;
+        catalog.put("acme/shop", &Schedule { cut: None, ..schedule().await }).await.unwrap();
+        let (flocks, now) = (&west.flocks, last.created);
+        let act = |tx| async move { scheduler::act(flocks, &tx, "acme/shop", now).await };
+        flocks.transact(act).await.unwrap();
+        let is_noted = schedule().await.unchanged == Some((last.id.clone(), now));
+        is_noted && west.shop().await.snapshots.pop().unwrap().label == last
+    };
+    assert!(is_skipped().await);
+
+    let mut other = cargo(0, None).description;
+    other.vms[0].disks[0].root.size += 4096;
+    let (shop, other) = (&west.shop().await, &other);
+    let write = |tx: Txn| async move {
+        let mut shop = shop.clone();
+        shop.set_disks(&tx, other, None).await.map(|()| shop.save(&tx))
+    };
+    west.flocks.transact(write).await.unwrap();
+    assert_eq!([is_skipped().await, is_skipped().await], [false, true]);
+
+    west.flocks.job_cancel(None, &schedule().await.copy.unwrap().1).await.unwrap();
+    assert_eq!([is_skipped().await, is_skipped().await], [false, true]);
+
+    catalog.put("acme/shop", &Flock { was_disks_only: true, ..west.shop().await }).await.unwrap();
+    assert!(!is_skipped().await);
+}
+
+#[tokio::test]
 async fn a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one() {
     let west = West::start().await;
     west.put(&home(term(0, "west")), &[], |_| {}).await;

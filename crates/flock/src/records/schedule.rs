@@ -33,6 +33,15 @@ pub struct Schedule {
     /// The id of the last copy that arrived here before its own date, and when, by this site's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub early: Option<(String, Timestamp)>,
+    /// A snapshot's id, and the last time that the home found the flock still the same as that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchanged: Option<(String, Timestamp)>,
+    /// What the last copy said of the flock: whether it runs with `--disks-only`, and is isolated.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copied_as: Option<(bool, bool)>,
+    /// When this site took the schedule over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub promoted: Option<Timestamp>,
 }
 
 impl Record for Schedule {
@@ -120,7 +129,7 @@ impl Rule {
 
 impl Schedule {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, cut: None, copy: None, untold: BTreeSet::new(), early: None }
+        Self { plan, cut: None, copy: None, untold: BTreeSet::new(), early: None, unchanged: None, copied_as: None, promoted: None }
     }
 
     pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {
@@ -135,7 +144,7 @@ impl Schedule {
         if site::Reprieve::holds(tx).await? {
             plan.restored.insert(flock.standing.term.home.clone(), flock.standing.term.clone());
         }
-        tx.put(&flock.key.path(), &Self { untold: untold.unwrap_or_default(), ..Self::new(plan) });
+        tx.put(&flock.key.path(), &Self { untold: untold.unwrap_or_default(), promoted: Some(Timestamp::now()), ..Self::new(plan) });
         Ok(())
     }
 

@@ -11,6 +11,7 @@ use catalog::{Catalog, CatalogError, Priority, Record, Txn};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::server::Api;
 use crate::{AuditEntry, Code, Problem, Role};
 
 /// The log is trimmed to this, unless more are too young to go.
@@ -54,9 +55,9 @@ impl Author {
 }
 
 /// Adds an entry, unless its author has passed its rate.
-pub async fn append(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<(), Problem> {
+pub async fn append(api: &Api, key: &str, entry: &AuditEntry) -> Result<(), Problem> {
     if let Some(author) = Author::of(entry).key()
-        && let Some(Refused { until }) = catalog.get(&author).await?
+        && let Some(Refused { until }) = api.site.catalog().get(&author).await?
         && entry.at < until
     {
         return Err(Code::Conflict.because(format!(
@@ -66,7 +67,7 @@ pub async fn append(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<
             entry.role
         )));
     }
-    Ok(catalog.put(key, entry).await?)
+    Ok(api.audit.put(key, entry).await?)
 }
 
 /// Trims by chance, which needs no counter that survives a restart.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use catalog::{CatalogError, Record, Role, Txn};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use site::Trouble;
 use utoipa::ToSchema;
 
 use crate::Status;
@@ -22,7 +23,7 @@ pub struct StandingProblem {
     since: Timestamp,
 }
 
-/// By [`identity`].
+/// By [`Trouble::identity`].
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct FirstSeen(BTreeMap<String, Timestamp>);
 
@@ -30,26 +31,20 @@ impl Record for FirstSeen {
     const TABLE: &str = "problems_since";
 }
 
-/// A problem's text without what may change while it stands: figures, and a stalled job's last error.
-fn identity(text: &str) -> String {
-    let text = text.split_once("is stalled: ").map_or(text, |(problem, _)| problem);
-    let is_figure = |word: &&str| word.starts_with(|first: char| first.is_ascii_digit());
-    Vec::from_iter(text.split(' ').filter(|word| !is_figure(word))).join(" ")
-}
-
 /// Dates the problems in `status`, and forgets those that have gone.
 pub async fn date(api: &Api, status: &Status) -> Result<Vec<StandingProblem>, CatalogError> {
-    let texts = &Vec::from_iter(status.health.problems.iter().chain(&status.collection.error));
+    let collection = status.collection.error.as_ref().map(|it| Trouble::new("collection", it));
+    let all = &Vec::from_iter(status.health.problems.iter().chain(&collection));
     let date = |tx: Txn| async move {
         let (known, now) = (tx.get::<FirstSeen>(KEY).await?.unwrap_or_default(), Timestamp::now());
-        let since = |text: &str| known.0.get(&identity(text)).copied().unwrap_or(now);
-        let present = FirstSeen(texts.iter().map(|text| (identity(text), since(text))).collect());
+        let since = |it: &Trouble| known.0.get(&it.identity).copied().unwrap_or(now);
+        let present = FirstSeen(all.iter().map(|it| (it.identity.clone(), since(it))).collect());
         if present != known {
             tx.put(KEY, &present);
         }
-        Ok(texts
+        Ok(all
             .iter()
-            .map(|&text| StandingProblem { text: text.clone(), since: since(text) })
+            .map(|it| StandingProblem { text: it.text.clone(), since: since(it) })
             .collect())
     };
     api.site.catalog().transact(date).await

@@ -6,6 +6,7 @@ use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
+use site::Trouble;
 use utoipa::ToSchema;
 
 use super::describe_silence;
@@ -29,11 +30,11 @@ pub struct Setbacks {
 
 impl Flocks {
     /// With the problems that name them.
-    pub async fn setbacks(&self) -> Result<(Setbacks, Vec<String>)> {
+    pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
         let (stalled, lost, (late_flocks, mut silent), cut_off) = tokio::join!(
             host::stalled_disks(self.catalog()),
             host::lost_hosts(self.catalog()),
-            lateness::survey(self),
+            lateness::late(self),
             self.cut_off_sites()
         );
         let (lost, cut_off, members) = (lost?, cut_off?, self.members());
@@ -41,34 +42,34 @@ impl Flocks {
         let disks = Vec::from_iter(stalled.into_iter().flat_map(|(_, disks)| disks).flatten());
         let stalled_flocks = self.flocks_of(&disks).await?;
 
-        let mut problems = Vec::from_iter(cut_off.iter().map(describe_silence));
+        let mut problems = Vec::from_iter(cut_off.iter().map(|site| Trouble::of("cut off", site, describe_silence(site))));
         problems.extend(lost.iter().map(|(host, flocks)| {
             let (fate, cure) = match members.get(host) {
                 Some(_) => ("down", "start it, or `launch` each flock"),
                 None => ("removed", "`launch` each flock"),
             };
-            format!("{host}: {fate}, with VMs of {}; {cure} to run them elsewhere", list(flocks))
+            Trouble::of("lost host", host, format!("{host}: {fate}, with VMs of {}; {cure} to run them elsewhere", list(flocks)))
         }));
         if !stalled_flocks.is_empty() {
-            problems.push(format!(
+            problems.push(Trouble::new("stalled disks", format!(
                 "{}: reads or writes have waited for over {} s; check the storage nodes, and the \
                  link if the flock is still arriving",
                 list(&stalled_flocks),
                 disk::STALL_AFTER.as_secs()
-            ));
+            )));
         }
         if !late_flocks.is_empty() {
-            problems.push(format!(
+            problems.push(Trouble::new("late copies", format!(
                 "{}: the protected copy is late; `show` at the flock's home says why",
                 list(&late_flocks)
-            ));
+            )));
         }
         if !silent.is_empty() {
-            problems.push(format!(
+            problems.push(Trouble::of("silent", list(&silent), format!(
                 "{}: up, but did not answer {}; check the network between them",
                 list(&silent),
                 self.me
-            ));
+            )));
         }
         let setbacks = Setbacks {
             stalled_flocks,
@@ -81,7 +82,9 @@ impl Flocks {
 
     async fn cut_off_sites(&self) -> Result<Vec<Name>> {
         let ask = async |(_, site): (String, PairedSite)| {
-            (!self.link.answers(&site.name).await).then_some(site.name)
+            // A prober is asking it all the time.
+            let is_known = self.link.is_cut(&site.name) && self.outages.includes(&site.name);
+            (is_known || !self.link.answers(&site.name).await).then_some(site.name)
         };
         let asks = Vec::from_iter(self.catalog().list("").await?.into_iter().map(ask));
         Ok(join_all(asks).await.into_iter().flatten().collect())

@@ -1,0 +1,75 @@
+//! The turn of a flock that is still the same as its last snapshot.
+//!
+//! At a site with many schedules, such a turn records only the time, and the [check](super::stock) of
+//! the standby's copy passes that on. The copy's age counts from then. See journal/many-schedules.md.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use catalog::Txn;
+use jiff::Timestamp;
+
+use super::scheduler::slot;
+use crate::records::{Entry, Flock, Job, Schedule};
+use crate::{Description, Flocks, Image, Result};
+
+/// A site with no more than this many makes a snapshot at every turn.
+pub const FEW_SCHEDULES: usize = 50;
+/// So that `--keep-daily` has one to keep.
+const SNAPSHOT_AGE_MAX: Duration = Duration::from_secs(12 * 3600);
+
+/// For [`Schedule::copied_as`].
+pub fn manner(flock: &Flock) -> Option<(bool, bool)> {
+    Some((flock.is_disks_only(), flock.isolated))
+}
+
+/// Returns whether the last snapshot can stand for one made `now`, and if so notes that in `schedule`.
+/// Without a `cut`, the disks' records must show it.
+pub async fn note(
+    flocks: &Flocks,
+    tx: &Txn,
+    (flock, schedule): (&Flock, &mut Schedule),
+    cut: Option<&Description>,
+    now: Timestamp,
+) -> Result<bool> {
+    let Some(last) = reusable(flocks, tx, flock, schedule, now).await? else { return Ok(false) };
+    let is_same = match cut {
+        Some(cut) => *cut == flock.contents(tx, last).await?,
+        None => {
+            let disks = flock.live()?;
+            let (states, saved) = tokio::try_join!(disks.states(tx), flock.contents(tx, last))?;
+            let folded = disks.describe_with(|id| Image { root: states[id].root, profile: states[id].profile });
+            folded == saved && states.values().all(|state| !state.has_journal)
+        }
+    };
+    if is_same {
+        schedule.unchanged = Some((last.label.id.clone(), now));
+    }
+    Ok(is_same)
+}
+
+/// The newest snapshot, if it is the one that the standby would promote, or will be once it arrives.
+async fn reusable<'a>(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &'a Flock,
+    schedule: &Schedule,
+    now: Timestamp,
+) -> Result<Option<&'a Entry>> {
+    let period = |time| slot(flock, SNAPSHOT_AGE_MAX, time).0;
+    if flocks.has_many_schedules.load(Relaxed)
+        && schedule.copied_as == manner(flock)
+        && let Some(rule) = schedule.rule_at(flock, &flocks.name)
+        && let Some((_, copy)) = &schedule.copy
+        && let Some(last) = flock.history().next_back().filter(|last| last.is_schedules())
+        && last.label.term.as_ref() == Some(&flock.standing.term)
+        && flock.is_last_anywhere(&last.label)
+        && period(last.label.created) == period(now)
+        // Only a new snapshot follows a copy that has failed.
+        && (last.shared.contains(rule.standby(flock))
+            || tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none()))
+    {
+        return Ok(Some(last));
+    }
+    Ok(None)
+}

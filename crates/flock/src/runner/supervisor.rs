@@ -1,0 +1,123 @@
+//! Starts and stops this node's runners, and tells each when its turn in a queue has come.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use catalog::Role;
+use format::Name;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Runner;
+use crate::flocks::heir;
+use crate::records::{LIMITS_KEY, Lane, Run};
+use crate::{Flocks, Limits};
+
+/// A pass looks at every run, so passes are this far apart for each 250.
+const PASS_PAUSE: Duration = Duration::from_millis(1);
+
+struct Supervised {
+    fence: u64,
+    is_due: watch::Sender<bool>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Keeps one task going for each job that is this node's, or that falls to it since its runner is down.
+pub async fn supervise(flocks: Flocks) {
+    let catalog = flocks.catalog();
+    let (mut runs, mut limits, mut members) = tokio::join!(
+        catalog.mirror::<Run>(""),
+        catalog.mirror::<Limits>(""),
+        catalog.members_loaded()
+    );
+    let mut tasks: BTreeMap<String, Supervised> = BTreeMap::new();
+    loop {
+        let (now, up) = (runs.borrow_and_update().clone(), members.borrow_and_update().clone());
+        let hostless = up.up_with_role(Role::Host).next().is_none();
+        let since = *flocks.hostless.lock();
+        *flocks.hostless.lock() = hostless.then(|| since.unwrap_or_else(Instant::now));
+
+        let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
+        let is_fit = |name: &Name| {
+            up.works_as(name, Role::Link) && up.get(name).is_none_or(|node| node.has(Role::Link))
+        };
+        let mine = |id: &str, run: &Run| {
+            run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))
+        };
+        tasks.retain(|id, it| now.get(id).is_some_and(|run| run.fence == it.fence && mine(id, run)));
+        let heads = heads(&now, limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default());
+        for (id, run) in now.iter().filter(|(id, run)| mine(id, run)) {
+            let is_due = run.queue.is_none() || heads.contains(id);
+            match tasks.get(id) {
+                Some(task) => _ = task.is_due.send_if_modified(|was| std::mem::replace(was, is_due) != is_due),
+                None => drop(tasks.insert(id.clone(), start(&flocks, id, run, is_due))),
+            }
+        }
+        let pause = PASS_PAUSE * (now.len() / 250) as u32;
+        drop(heads);
+        drop((now, up));
+        if !pause.is_zero() {
+            tokio::time::sleep(pause).await;
+        }
+        let changed = tokio::select! {
+            biased;
+            changed = runs.changed() => changed,
+            changed = limits.changed() => changed,
+            changed = members.changed() => changed,
+        };
+        if changed.is_err() {
+            return;
+        }
+    }
+}
+
+fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
+    let is_due = watch::Sender::new(is_due);
+    let runner = Runner {
+        flocks: flocks.clone(),
+        id: id.into(),
+        fence: run.fence,
+        is_due: is_due.subscribe(),
+        is_patient: Default::default(),
+        noted: Default::default(),
+        stalled_since: Default::default(),
+        awaits_site: Default::default(),
+        heard: Default::default(),
+        delivery: Default::default(),
+    };
+    let task = match run.runner == flocks.me {
+        true => tokio::spawn(runner.run()),
+        false => tokio::spawn(runner.take_over()),
+    };
+    Supervised { fence: run.fence, is_due, _task: AbortOnDropHandle::new(task) }
+}
+
+/// The jobs that have fewer than their lane's limit ahead of them.
+fn heads(runs: &BTreeMap<String, Run>, limits: Limits) -> BTreeSet<&String> {
+    let head = |(lane, limit): (Lane, u32)| {
+        let queued = runs.iter().filter_map(|(id, run)| Some((run.queue?, id)));
+        let mut queue = Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), id)| (since, id)));
+        if queue.len() > limit as usize {
+            queue.select_nth_unstable(limit as usize);
+        }
+        queue.into_iter().take(limit as usize).map(|(_, id)| id)
+    };
+    [(Lane::Moves, limits.moves), (Lane::Copies, limits.copies)].into_iter().flat_map(head).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{name, time};
+
+    #[test]
+    fn each_lane_lets_its_earliest_jobs_go() {
+        let runs = [("a", Lane::Moves, 3), ("b", Lane::Copies, 0), ("c", Lane::Moves, 1), ("d", Lane::Moves, 2)];
+        let runs = BTreeMap::from(runs.map(|(id, lane, second)| {
+            let queue = Some((lane, time() + Duration::from_secs(second)));
+            (id.to_owned(), Run { runner: name("w1"), fence: 0, queue })
+        }));
+        assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 2, copies: 0 })), ["c", "d"]);
+        assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 1, copies: 9 })), ["b", "c"]);
+    }
+}
