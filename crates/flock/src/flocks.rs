@@ -166,9 +166,9 @@ impl Flocks {
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),
-outages: Arc::default(),
-throttles: Arc::default(),
-has_many_schedules: Arc::default(),
+            outages: Arc::default(),
+            throttles: Arc::default(),
+            has_many_schedules: Arc::default(),
         }
     }
 

@@ -249,7 +249,9 @@ impl Inquiry<'_> {
             Obstacle::Unheard(site) => {
                 let cure = format!("If it is gone for good, `site unpair {me} {site} --force`");
                 match silent.remove(&site) {
-                    Some(Error::Unreachable(cause)) => return Error::Unreachable(format!("{cause}. {cure}")),
+                    Some(Error::Unreachable(cause)) => {
+                        return Error::Unreachable(format!("{cause}. {cure}"));
+                    }
                     Some(cause) => format!("{cause}. {cure}"),
                     None => format!(
                         "site {site} may have {key}, and is not paired with this one; `site pair {me} {site}`. {cure}"

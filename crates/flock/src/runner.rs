@@ -230,7 +230,8 @@ impl Runner {
         let new = &progress;
         let store =
             |tx: Txn| async move { self.check_fence(&tx).await.map(|()| tx.put(&self.id, new)) };
-        if progress == stored || Priority::Background.run(self.flocks.transact(store)).await.is_ok() {
+        if progress == stored || Priority::Background.run(self.flocks.transact(store)).await.is_ok()
+        {
             *noted = Some(progress);
         }
     }

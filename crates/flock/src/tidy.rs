@@ -121,7 +121,8 @@ impl Flocks {
 
 fn keep_scheduled(mut ages: Vec<SignedDuration>) -> SignedDuration {
     ages.sort_unstable();
-    ages.get(SCHEDULED_MAX).map_or(KEEP_SCHEDULED, |&age| age.clamp(KEEP_SCHEDULED_MIN, KEEP_SCHEDULED))
+    ages.get(SCHEDULED_MAX)
+        .map_or(KEEP_SCHEDULED, |&age| age.clamp(KEEP_SCHEDULED_MIN, KEEP_SCHEDULED))
 }
 
 /// Schedules have a horizon of their own, or theirs would refuse any move that had queued for an hour.

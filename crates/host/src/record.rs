@@ -216,7 +216,8 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
 
 /// How many VMs each host has been given, with those that a live move is bringing or has paused.
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
-    let (loads, berths) = tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Berth>(""))?;
+    let (loads, berths) =
+        tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Berth>(""))?;
     let moving = berths.iter().map(|(_, it)| (&it.host, &it.flock, &it.spec.name));
     let (mut moving, mut counts) = (std::collections::BTreeSet::from_iter(moving), BTreeMap::new());
     for load in loads.values() {

@@ -387,7 +387,10 @@ fn assess(
                 Vec::from_iter(awaited.iter().map(Name::as_str)).join(", ")
             ),
         };
-        problems.push(Trouble::new("short of copies", format!("some chunks may have fewer than {copies} copies; repair {repair}")));
+        problems.push(Trouble::new(
+            "short of copies",
+            format!("some chunks may have fewer than {copies} copies; repair {repair}"),
+        ));
     }
     let healthy = problems.is_empty();
     problems.extend(reports.iter().filter(|(_, report)| report.has_gaps).map(|(name, _)| {
@@ -397,7 +400,9 @@ fn assess(
         ))
     }));
     let full = names(&described, |node| node.full);
-    problems.extend(full.map(|names| Trouble::of("full", names.clone(), tree::WriteError::Full(names).to_string())));
+    problems.extend(full.map(|names| {
+        Trouble::of("full", names.clone(), tree::WriteError::Full(names).to_string())
+    }));
 
     let has_planner = nodes.iter().any(|node| node.has(Role::Storage) && is_up(&node.name));
     let has_returned =

@@ -9,7 +9,6 @@ mod balance;
 mod client;
 mod fill;
 mod health;
-mod trouble;
 mod layout;
 mod leaving;
 mod loss;
@@ -24,12 +23,12 @@ mod storage;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod trouble;
 mod unsettled;
 mod wire;
 
 pub use admin::AdminError;
 pub use client::{Bid, Claims, Site, StorageNode, Verdict, Writer};
-pub use trouble::Trouble;
 pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use loss::{Damage, Doubt, Loss};
@@ -38,6 +37,7 @@ pub use proof::{Lookup, Proof};
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
 pub use restored::{LostWitnesses, NewerNode, Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
+pub use trouble::Trouble;
 pub use wire::Holder;
 
 /// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.

@@ -55,7 +55,9 @@ async fn list_jobs(
     Extension(caller): Extension<Caller>,
     Query(listing): Query<Listing>,
 ) -> Reply<JobPage> {
-    let time = |key: &str| Timestamp::from_nanosecond(key.split_once('.')?.0.parse::<i64>().ok()?.into()).ok();
+    let time = |key: &str| {
+        Timestamp::from_nanosecond(key.split_once('.')?.0.parse::<i64>().ok()?.into()).ok()
+    };
     let since = listing.after().and_then(time).unwrap_or(Timestamp::MIN);
     let all = api.flocks.jobs_since(caller.projects(Role::ReadOnly)?, since).await?;
     let (jobs, next) = listing.page_of_sorted(all, |job| {

@@ -141,10 +141,15 @@ impl Gauges {
     }
 
     fn jobs(&mut self, jobs: &[JobView]) {
-        let all = Vec::from_iter(jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source));
+        let all =
+            Vec::from_iter(jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source));
         let count = |is: fn(&JobView) -> bool| all.iter().filter(|job| is(job)).count() as u64;
         self.one("jobs_open", "Jobs that have not ended, or still bring data", count(|_| true));
-        self.one("jobs_queued", "Jobs that wait their turn", count(|it| it.state == JobState::Queued));
+        self.one(
+            "jobs_queued",
+            "Jobs that wait their turn",
+            count(|it| it.state == JobState::Queued),
+        );
         self.one("jobs_stalled", "Jobs that are stalled", count(|it| it.stalled));
         let help = "Jobs from whose source a flock still reads";
         self.one("jobs_depending_on_source", help, count(|it| it.depends_on_source));
@@ -177,7 +182,9 @@ impl Gauges {
 
     fn protection(&mut self, protected: &BTreeMap<String, Exposure>) {
         let schedules = |seconds: fn(&Exposure) -> f64| {
-            protected.iter().filter_map(move |(path, it)| Some((flock_labels(path)?, seconds(it) as u64)))
+            protected
+                .iter()
+                .filter_map(move |(path, it)| Some((flock_labels(path)?, seconds(it) as u64)))
         };
         let ages = schedules(|it| it.age_s);
         let help = "The age of the newest complete copy, or of the schedule if there is none";

@@ -71,7 +71,11 @@ struct Night {
 
 /// Gives the site's state, its problems with their ages, and its jobs with those queued for it.
 #[utoipa::path(get, path = "/v1/night", tag = "site", params(Wanted), responses((status = OK, body = Night)))]
-async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>, Query(wanted): Query<Wanted>) -> Reply<Night> {
+async fn night(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Query(wanted): Query<Wanted>,
+) -> Reply<Night> {
     caller.whole_site(Role::ReadOnly)?;
     let (status, queues) = tokio::join!(status::status(&api), api.flocks.queued_elsewhere());
     // After the queues, so that a job that is offered meanwhile is in one list at least.
@@ -82,9 +86,9 @@ async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>, Que
         silent_sites.extend(queued.is_none().then(|| site.to_string()));
         let mut queued = queued.unwrap_or_default();
         if !queued.is_empty() {
- let known: HashSet<_> = jobs.iter().map(|job| &job.job).collect();
- queued.retain(|job| !known.contains(&job.job));
-}
+            let known: HashSet<_> = jobs.iter().map(|job| &job.job).collect();
+            queued.retain(|job| !known.contains(&job.job));
+        }
         jobs.extend(queued);
     }
     let problems = problems::date(&api, &status).await?;

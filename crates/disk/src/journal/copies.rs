@@ -6,7 +6,7 @@ use catalog::{CatalogError, NodeState, Record, Role};
 use format::Name;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use site::{Trouble, AdminError, Health, Site, State};
+use site::{AdminError, Health, Site, State, Trouble};
 
 use super::chain::Segment;
 use super::nodes::{COPIES, COPIES_MIN, Nodes};
@@ -79,10 +79,13 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
             names.join(", ")
         ),
     };
-    health.problems.push(Trouble::new("short journals", format!(
-        "recent writes to {} have fewer than {full_count} copies; repair {repair}",
-        name_disks(&short)
-    )));
+    health.problems.push(Trouble::new(
+        "short journals",
+        format!(
+            "recent writes to {} have fewer than {full_count} copies; repair {repair}",
+            name_disks(&short)
+        ),
+    ));
     health.state = match health.state {
         State::Ok | State::Degraded if fewest >= full_count.min(COPIES_MIN) => State::Degraded,
         _ => State::AtRisk,
@@ -129,11 +132,21 @@ async fn find(
     nodes: &Nodes,
     is_short: impl Fn(&Copies) -> bool + Sync,
 ) -> Result<Vec<Copies>, CatalogError> {
+    let disks = nodes.catalog().table::<DiskRecord>().await?;
+    let (mut owners, mut segments) = (Vec::new(), Vec::new());
+    for (disk, record) in disks.iter() {
+        segments.extend(&record.journal.segments);
+        owners.resize(segments.len(), disk);
+    }
+    let mut doubtful = BTreeSet::new();
+    for (at, sound) in nodes.vouchers_of(&segments).await.into_iter().enumerate() {
+        let copies = Copies { disk: owners[at].clone(), listed: segments[at].nodes.clone(), sound };
+        doubtful.extend(is_short(&copies).then_some(copies.disk));
+    }
     let mut looks = Vec::new();
-    for (disk, record) in nodes.catalog().table::<DiskRecord>().await?.iter() {
-        if !record.journal.segments.is_empty() {
-            looks.push(look(nodes, disk.clone(), DiskRecord::clone(record), &is_short));
-        }
+    for disk in doubtful {
+        let record = DiskRecord::clone(&disks[&disk]);
+        looks.push(look(nodes, disk, record, &is_short));
     }
     let found: Vec<_> = stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await;
     Ok(found.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())

@@ -31,8 +31,12 @@ impl Flocks {
             damage.iter().flat_map(|(flock, damage)| names(flock, damage, false)).collect();
         let unreadable = damage.iter().filter(|(_, damage)| damage.is_unreadable());
         health.damaged.extend(unreadable.flat_map(|(flock, damage)| names(flock, damage, true)));
-        let mut lost: Vec<_> =
-            damage.iter().filter_map(|(flock, damage)| Some(Trouble::of("damaged", flock, describe(flock, damage)?))).collect();
+        let mut lost: Vec<_> = damage
+            .iter()
+            .filter_map(|(flock, damage)| {
+                Some(Trouble::of("damaged", flock, describe(flock, damage)?))
+            })
+            .collect();
         for (names, problem) in crate::mend::stuck::list(self).await? {
             health.damaged.extend(names);
             lost.push(problem);
@@ -42,17 +46,23 @@ impl Flocks {
         if !lost.is_empty() && health.nodes.iter().any(is_away) {
             lost.push(Trouble::new("chunks on a down node", "a storage node that is down may have those chunks; start it before you `rm` anything"));
         }
-        lost.extend(damage.iter().filter_map(|(flock, it)| Some(Trouble::of("out of reach", flock, describe_out_of_reach(flock, it)?))));
+        lost.extend(damage.iter().filter_map(|(flock, it)| {
+            Some(Trouble::of("out of reach", flock, describe_out_of_reach(flock, it)?))
+        }));
         if damage.iter().any(|(_, it)| !it.out_of_reach.is_empty())
             && self.catalog().get::<site::Reprieve>(site::Reprieve::KEY).await?.is_some()
         {
-            lost.push(
-                Trouble::new("collected", "what was collected after the catalog's backup is out of reach too; `rm` that, or \
-                 `restore` a whole snapshot over it"),
-            );
+            lost.push(Trouble::new(
+                "collected",
+                "what was collected after the catalog's backup is out of reach too; `rm` that, or \
+                 `restore` a whole snapshot over it",
+            ));
         }
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
-            lost.push(Trouble::new("unsurveyed", "chunks may have been lost; wait while the snapshots are checked"));
+            lost.push(Trouble::new(
+                "unsurveyed",
+                "chunks may have been lost; wait while the snapshots are checked",
+            ));
         }
         for flock in crate::recover::mixed(self.catalog()).await? {
             health.damaged.push(flock.key.path());
@@ -79,9 +89,8 @@ impl Flocks {
         // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
         let waiting = jobs.iter().filter(|(stalled, _)| stalled.is_none());
         let mut silent = BTreeSet::from_iter(waiting.filter_map(|(_, job)| partner(job)));
-        let is_silent = async |site: &Name| {
-            cut_off.contains(site.as_str()) || !self.is_answered_by(site).await
-        };
+        let is_silent =
+            async |site: &Name| cut_off.contains(site.as_str()) || !self.is_answered_by(site).await;
         let mut answers =
             join_all(Vec::from_iter(silent.iter().copied().map(is_silent))).await.into_iter();
         silent.retain(|_| answers.next() == Some(true));
@@ -100,15 +109,22 @@ impl Flocks {
                     Task::Receive(_) => "; if its source is lost for good, `salvage` the flock",
                     _ => "",
                 };
-                problems.push(Trouble::of("VMs wait", id, format!(
-                    "VMs of {flock} wait for data of job {id}, which is stalled: {cause}{cure}"
-                )));
+                problems.push(Trouble::of(
+                    "VMs wait",
+                    id,
+                    format!(
+                        "VMs of {flock} wait for data of job {id}, which is stalled: {cause}{cure}"
+                    ),
+                ));
             } else if job.outcome.is_none() {
                 causes.push((&job.id, cause));
             }
         }
         problems.extend(causes.first().map(|(id, cause)| {
-            Trouble::new("stalled jobs", format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len()))
+            Trouble::new(
+                "stalled jobs",
+                format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len()),
+            )
         }));
         Ok(problems)
     }
@@ -175,9 +191,14 @@ pub(super) fn describe_silence(site: &Name) -> String {
     format!("site {site} does not answer; check the link")
 }
 
-fn describe_route((node, site): &(Name, Name)) -> Trouble { Trouble::of("lost route", format!("{node}/{site}"), format!(
-        "{node}: cannot reach site {site}, though another link node can; check its routes and firewall"
-    ))
+fn describe_route((node, site): &(Name, Name)) -> Trouble {
+    Trouble::of(
+        "lost route",
+        format!("{node}/{site}"),
+        format!(
+            "{node}: cannot reach site {site}, though another link node can; check its routes and firewall"
+        ),
+    )
 }
 
 fn names(flock: &str, damage: &Damage, out_of_reach: bool) -> Vec<String> {

@@ -40,7 +40,10 @@ impl Flocks {
         since: Timestamp,
     ) -> Result<impl Iterator<Item = JobView>> {
         let jobs = self.board.jobs().await?;
-        let listed = jobs.all.values().filter(|job| job.created >= since && belongs(job, project) && is_listed(job));
+        let listed = jobs
+            .all
+            .values()
+            .filter(|job| job.created >= since && belongs(job, project) && is_listed(job));
         let mut listed = Vec::from_iter(listed.map(|job| (job.created, job.clone())));
         listed.sort_by_key(|(created, _)| *created);
         Ok(listed.into_iter().map(move |(_, job)| self.view_among(&jobs, &job)))

@@ -178,7 +178,8 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         let (label, arriving) = (flock.label_at(*began, name, purpose), flock.arriving().cloned());
         if label.is_scheduled()
             && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
-            && idle::note(&runner.flocks, &tx, (&flock, &mut schedule), Some(description), *began).await?
+            && idle::note(&runner.flocks, &tx, (&flock, &mut schedule), Some(description), *began)
+                .await?
         {
             tx.put(&flock.key.path(), &schedule);
             job.finish(&tx, Some(flock), Outcome::Done);

@@ -19,9 +19,9 @@ impl Flocks {
         match self.link.call(site, question, timeout).await {
             Ok(answer) => answer,
             Err(error) => {
-self.outages.note(site);
-Err(unanswered(self, site, error).await)
-}
+                self.outages.note(site);
+                Err(unanswered(self, site, error).await)
+            }
         }
     }
 

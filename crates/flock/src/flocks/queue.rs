@@ -47,14 +47,17 @@ impl Flocks {
     /// Gives each transfer that has yet to cut its disks the size of its flock's newest snapshot.
     pub async fn guess_sizes(&self, jobs: &mut [JobView]) -> Result<()> {
         let (guesses, mut new) = (&self.board.guessed_bytes, Vec::new());
-        for job in jobs.iter_mut().filter(|it| it.to.is_some() && !it.offered && it.logical_bytes == 0) {
+        for job in
+            jobs.iter_mut().filter(|it| it.to.is_some() && !it.offered && it.logical_bytes == 0)
+        {
             match guesses.lock().get(&job.job) {
                 Some(&bytes) => (job.logical_bytes, job.bytes_remaining) = (bytes, Some(bytes)),
                 None => new.push(job),
             }
         }
         let paths = &Vec::from_iter(new.iter().map(|job| format!("{}/{}", job.project, job.flock)));
-        let flocks = self.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) }).await?;
+        let flocks =
+            self.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) }).await?;
         for (job, flock) in new.into_iter().zip(flocks) {
             let bytes = flock.and_then(|it| Some(it.snapshots.last()?.logical_bytes)).unwrap_or(0);
             (job.logical_bytes, job.bytes_remaining) = (bytes, Some(bytes));

@@ -49,7 +49,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn work_that_ends_or_is_stuck_gives_up_its_place() {
         let (throttle, began) = (Throttle::default(), Instant::now());
-        let mut places = futures::future::join_all((0..AT_ONCE_MAX).map(|_| throttle.enter())).await;
+        let mut places =
+            futures::future::join_all((0..AT_ONCE_MAX).map(|_| throttle.enter())).await;
         places.pop();
         places.push(throttle.enter().await);
         assert_eq!(began.elapsed(), Duration::ZERO);

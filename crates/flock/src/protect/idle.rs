@@ -38,7 +38,8 @@ pub async fn note(
         None => {
             let disks = flock.live()?;
             let (states, saved) = tokio::try_join!(disks.states(tx), flock.contents(tx, last))?;
-            let folded = disks.describe_with(|id| Image { root: states[id].root, profile: states[id].profile });
+            let folded = disks
+                .describe_with(|id| Image { root: states[id].root, profile: states[id].profile });
             folded == saved && states.values().all(|state| !state.has_journal)
         }
     };

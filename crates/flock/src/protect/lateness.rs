@@ -87,9 +87,10 @@ struct ListExposures;
 rpc::method!(ListExposures, "flock.exposures.v1" -> BTreeMap<String, Exposure>);
 
 pub fn serve(flocks: &Flocks, router: &Router) {
-    router.handle_with(flocks, |flocks, _, ListExposures| async move {
-        flocks.deadlines.exposures()
-    });
+    router.handle_with(
+        flocks,
+        |flocks, _, ListExposures| async move { flocks.deadlines.exposures() },
+    );
 }
 
 /// The flocks whose copies are late, and the link nodes that are up and did not say.
@@ -106,8 +107,11 @@ impl Flocks {
         let mut all = if is_cheap { BTreeMap::new() } else { survey(self).await.0 };
         let has_rule = |path: &String| schedules.get(path).is_some_and(|it| it.plan.rule.is_some());
         all.retain(|path, _| has_rule(path));
-        let rest = &Vec::from_iter(schedules.keys().filter(|it| has_rule(it) && !all.contains_key(*it)).cloned());
-        let flocks = self.transact(|tx| async move { Ok(tx.get_many::<Flock>(rest).await?) }).await?;
+        let rest = &Vec::from_iter(
+            schedules.keys().filter(|it| has_rule(it) && !all.contains_key(*it)).cloned(),
+        );
+        let flocks =
+            self.transact(|tx| async move { Ok(tx.get_many::<Flock>(rest).await?) }).await?;
         for (path, flock) in rest.iter().zip(flocks) {
             let protection = flock.and_then(|flock| view(&schedules[path], &flock, &self.name));
             all.extend(protection.map(|it| (path.clone(), it.exposure(Timestamp::now()))));

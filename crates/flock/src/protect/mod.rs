@@ -209,7 +209,8 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let age_s = copy.map(|label| {
         let unchanged = schedule.unchanged.as_ref().filter(|(id, _)| *id == label.id);
         let age_s = |time| now.duration_since(time).as_secs_f64();
-        let since_s = unchanged.map(|(_, time)| age_s(*time)).filter(|age_s| *age_s >= -CLOCK_SKEW_S_MAX);
+        let since_s =
+            unchanged.map(|(_, time)| age_s(*time)).filter(|age_s| *age_s >= -CLOCK_SKEW_S_MAX);
         since_s.into_iter().fold(age_s(label.created), f64::min)
     });
     let is_misdated = age_s.is_some_and(|age_s| age_s < -CLOCK_SKEW_S_MAX);

@@ -68,12 +68,15 @@ pub async fn run(flocks: Flocks) {
             .collect();
         let count = now.values().filter(|it| has_work(it)).count();
         flocks.has_many_schedules.store(count > idle::FEW_SCHEDULES, Relaxed);
-        tasks.retain(|path, it| mine.get(path).is_some_and(|now| now.plan == it.plan) && !it.task.is_finished());
+        tasks.retain(|path, it| {
+            mine.get(path).is_some_and(|now| now.plan == it.plan) && !it.task.is_finished()
+        });
         for (path, Schedule { plan, unchanged, .. }) in mine {
             let time = unchanged.as_ref().map(|(_, time)| *time);
             let followed = tasks.entry(path.clone()).or_insert_with(|| {
                 let (unchanged, changes) = watch::channel(time);
-                let task = tokio::spawn(follow(flocks.clone(), path.clone(), plan.clone(), changes));
+                let task =
+                    tokio::spawn(follow(flocks.clone(), path.clone(), plan.clone(), changes));
                 Followed { task: AbortOnDropHandle::new(task), plan: plan.clone(), unchanged }
             });
             followed.unchanged.send_if_modified(|was| std::mem::replace(was, time) != time);
@@ -278,7 +281,12 @@ fn head_start(flocks: &Flocks, schedule: &Schedule, now: Timestamp) -> Option<Du
 }
 
 /// Whether the last copy is still queued, so that a cut now would only add to the load that holds it up.
-async fn is_backed_up(flocks: &Flocks, tx: &Txn, schedule: &Schedule, now: Timestamp) -> Result<bool> {
+async fn is_backed_up(
+    flocks: &Flocks,
+    tx: &Txn,
+    schedule: &Schedule,
+    now: Timestamp,
+) -> Result<bool> {
     if flocks.has_many_schedules.load(Relaxed)
         && let (Some((cut, _)), Some((_, copy))) = (&schedule.cut, &schedule.copy)
         && now.duration_since(*cut).unsigned_abs() < DEFERRAL_MAX

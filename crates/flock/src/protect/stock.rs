@@ -34,10 +34,15 @@ rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
-        let (home, Check { flock, lineage, snapshot, unchanged }) = (&flocks.caller(&call).await?, &check);
+        let (home, Check { flock, lineage, snapshot, unchanged }) =
+            (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
             let path = &flock.path();
-            let (damage, schedule, flock) = tokio::join!(tx.get::<Damage>(path), tx.get::<Schedule>(path), Flock::find_of(&tx, flock, lineage));
+            let (damage, schedule, flock) = tokio::join!(
+                tx.get::<Damage>(path),
+                tx.get::<Schedule>(path),
+                Flock::find_of(&tx, flock, lineage)
+            );
             let (damage, flock) = (damage?.unwrap_or_default(), flock?);
             let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
             let whole = labels.filter(|label| !damage.snapshots.contains(&label.name));
@@ -88,7 +93,8 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
-    let check = Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
+    let check =
+        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };

@@ -129,7 +129,16 @@ impl Rule {
 
 impl Schedule {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, cut: None, copy: None, untold: BTreeSet::new(), early: None, unchanged: None, copied_as: None, promoted: None }
+        Self {
+            plan,
+            cut: None,
+            copy: None,
+            untold: BTreeSet::new(),
+            early: None,
+            unchanged: None,
+            copied_as: None,
+            promoted: None,
+        }
     }
 
     pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {
@@ -144,7 +153,14 @@ impl Schedule {
         if site::Reprieve::holds(tx).await? {
             plan.restored.insert(flock.standing.term.home.clone(), flock.standing.term.clone());
         }
-        tx.put(&flock.key.path(), &Self { untold: untold.unwrap_or_default(), promoted: Some(Timestamp::now()), ..Self::new(plan) });
+        tx.put(
+            &flock.key.path(),
+            &Self {
+                untold: untold.unwrap_or_default(),
+                promoted: Some(Timestamp::now()),
+                ..Self::new(plan)
+            },
+        );
         Ok(())
     }
 

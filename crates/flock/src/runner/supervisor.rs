@@ -44,12 +44,16 @@ pub async fn supervise(flocks: Flocks) {
         let mine = |id: &str, run: &Run| {
             run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))
         };
-        tasks.retain(|id, it| now.get(id).is_some_and(|run| run.fence == it.fence && mine(id, run)));
-        let heads = heads(&now, limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default());
+        tasks
+            .retain(|id, it| now.get(id).is_some_and(|run| run.fence == it.fence && mine(id, run)));
+        let heads =
+            heads(&now, limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default());
         for (id, run) in now.iter().filter(|(id, run)| mine(id, run)) {
             let is_due = run.queue.is_none() || heads.contains(id);
             match tasks.get(id) {
-                Some(task) => _ = task.is_due.send_if_modified(|was| std::mem::replace(was, is_due) != is_due),
+                Some(task) => {
+                    _ = task.is_due.send_if_modified(|was| std::mem::replace(was, is_due) != is_due)
+                }
                 None => drop(tasks.insert(id.clone(), start(&flocks, id, run, is_due))),
             }
         }
@@ -96,13 +100,17 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
 fn heads(runs: &BTreeMap<String, Run>, limits: Limits) -> BTreeSet<&String> {
     let head = |(lane, limit): (Lane, u32)| {
         let queued = runs.iter().filter_map(|(id, run)| Some((run.queue?, id)));
-        let mut queue = Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), id)| (since, id)));
+        let mut queue =
+            Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), id)| (since, id)));
         if queue.len() > limit as usize {
             queue.select_nth_unstable(limit as usize);
         }
         queue.into_iter().take(limit as usize).map(|(_, id)| id)
     };
-    [(Lane::Moves, limits.moves), (Lane::Copies, limits.copies)].into_iter().flat_map(head).collect()
+    [(Lane::Moves, limits.moves), (Lane::Copies, limits.copies)]
+        .into_iter()
+        .flat_map(head)
+        .collect()
 }
 
 #[cfg(test)]
@@ -112,7 +120,12 @@ mod tests {
 
     #[test]
     fn each_lane_lets_its_earliest_jobs_go() {
-        let runs = [("a", Lane::Moves, 3), ("b", Lane::Copies, 0), ("c", Lane::Moves, 1), ("d", Lane::Moves, 2)];
+        let runs = [
+            ("a", Lane::Moves, 3),
+            ("b", Lane::Copies, 0),
+            ("c", Lane::Moves, 1),
+            ("d", Lane::Moves, 2),
+        ];
         let runs = BTreeMap::from(runs.map(|(id, lane, second)| {
             let queue = Some((lane, time() + Duration::from_secs(second)));
             (id.to_owned(), Run { runner: name("w1"), fence: 0, queue })

@@ -61,15 +61,18 @@ impl Unlisted {
 fn text(job: &JobView) -> String {
     let JobView { job: id, kind, project, flock, from, .. } = job;
     let to = job.to.as_deref().unwrap_or_default();
-    format!("{from}:{flock} {to}:{flock} {project}/{flock} {id} {kind} {:?}", job.state).to_lowercase()
+    format!("{from}:{flock} {to}:{flock} {project}/{flock} {id} {kind} {:?}", job.state)
+        .to_lowercase()
 }
 
 /// Keeps the order of `jobs`.
 pub fn choose(jobs: Vec<JobView>, wanted: &Wanted, now: Timestamp) -> (Vec<JobView>, Unlisted) {
     let search = wanted.search.as_deref().unwrap_or_default().to_lowercase();
     let states = wanted.state.iter().flat_map(|states| states.split(','));
-    let states: Vec<JobState> = states.filter_map(|it| serde_json::from_value(it.into()).ok()).collect();
-    let is_drawn = |job: &JobView| job.to.is_some() && (is_open(job) || job.ended > Some(now - DAY));
+    let states: Vec<JobState> =
+        states.filter_map(|it| serde_json::from_value(it.into()).ok()).collect();
+    let is_drawn =
+        |job: &JobView| job.to.is_some() && (is_open(job) || job.ended > Some(now - DAY));
     let rank = |(index, job): (usize, &JobView)| {
         let is_wanted = (states.is_empty() || states.contains(&job.state))
             && search.split_whitespace().all(|word| text(job).contains(word));
@@ -82,7 +85,8 @@ pub fn choose(jobs: Vec<JobView>, wanted: &Wanted, now: Timestamp) -> (Vec<JobVi
         (!is_drawn(job), !is_wanted, urgency, Reverse(index))
     };
     let ranks = Vec::from_iter(jobs.iter().enumerate().map(rank));
-    let first_out = (ranks.len() > ROWS_MAX).then(|| *ranks.clone().select_nth_unstable(ROWS_MAX).1);
+    let first_out =
+        (ranks.len() > ROWS_MAX).then(|| *ranks.clone().select_nth_unstable(ROWS_MAX).1);
     let (mut rows, mut unlisted) = (Vec::new(), Unlisted::default());
     for (job, rank) in jobs.into_iter().zip(ranks) {
         if first_out.is_none_or(|out| rank < out) {

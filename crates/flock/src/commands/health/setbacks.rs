@@ -42,13 +42,22 @@ impl Flocks {
         let disks = Vec::from_iter(stalled.into_iter().flat_map(|(_, disks)| disks).flatten());
         let stalled_flocks = self.flocks_of(&disks).await?;
 
-        let mut problems = Vec::from_iter(cut_off.iter().map(|site| Trouble::of("cut off", site, describe_silence(site))));
+        let mut problems = Vec::from_iter(
+            cut_off.iter().map(|site| Trouble::of("cut off", site, describe_silence(site))),
+        );
         problems.extend(lost.iter().map(|(host, flocks)| {
             let (fate, cure) = match members.get(host) {
                 Some(_) => ("down", "start it, or `launch` each flock"),
                 None => ("removed", "`launch` each flock"),
             };
-            Trouble::of("lost host", host, format!("{host}: {fate}, with VMs of {}; {cure} to run them elsewhere", list(flocks)))
+            Trouble::of(
+                "lost host",
+                host,
+                format!(
+                    "{host}: {fate}, with VMs of {}; {cure} to run them elsewhere",
+                    list(flocks)
+                ),
+            )
         }));
         if !stalled_flocks.is_empty() {
             problems.push(Trouble::new("stalled disks", format!(
@@ -59,17 +68,24 @@ impl Flocks {
             )));
         }
         if !late_flocks.is_empty() {
-            problems.push(Trouble::new("late copies", format!(
-                "{}: the protected copy is late; `show` at the flock's home says why",
-                list(&late_flocks)
-            )));
+            problems.push(Trouble::new(
+                "late copies",
+                format!(
+                    "{}: the protected copy is late; `show` at the flock's home says why",
+                    list(&late_flocks)
+                ),
+            ));
         }
         if !silent.is_empty() {
-            problems.push(Trouble::of("silent", list(&silent), format!(
-                "{}: up, but did not answer {}; check the network between them",
+            problems.push(Trouble::of(
+                "silent",
                 list(&silent),
-                self.me
-            )));
+                format!(
+                    "{}: up, but did not answer {}; check the network between them",
+                    list(&silent),
+                    self.me
+                ),
+            ));
         }
         let setbacks = Setbacks {
             stalled_flocks,
