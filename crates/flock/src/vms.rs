@@ -364,12 +364,6 @@ fn may_return(runner: &Runner, job: &Job, flock: &Flock, vms: &[VmSpec]) -> bool
     matches!(job.task, Task::Send(_)) && vms.iter().all(has_host)
 }
 
-/// Takes VMs from their hosts, keeping every write that was acknowledged.
-async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
-    unassign(runner, vms).await?;
-    Ok(runner.flocks.hosts.release(vms).await?)
-}
-
 /// Gives the VMs' hosts a little time to show as up.
 pub async fn await_hosts(runner: &Runner, vms: &[Assignment]) {
     let began = Instant::now();
@@ -378,7 +372,7 @@ pub async fn await_hosts(runner: &Runner, vms: &[Assignment]) {
     }
 }
 
-/// As [`withdraw`], but a disk that cannot be folded keeps its journal, which the next launch reads.
+/// Takes VMs from their hosts. A disk that cannot be folded keeps its journal, which the next launch reads.
 async fn withdraw_to_relaunch(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     unassign(runner, vms).await?;
     match runner.flocks.hosts.release(vms).await {
@@ -396,6 +390,9 @@ pub async fn pass_on(runner: &Runner, vms: &[Assignment]) -> Result<()> {
 }
 
 async fn unassign(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    if vms.is_empty() {
+        return Ok(());
+    }
     let unassign = |tx: Txn, job: Job| async move {
         let (_, _, assigned) = read(&tx, &job).await?;
         let is_meant = |now: &&Assignment| {
@@ -413,25 +410,32 @@ pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
     if disks.mode.is_none() {
         return Ok(());
     }
-    halt_assigned(runner, how, &assigned).await
+    ask(runner, how, &assigned).await?;
+    take_away(runner, &assigned).await
 }
 
-/// As [`halt`], for some VMs only.
-pub async fn halt_only(runner: &Runner, how: Halt, only: &[Name]) -> Result<()> {
-    let (_, _, mut assigned) = current(runner).await?;
-    assigned.retain(|vm| only.contains(&vm.spec.name));
-    halt_assigned(runner, how, &assigned).await
-}
-
-async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
-    ask(runner, how, assigned).await?;
-    take_away(runner, assigned).await
+/// The part of a [`halt`], of `only` some VMs or all, that needs the flock's lock. Returns what to [`release`].
+pub async fn end_launches(
+    runner: &Runner,
+    how: Halt,
+    only: Option<&[Name]>,
+) -> Result<(Flock, Vec<Assignment>)> {
+    let (flock, _, mut assigned) = current(runner).await?;
+    assigned.retain(|vm| only.is_none_or(|only| only.contains(&vm.spec.name)));
+    ask(runner, how, &assigned).await?;
+    unassign(runner, &assigned).await.map(|()| (flock, assigned))
 }
 
 /// Withdraws these assignments, and settles the disks of every VM that then has none.
 pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    unassign(runner, vms).await?;
+    release(runner, vms).await
+}
+
+/// As [`take_away`], once the assignments have been withdrawn. It needs no lock.
+pub async fn release(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     if !vms.is_empty() {
-        withdraw(runner, vms).await?;
+        runner.flocks.hosts.release(vms).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
     settle(runner, &unsettled(runner, None).await?).await
@@ -441,7 +445,9 @@ pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
 /// may lack writes. Each has its attachment.
 async fn unsettled(runner: &Runner, served: Option<&[Assignment]>) -> Result<Vec<(DiskId, u64)>> {
     let unassigned = |tx: Txn, job: Job| async move {
-        let (_, disks, assigned) = read(&tx, &job).await?;
+        let path = job.flock.path();
+        let (flock, assigned) = tokio::join!(job.load_flock(&tx), host::assignments(&tx, &path));
+        let (Some(disks), assigned) = (flock?.disks, assigned?) else { return Ok(BTreeMap::new()) };
         let served = served.unwrap_or(&assigned);
         disks.only(|name| served.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
     };

@@ -51,7 +51,7 @@ impl Flocks {
                 disks_only || ((joins_others || flock.keeps_mode) && flock.is_disks_only());
             let task = Task::Launch { disks_only, network, vms: vms.clone() };
             let mut job = Job::new(&self.name, &flock, task);
-            if job.try_lock(&mut flock) || unfolded::overtake(&tx, &mut job, &mut flock).await? {
+            if job.try_lock(&mut flock) {
                 turn_on(&tx, &mut flock, vms, disks_only, network).await?;
                 flock.save(&tx);
             }

@@ -14,6 +14,8 @@ use crate::{Error, Flocks, Result, StopRequest, Stopped, recover, vms};
 
 /// How long `stop` waits for an arriving flock's folds before it leaves them to its job.
 const FOLD_PATIENCE: Duration = Duration::from_secs(10);
+/// How long it keeps such a flock's lock meanwhile. Any other's it keeps for [`FOLD_PATIENCE`].
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Flocks {
     /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock,
@@ -40,8 +42,6 @@ impl Flocks {
             let mut job = Job::new(&self.name, &flock, task);
             if overrides || flock.busy.is_none() {
                 job.seize(&mut flock);
-            }
-            if job.locked || unfolded::overtake(&tx, &mut job, &mut flock).await? {
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))
@@ -60,9 +60,13 @@ impl Flocks {
         let check = async || {
             let read = |tx: Txn| async move {
                 let flock = Flock::load(&tx, key).await?;
-                let is_due = flock.busy.as_deref() == Some(id) && flock.arriving().is_some();
-                let stopped = unfolded::stopped_vms(&tx, &flock).await?.filter(|_| is_due);
-                Ok(flock.disks.zip(stopped).map(|(disks, vms)| disks.only(|vm| vms.contains(vm))))
+                let task = Job::<Task>::load(&tx, id).await?.task;
+                let is_due = matches!(task, Task::StopVms(_, left) if left.is_empty())
+                    && flock.arriving().is_some();
+                Ok(flock
+                    .disks
+                    .filter(|_| is_due)
+                    .map(|disks| disks.only(|vm| disks.off.contains(vm))))
             };
             let Some(disks) = self.transact(read).await? else { return Ok(false) };
             for id in disks.vms.iter().flat_map(|vm| disks.ids(vm)) {
@@ -84,7 +88,9 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     if !matches!(halt, Halt::Ask(_)) {
         runner.update(end_live_move).await?;
     }
-    keep_off_if_unfolded(runner, vms::halt(runner, halt).await).await?;
+    if !halt_and_fold(runner, halt, None).await? {
+        return Ok(());
+    }
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.set_mode(None);
@@ -98,20 +104,64 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     runner.update(finish).await
 }
 
-/// A stop that fails at its folds has ended its VMs all the same, and only `launch` may start them.
-async fn keep_off_if_unfolded(runner: &Runner, halted: Result<()>) -> Result<()> {
-    let record = |tx: Txn, job: Job| async move {
-        let mut flock = job.locked_flock(&tx).await?;
-        if let Some(stopped) = unfolded::stopped_vms(&tx, &flock).await? {
-            unfolded::count_as_off(&mut flock, stopped);
-            flock.save(&tx);
+/// Returns false if the folds are slow. The job has then given up the lock, and has no VM left to stop.
+///
+/// One that fails at its folds has ended its VMs all the same, and only `launch` may start them.
+async fn halt_and_fold(runner: &Runner, halt: Halt, only: Option<&[Name]>) -> Result<bool> {
+    let (flock, ended) = vms::end_launches(runner, halt, only).await?;
+    let patience = match flock.live() {
+        _ if flock.mode().is_none() => return Ok(true),
+        Ok(disks) if !disks.is_mixed => {
+            Some(flock.arriving().map_or(FOLD_PATIENCE, |_| LOCK_PATIENCE))
         }
+        // After a restore, its writes are saved under the lock.
+        _ => None,
+    };
+    let folds =
+        tokio::time::timeout(patience.unwrap_or(Duration::MAX), vms::release(runner, &ended));
+    let failure = &match folds.await {
+        Ok(Ok(())) => return Ok(true),
+        Ok(Err(error)) if error.is_transient() && patience.is_none() => return Err(error),
+        folded => folded.ok().and_then(Result::err).filter(|error| !error.is_transient()),
+    };
+    let record = |tx: Txn, mut job: Job| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        // The flock keeps its mode, since these VMs' disks are not folded.
+        let all = flock.live().into_iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
+        let stopped = all.filter(|vm| only.is_none_or(|only| only.contains(vm)));
+        flock.set_off(stopped.chain(flock.off()).collect());
+        if failure.is_none() {
+            job.task = Task::StopVms(halt, Vec::new());
+            job.unlock(&tx, Some(&mut flock));
+            job.save(&tx);
+        }
+        flock.save(&tx);
         Ok(())
     };
-    if halted.as_ref().is_err_and(|error| !error.is_transient()) {
-        runner.update(record).await?;
+    runner.update(record).await?;
+    failure.clone().map_or(Ok(false), Err)
+}
+
+/// Finishes the folds beside any other job. If no VM has been launched since, the flock is then stopped.
+async fn fold_unlocked(runner: &Runner) -> Result<()> {
+    vms::release(runner, &[]).await?;
+    let is_off = |flock: &Flock| flock.live().is_ok_and(|disks| disks.launched().next().is_none());
+    let read = |tx: Txn, job: Job| async move { job.load_flock(&tx).await };
+    if is_off(&runner.update(read).await?) {
+        runner.lock().await?;
     }
-    halted
+    let finish = |tx: Txn, mut job: Job| async move {
+        let mut flock = job.load_flock(&tx).await?;
+        if flock.busy.as_ref() == Some(&job.id)
+            && is_off(&flock)
+            && unfolded::unsettled(&tx, &flock).await?.is_empty()
+        {
+            flock.set_mode(None);
+        }
+        job.finish(&tx, Some(flock), Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
 }
 
 /// Its berths would keep the guests, paused, for as long as the other site does not answer.
@@ -127,8 +177,13 @@ async fn end_live_move(tx: Txn, job: Job) -> Result<()> {
 }
 
 pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {
+    if vms.is_empty() {
+        return fold_unlocked(runner).await;
+    }
     unfolded::lock(runner).await?;
-    keep_off_if_unfolded(runner, vms::halt_only(runner, halt, vms).await).await?;
+    if !halt_and_fold(runner, halt, Some(vms)).await? {
+        return Ok(());
+    }
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(disks) = &mut flock.disks {

@@ -14,13 +14,15 @@ use futures::future::try_join_all;
 
 use crate::handover::Standing;
 use crate::holes::MayHaveHoles;
-use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Progress, Rescue, Task, random_id};
+use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Rescue, Task, random_id};
 use crate::runner::{Runner, interrupt};
 use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result};
 
 /// How long a stop or a launch waits for a snapshot that may be waiting for the link.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a command that would replace an arriving disk waits for its fold.
+const LINK_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Disks {
     /// Whether any disk may have acknowledged a write that its root lacks.
@@ -32,7 +34,7 @@ impl Disks {
 }
 
 /// The VMs that the flock's present job stops, once it has only their folds left to do.
-pub async fn stopped_vms(tx: &Txn, flock: &Flock) -> Result<Option<Vec<Name>>> {
+async fn stopped_vms(tx: &Txn, flock: &Flock) -> Result<Option<Vec<Name>>> {
     let (Some(id), Some(disks)) = (&flock.busy, &flock.disks) else { return Ok(None) };
     let vms = match Job::<Task>::load(tx, id).await?.task {
         Task::Stop(_) | Task::Fence | Task::Confirm => {
@@ -52,28 +54,6 @@ pub async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
         && host::assignments(tx, &flock.key.path()).await?.is_empty())
 }
 
-/// Takes the lock of a live flock from a stop whose folds may wait for long. Its VMs then count as
-/// [off](Disks::off). The caller saves both records.
-pub async fn overtake(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
-    let (Some(holder), Some(_), Ok(_)) = (&flock.busy, flock.mode(), flock.live()) else {
-        return Ok(false);
-    };
-    let is_stalled = |progress: Progress| progress.stalled.is_some();
-    if flock.arriving().is_none() && !tx.get(holder).await?.is_some_and(is_stalled) {
-        return Ok(false);
-    }
-    let Some(stopped) = stopped_vms(tx, flock).await? else { return Ok(false) };
-    count_as_off(flock, stopped);
-    job.seize(flock);
-    Ok(true)
-}
-
-/// The flock keeps its mode, since these VMs' disks are not folded.
-pub fn count_as_off(flock: &mut Flock, mut stopped: Vec<Name>) {
-    stopped.retain(|vm| flock.live().is_ok_and(|disks| disks.vm(vm).is_ok()));
-    flock.set_off(flock.off().into_iter().chain(stopped).collect());
-}
-
 /// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link.
 pub async fn lock(runner: &Runner) -> Result<()> {
     let try_to_pass = async |last_seen: &Option<String>| {
@@ -82,9 +62,7 @@ pub async fn lock(runner: &Runner) -> Result<()> {
         }
         let pass = |tx: Txn, mut job: Job| async move {
             let mut flock = job.load_flock(&tx).await?;
-            if !job.locked
-                && (overtake(&tx, &mut job, &mut flock).await?
-                    || (flock.busy == *last_seen && end_cut(&tx, &mut job, &mut flock).await?))
+            if !job.locked && flock.busy == *last_seen && end_cut(&tx, &mut job, &mut flock).await?
             {
                 job.save(&tx);
                 flock.save(&tx);
@@ -172,22 +150,26 @@ impl Flocks {
     pub(super) async fn fold_stranded(&self, key: &Key) -> Result<Unfoldable> {
         let read = |tx: Txn| async move {
             let Some(flock) = Flock::find(&tx, key).await? else { return Ok(None) };
-            let waits_for_link = flock.arriving().is_some() && flock.busy.is_some();
-            match flock.mode().is_some() && !waits_for_link && is_stranded(&tx, &flock).await? {
-                true => Ok(Some((unsettled(&tx, &flock).await?, flock.mode()))),
+            match flock.mode().is_some() && is_stranded(&tx, &flock).await? {
+                true => Ok(Some((unsettled(&tx, &flock).await?, flock))),
                 false => Ok(None),
             }
         };
-        let Some((open, mode)) = self.transact(read).await? else {
+        let Some((open, flock)) = self.transact(read).await? else {
             return Ok(Unfoldable::default());
         };
+        let patience = flock.arriving().map_or(Duration::MAX, |_| LINK_PATIENCE);
         let (mut lost, mut doubtful) = (BTreeMap::new(), None);
         for (id, attachment) in open {
-            match disk::fence(&self.site, &self.link, &id, Some(attachment)).await {
+            let fold = disk::fence(&self.site, &self.link, &id, Some(attachment));
+            let Ok(folded) = tokio::time::timeout(patience, fold).await else {
+                return Ok(Unfoldable::default());
+            };
+            match folded {
                 Err(DiskError::Damaged(_)) => _ = lost.insert(id, attachment),
                 Err(DiskError::Doubtful(_)) => {
                     lost.insert(id, attachment);
-                    doubtful = mode;
+                    doubtful = flock.mode();
                 }
                 settled => _ = settled?,
             }
@@ -240,7 +222,7 @@ impl Flock {
 }
 
 /// The disks whose roots may lack writes, with their attachments.
-async fn unsettled(tx: &Txn, flock: &Flock) -> Result<BTreeMap<DiskId, u64>> {
+pub async fn unsettled(tx: &Txn, flock: &Flock) -> Result<BTreeMap<DiskId, u64>> {
     let Some(disks) = &flock.disks else { return Ok(BTreeMap::new()) };
     let open = disks.states(tx).await?.into_iter().filter(|(_, state)| state.journal_open);
     Ok(open.map(|(id, state)| (id, state.attachment)).collect())
