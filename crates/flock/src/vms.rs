@@ -105,7 +105,7 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
         if !stranded.is_empty() {
             // With nowhere else to go, they keep their place and wait for their host.
             let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();
-            hosts.choose(&specs, &Default::default()).await?;
+            hosts.placing(&stranded[0].flock).choose(&specs, &Default::default()).await?;
             withdraw_to_relaunch(runner, &stranded).await?;
             rebooted.extend(
                 stranded.into_iter().filter(|vm| vm.guest.is_some()).map(|vm| vm.spec.name),
@@ -229,7 +229,7 @@ pub async fn able_hosts(
         Err(Error::Conflict(cause)) => return Err(here(cause)),
         specs => specs?,
     };
-    match flocks.hosts.choose_able(&specs, &flock.hosts, mode).await {
+    match flocks.hosts.placing(&flock.key.path()).choose_able(&specs, &flock.hosts, mode).await {
         // The hand-over has its own patience with a site that has no host.
         Err(HostError::NoHosts) => Ok(flock.hosts.clone()),
         chosen => chosen?.map_err(here),
@@ -305,7 +305,8 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             true => as_run(&tx, &flock, mode, homeless.into_iter()).await?,
             false => homeless.into_iter().filter_map(as_paused).collect(),
         };
-        let hosts = &runner.flocks.hosts;
+        let path = job.flock.path();
+        let hosts = runner.flocks.hosts.placing(&path);
         let choose = async |earlier: &BTreeMap<Name, Name>| match job.task {
             // Its hosts were asked before its guests stopped.
             Task::Receive(_) => hosts.choose(&homeless, earlier).await,

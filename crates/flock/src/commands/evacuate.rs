@@ -265,10 +265,10 @@ async fn choose_hosts(
     vms: &[Assignment],
     hardware: &BTreeMap<Name, Hardware>,
 ) -> Result<BTreeMap<Name, Name>> {
-    let hosts = &runner.flocks.hosts;
+    let Some(Assignment { flock, mode, .. }) = vms.first() else { return Ok(BTreeMap::new()) };
+    let hosts = runner.flocks.hosts.placing(flock);
     let specs = Vec::from_iter(vms.iter().map(|vm| vm.spec.clone()));
-    let mode = vms.first().map_or(Mode::DisksOnly, |vm| vm.mode);
-    let able = hosts.prefer_able(&specs, &Default::default(), mode).await.unwrap_or_default();
+    let able = hosts.prefer_able(&specs, &Default::default(), *mode).await.unwrap_or_default();
     let chosen = hosts.choose_with_room(&specs, &able, Some(leaving), hardware).await?;
     chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))
 }
