@@ -9,7 +9,7 @@ use futures::FutureExt;
 use link::Link;
 use site::testing::{Node, Options};
 
-pub use crate::hypervisor::FakeHypervisor;
+pub use crate::hypervisor::{Deed, FakeHypervisor};
 use crate::record::HostFacts;
 use crate::{Config, Hosts};
 

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
 #[cfg(feature = "testing")]
-pub use self::fake::FakeHypervisor;
+pub use self::fake::{Deed, FakeHypervisor};
 pub use self::hooks::Hooks;
 pub use self::monitor::Monitor;
 use crate::Assignment;

@@ -25,6 +25,8 @@ const TIME_MAX: Duration = Duration::from_secs(900);
 #[derive(Debug)]
 pub enum Event {
     Crash(Name),
+    /// A crash that takes a host's guests and run folder with it.
+    Unplug(Name),
     Start(Name),
     /// These three act on the data folder of a node that has crashed.
     Wipe(Name),
@@ -125,6 +127,11 @@ fn apply(sim: &mut Sim, root: &Path, event: Event) -> Result<()> {
     };
     match event {
         Event::Crash(node) => sim.crash(node.as_str()),
+        Event::Unplug(host) => {
+            sim.crash(host.as_str());
+            crate::scenarios::HYPERVISOR.get().inspect(|hypervisor| hypervisor.unplug(&host));
+            let _was_unplugged_already = std::fs::remove_dir_all(data(&host).with_extension("run"));
+        }
         Event::Start(node) => sim.bounce(node.as_str()),
         Event::Wipe(node) => std::fs::remove_dir_all(data(&node))?,
         Event::BackUp(node) => copy(&data(&node), &backup(&node))?,

@@ -418,3 +418,7 @@ impl Machine {
         HostError::DidNotStart { vm, host, cause: cause.to_string() }
     }
 }
+
+#[cfg(test)]
+#[path = "machine_tests.rs"]
+mod tests;

@@ -1,0 +1,148 @@
+//! The machine against a model of a QEMU, through random wants, delays, deaths and restarts.
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::Author;
+
+const LIMIT: Duration = Duration::from_secs(5);
+
+struct World {
+    vm: Assignment,
+    machine: Machine,
+    now: Time,
+    /// What the QEMU shows.
+    qemu: Seen,
+    /// The present guest has been asked to stop since it began.
+    is_asked: bool,
+    /// The guest has ended by itself, and no job has launched it since.
+    has_retired: bool,
+    /// The present want, or agent, dates from then.
+    since: Time,
+}
+
+impl World {
+    fn new() -> Self {
+        let vm =
+            serde_json::from_str(include_str!("../../../tests/agent/assignment.v1.json")).unwrap();
+        let (machine, now) = (Self::agent(&vm, State::default(), Time::ZERO), Time::ZERO);
+        Self { vm, machine, now, qemu: Seen::Off, is_asked: false, has_retired: false, since: now }
+    }
+
+    fn agent(vm: &Assignment, state: State, now: Time) -> Machine {
+        Machine::new(vm, Abilities { starts: true, stops: true, steers: true }, state, now)
+    }
+
+    fn send(&mut self, event: Event) {
+        let is_wanted = self.vm.want.power == Power::Run || self.machine.state.life == Life::Begun;
+        match self.machine.step(event, self.now) {
+            Some(Action::Start) => assert!(is_wanted, "a guest began out of turn"),
+            Some(Action::Spawn) => assert!(!self.has_retired, "a guest was booted unasked"),
+            Some(Action::Ask { .. }) => self.is_asked = self.machine.state.life == Life::Begun,
+            _ => {}
+        }
+        let is_proven = self.machine.outcome() == Some(&Ok(Stage::Off));
+        assert!(!is_proven || self.qemu == Seen::Off, "a QEMU outlived the proof");
+        let is_overdue = self.vm.want.power.is_off() && self.now > self.since + LIMIT + GRACE;
+        assert!(!is_overdue || self.machine.attempt.outcome.is_some(), "a stop overran");
+    }
+
+    fn want(&mut self, change: impl FnOnce(&mut Want)) {
+        let before = self.machine.doing;
+        change(&mut self.vm.want);
+        (self.vm.want.serial, self.since) = (self.vm.want.serial + 1, self.now);
+        self.send(Event::Wanted(self.vm.want));
+        assert!(
+            before != Some(Action::Spawn) || self.machine.doing == before,
+            "a spawn was dropped"
+        );
+    }
+
+    fn show(&mut self, seen: Seen) {
+        self.qemu = seen;
+        self.send(Event::Changed);
+    }
+
+    fn finish_action(&mut self) {
+        let Some(action) = self.machine.doing else { return };
+        let mut event = Event::Done;
+        match (action, &self.qemu) {
+            (Action::Look, seen) => event = Event::Seen(seen.clone()),
+            (Action::Spawn, seen) => {
+                assert_eq!(*seen, Seen::Off, "a second QEMU");
+                (self.qemu, self.is_asked) = (Seen::Loading, false);
+            }
+            (Action::Start, Seen::Ready) => self.qemu = Seen::On,
+            (Action::Prove, seen) if *seen != Seen::Off => event = Event::Doubted(Doubt::On),
+            (Action::Kill, seen) => {
+                assert!(matches!(seen, Seen::Halted(_)), "a guest was killed");
+                self.qemu = Seen::Off;
+            }
+            _ => {}
+        }
+        self.send(event);
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now += time;
+        if self.machine.alarm().is_some_and(|alarm| alarm <= self.now) {
+            self.send(Event::Tick);
+        }
+    }
+
+    fn disturb(&mut self, rng: &mut StdRng) {
+        let by = Author::of(&rng.random::<u64>().to_string());
+        match (rng.random_range(0..40), &self.qemu) {
+            (0, _) => self.want(|want| want.power = Power::Off { by, limit: LIMIT }),
+            (1, _) => self.want(|want| want.power = Power::Wait),
+            (2, _) => self.want(|want| want.power = Power::Ready),
+            (3, _) => self.want(|want| want.power = Power::Run),
+            (4, _) => {
+                self.has_retired = false;
+                self.want(|want| (want.power, want.boot) = (Power::Run, by));
+            }
+            (draw @ (5 | 6), _) => {
+                // The host reboots too. A power-off that no agent has seen is lost with it.
+                if draw == 6 {
+                    self.qemu = Seen::Off;
+                    self.has_retired &= self.machine.state.life != Life::Begun;
+                }
+                self.machine = Self::agent(&self.vm, self.machine.state.clone(), self.now);
+                self.since = self.now;
+                self.send(Event::Tick);
+            }
+            (7..10, Seen::Loading) => self.show(Seen::Ready),
+            (10, Seen::On) => {
+                self.has_retired = !self.is_asked && self.machine.state.boot == self.vm.want.boot;
+                self.show(Seen::Halted(None));
+            }
+            (11..14, Seen::On | Seen::Ready) if self.machine.is_asking => {
+                self.show(Seen::Halted(None))
+            }
+            (14..18, _) => self.pass(Duration::from_millis(rng.random_range(0..3000))),
+            _ => self.finish_action(),
+        }
+    }
+}
+
+#[test]
+fn a_guest_runs_when_it_is_owed_that_and_only_then() {
+    let mut retirements = 0;
+    for seed in 0..20_000 {
+        let (mut rng, mut world) = (StdRng::seed_from_u64(seed), World::new());
+        world.send(Event::Tick);
+        (0..150).for_each(|_| world.disturb(&mut rng));
+        world.want(|want| want.power = Power::Run);
+        for _ in 0..20 {
+            world.finish_action();
+            if world.qemu == Seen::Loading {
+                world.show(Seen::Ready);
+            }
+        }
+        assert_eq!(world.machine.outcome(), Some(&Ok(Stage::Begun)), "seed {seed}");
+        assert_eq!(world.qemu, if world.has_retired { Seen::Off } else { Seen::On }, "seed {seed}");
+        retirements += u32::from(world.has_retired);
+    }
+    assert!(retirements > 100);
+}
