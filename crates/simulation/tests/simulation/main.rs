@@ -7,6 +7,7 @@
 mod faults;
 mod guest;
 mod node;
+mod power;
 mod scenarios;
 mod system;
 mod world;
@@ -49,6 +50,13 @@ fn stops() {
     scenarios::HYPERVISOR.get_or_init(Default::default);
     let races = ["host crashes", "ignored requests", "mute spells", "failed stops", "power-offs"];
     simulate("stops", &["east"], scenarios::stops, &races);
+}
+
+#[test]
+fn power() {
+    scenarios::HYPERVISOR.get_or_init(Default::default);
+    let races = ["host crashes", "reboots", "failed stops", "forced stops", "stops of one VM"];
+    simulate("power", &["east"], power::power, &races);
 }
 
 /// Runs each seed, and the first of them again to see that it leaves the same trace.

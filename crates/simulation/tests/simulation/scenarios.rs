@@ -24,16 +24,16 @@ const PATIENCE: Duration = Duration::from_secs(300);
 /// If this is set before the hosts start, it runs their guests.
 pub static HYPERVISOR: OnceLock<FakeHypervisor> = OnceLock::new();
 
-fn name(text: &str) -> Name {
+pub fn name(text: &str) -> Name {
     text.parse().expect("the scenarios' names are valid")
 }
 
-fn request_id() -> Option<String> {
+pub fn request_id() -> Option<String> {
     Some(format!("{:016x}", rand::random::<u64>()))
 }
 
 /// Repeats a command, as a user would after an error, until it succeeds.
-async fn persist<T>(doing: &str, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+pub async fn persist<T>(doing: &str, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     let began = tokio::time::Instant::now();
     loop {
         match attempt().await {
@@ -46,7 +46,7 @@ async fn persist<T>(doing: &str, attempt: impl AsyncFn() -> Result<T>) -> Result
 
 /// Runs `work` on healthy sites while their nodes fail and collection runs. Then deletes everything,
 /// and checks that the space comes back.
-async fn under_faults(
+pub async fn under_faults(
     stage: &Stage,
     sides: &[Side],
     work: impl Future<Output = Result<()>>,
@@ -77,7 +77,17 @@ async fn under_faults(
     Ok(())
 }
 
-async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
+pub async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
+    import_vms(side, flock, contents, &[("vm", &[])]).await
+}
+
+/// Each VM comes with those that it starts after.
+pub async fn import_vms(
+    side: &Side,
+    flock: &str,
+    contents: &Contents,
+    vms: &[(&str, &[&str])],
+) -> Result<()> {
     let request = ImportRequest { request_id: request_id(), ..Default::default() };
     let attempt = async || {
         let begun = side.flocks.import_begin(&name("p"), &name(flock), request.clone()).await?;
@@ -94,8 +104,13 @@ async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
             }
         };
         let root = tally.keep(store).await?;
-        let spec = VmSpec::new(name("vm"), vec![DiskSpec { name: name("root"), size: root.size }]);
-        let vms = vec![Vm { spec, disks: vec![Image { root, profile: None }] }];
+        let describe = |(vm, after): &(&str, &[&str])| {
+            let spec =
+                VmSpec::new(name(vm), vec![DiskSpec { name: name("root"), size: root.size }]);
+            let spec = VmSpec { after: after.iter().copied().map(name).collect(), ..spec };
+            Vm { spec, disks: vec![Image { root, profile: None }] }
+        };
+        let vms = vms.iter().map(describe).collect();
         side.flocks.import_commit(&name("p"), &import.id, Description { vms }, None).await?;
         Ok(())
     };
