@@ -37,6 +37,7 @@ pub struct Disks {
 
 pub(crate) struct Shared {
     pub site: Site,
+    /// [Grouped](Catalog::grouped), so that the catalog's work follows hosts and not disks.
     pub catalog: Catalog,
     pub notices: Notices,
     pub link: Link,
@@ -67,7 +68,7 @@ impl Shared {
         let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
         let nodes = Nodes::new(site.clone());
         Arc::new(Self {
-            catalog: site.catalog().clone(),
+            catalog: site.catalog().grouped(),
             notices: Notices::default(),
             site,
             link,

@@ -103,7 +103,7 @@ async fn revoke(
         let hold = if has_journal { Some(open_fold_hold(&tx, id).await?) } else { None };
         Ok((record, hold))
     };
-    site.catalog().transact(revoke).await
+    site.catalog().grouped().transact(revoke).await
 }
 
 async fn settle(

@@ -133,7 +133,9 @@ impl Hosts {
         for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
             shares.push((self.peer(&host).await?, vms.iter().map(|vm| vm.id()).collect()));
         }
-        crate::cut::coordinate(self.site.endpoint(), shares, hold, noted).await
+        let cut = crate::cut::coordinate(self.site.endpoint(), shares, hold, noted).await?;
+        let kept = disk::keep_cut(self.site.catalog(), hold, cut).await;
+        kept.map_err(|error| HostError::Unavailable(error.to_string()))
     }
 
     /// Waits for every host before it reports a failure, so that nothing is still under way when

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use format::{Name, Root};
+use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::Doubt;
@@ -74,13 +74,7 @@ pub struct DiskStatus {
 }
 
 /// One disk's share of a cut.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CutDisk {
-    pub root: Root,
-    pub profile: Option<Root>,
-    /// The attachment under which it was cut.
-    pub attachment: u64,
-}
+pub type CutDisk = disk::CutRoot;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum HostError {

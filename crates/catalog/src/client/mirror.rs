@@ -67,7 +67,7 @@ pub async fn load(
         let changes = rows.map(|(path, value)| (path, Some(value))).collect();
         Ok((tx.revision(), Batch { whole: true, changes }))
     };
-    transact(route, priority, load).await
+    transact(route, priority, None, load).await
 }
 
 /// See [`crate::Catalog::changes`].

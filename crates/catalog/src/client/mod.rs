@@ -1,6 +1,7 @@
 //! The handle through which any node reads and changes the catalog.
 
 mod detour;
+mod group;
 mod kept;
 mod members;
 mod mirror;
@@ -33,6 +34,8 @@ use crate::epoch::witness::Witness;
 use crate::protocol::{Commit, NotLeader, Priority, Turn};
 use crate::{CatalogError, Members, Record, dump};
 
+/// A transaction then goes alone, so that only its own conflicts can hold it up.
+const GROUPED_ATTEMPTS: u32 = 2;
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
 /// A transaction that loses every race for this long fails as unavailable.
 const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
@@ -43,6 +46,8 @@ const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
 #[derive(Clone)]
 pub struct Catalog {
     route: Arc<Route>,
+    groups: group::Groups,
+    is_grouped: bool,
     priority: Option<Priority>,
     members: Arc<OnceLock<watch::Receiver<Arc<Members>>>>,
     pub(crate) witness: Arc<OnceLock<Witness>>,
@@ -52,7 +57,14 @@ impl Catalog {
     /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
     pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
         let route = Arc::new(Route::new(endpoint, seeds));
-        Self { route, priority: None, members: Arc::default(), witness: Arc::default() }
+        Self {
+            route,
+            groups: Arc::default(),
+            is_grouped: false,
+            priority: None,
+            members: Arc::default(),
+            witness: Arc::default(),
+        }
     }
 
     /// A clone whose requests take their turn as `priority` when the catalog is busy.
@@ -62,6 +74,12 @@ impl Catalog {
 
     pub fn priority(&self) -> Priority {
         self.priority.unwrap_or_else(Priority::of_this_work)
+    }
+
+    /// A clone whose transactions share reads and commits with those that run at the same time. It
+    /// suits many small ones that seldom conflict. Each still succeeds or fails by itself.
+    pub fn grouped(&self) -> Self {
+        Self { is_grouped: true, ..self.clone() }
     }
 
     /// Also looks for the leader on these catalog nodes, until the catalog has listed its own. A
@@ -153,7 +171,7 @@ impl Catalog {
         Fut: Future<Output = Result<T, E>>,
         E: From<CatalogError>,
     {
-        transact(&self.route, self.priority(), body).await
+        transact(&self.route, self.priority(), self.is_grouped.then_some(&self.groups), body).await
     }
 
     /// A copy of the records under `prefix`, kept fresh until every receiver is dropped.
@@ -219,7 +237,7 @@ impl Catalog {
     /// Every record at one instant, as the text of a [`crate::Dump`], a few megabytes at a time.
     pub fn backup_text(&self) -> impl Stream<Item = Result<Bytes, CatalogError>> + use<> {
         let mut text = dump::Text::default();
-        Txn::new(self.route.clone(), self.priority(), 0)
+        Txn::new(self.route.clone(), self.priority(), 0, None)
             .pages(String::new())
             .map_ok(move |page| text.of(&page))
     }
@@ -232,7 +250,12 @@ impl Catalog {
     }
 }
 
-async fn transact<T, E, F, Fut>(route: &Arc<Route>, priority: Priority, mut body: F) -> Result<T, E>
+async fn transact<T, E, F, Fut>(
+    route: &Arc<Route>,
+    priority: Priority,
+    groups: Option<&group::Groups>,
+    mut body: F,
+) -> Result<T, E>
 where
     F: FnMut(Txn) -> Fut,
     Fut: Future<Output = Result<T, E>>,
@@ -241,7 +264,12 @@ where
     let deadline = Instant::now() + CONTENTION_DEADLINE;
     let (mut pause, mut attempts) = (Duration::ZERO, 0);
     loop {
-        let tx = Txn::new(route.clone(), priority, attempts);
+        let tx = Txn::new(
+            route.clone(),
+            priority,
+            attempts,
+            groups.filter(|_| attempts < GROUPED_ATTEMPTS).cloned(),
+        );
         attempts += 1;
         let mut result = body(tx.clone()).await;
         if result.is_ok()

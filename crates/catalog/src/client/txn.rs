@@ -15,6 +15,7 @@ use futures::{FutureExt, Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
+use super::group::{self, Groups};
 use super::route::Route;
 use super::session::submit;
 use super::window::apart;
@@ -38,6 +39,7 @@ struct Shared {
     route: Arc<Route>,
     priority: Priority,
     earlier_attempts: u32,
+    groups: Option<Groups>,
     revision: OnceCell<u64>,
     seen: Mutex<Seen>,
 }
@@ -82,9 +84,14 @@ impl Seen {
 }
 
 impl Txn {
-    pub(super) fn new(route: Arc<Route>, priority: Priority, earlier_attempts: u32) -> Self {
+    pub(super) fn new(
+        route: Arc<Route>,
+        priority: Priority,
+        earlier_attempts: u32,
+        groups: Option<Groups>,
+    ) -> Self {
         let (revision, seen) = Default::default();
-        Self(Arc::new(Shared { route, priority, earlier_attempts, revision, seen }))
+        Self(Arc::new(Shared { route, priority, earlier_attempts, groups, revision, seen }))
     }
 
     /// Whether it has had to start over more than once, and so had better read no more than it must.
@@ -284,9 +291,14 @@ impl Txn {
 
     async fn read(&self, at: Option<u64>, query: Query) -> Result<Page, CatalogError> {
         let (route, turn, cost) = (self.0.route.clone(), self.turn(), query.cost());
+        let shared = match &self.0.groups {
+            Some(groups) => Box::pin(group::read(groups, &route, turn.priority, at, &query)).await,
+            None => None,
+        };
         let visit =
             async move { route.visit(turn, cost).await?.send(&Read { turn, at, query }).await };
-        apart(visit).await?.map_err(|Expired| {
+        let answer = if let Some(answer) = shared { answer } else { apart(visit).await };
+        answer?.map_err(|Expired| {
             self.0.seen.lock().expired = true;
             CatalogError::Unavailable
         })
@@ -299,6 +311,11 @@ impl Txn {
     /// Returns false if nothing was applied and the transaction should run again.
     pub(super) async fn commit(&self) -> Result<bool, CatalogError> {
         let Some(commit) = self.change()? else { return Ok(true) };
+        if let Some(groups) = &self.0.groups
+            && group::may_share(&commit)
+        {
+            return group::commit(groups, &self.0.route, self.0.priority, commit).await;
+        }
         Ok(submit(self.0.route.clone(), self.turn(), commit).await?.is_some())
     }
 

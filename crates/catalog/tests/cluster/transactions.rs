@@ -180,3 +180,35 @@ async fn a_kept_list_has_every_change_that_was_confirmed_before_it_was_read() {
     catalog.delete::<Count>("k/0").await.unwrap();
     assert_eq!(kept.now().await.unwrap().len(), 19);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn grouped_transactions_each_apply_once_whatever_the_others_do() {
+    let cluster = Cluster::start(3).await;
+    let (alone, grouped) = (&cluster.catalog(), &cluster.catalog().grouped());
+    let stuck = grouped.transact(|tx| async move {
+        tx.get::<Count>("hot").await?;
+        std::future::pending::<Result<(), CatalogError>>().await
+    });
+    let one = |n: u64| async move {
+        let key = &format!("own/{n}");
+        let refused = grouped.transact(|tx| async move {
+            tx.put(key, &Count(9));
+            Err::<(), _>(CatalogError::Unavailable)
+        });
+        assert!(refused.await.is_err());
+        match n % 20 {
+            0 => increment(alone, "hot").await.ok(),
+            1 | 2 => increment(grouped, "hot").await.ok(),
+            _ => Some(increment(grouped, key).await.unwrap()).filter(|count| *count != 1),
+        }
+    };
+    let mut numbers = tokio::select! {
+        biased;
+        _ = stuck => unreachable!(),
+        all = soon(join_all((0..400).map(one))) => Vec::from_iter(all.into_iter().flatten()),
+    };
+    numbers.sort();
+    assert_eq!(numbers, Vec::from_iter(1..=60));
+    let own = alone.list::<Count>("own/").await.unwrap();
+    assert!(own.len() == 340 && own.iter().all(|(_, count)| *count == Count(1)));
+}

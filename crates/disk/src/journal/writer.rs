@@ -301,7 +301,7 @@ impl Writer {
             Ok::<_, DiskError>((before, record.journal))
         };
         let (before, after) =
-            self.nodes.catalog().with_priority(Priority::Guest).transact(change).await?;
+            self.nodes.catalog().with_priority(Priority::Guest).grouped().transact(change).await?;
         self.queue.lock().floor = after.floor;
         self.nodes.discard(before.dropped_from(&after));
         Ok(after)

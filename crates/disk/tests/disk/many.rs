@@ -18,7 +18,10 @@ async fn a_hosts_disks_share_commits_and_each_hears_when_it_is_taken() {
     };
     catalog.transact(create).await.unwrap();
 
+    let before = catalog.tick().await.unwrap();
     let disks = try_join_all(ids.iter().map(|id| host.attach(id))).await.unwrap();
+    let commits = catalog.tick().await.unwrap() - before;
+    assert!(commits < 150, "{commits} commits");
 
     testing::settled_bytes(&site, "0").await;
     let _again = host.attach("1").await.unwrap();

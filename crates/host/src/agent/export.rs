@@ -2,7 +2,7 @@
 
 mod gate;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,11 +66,13 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
     stop: CancellationToken,
     caller: impl Fn(&UnixStream) -> C,
 ) {
-    let (stop, mut clients) = (Arc::new(stop), None);
+    // Weak, so that a socket with no client takes no second descriptor.
+    let (stop, mut clients) = (Arc::new(stop), Weak::new());
     while let Some(accepted) = ended.run_until_cancelled(listener.accept()).await {
         let accepted = accepted.and_then(|(stream, _)| {
-            let known = clients.take().map_or_else(nbd::Clients::new, Ok)?;
-            Ok((stream, clients.insert(known).clone()))
+            let known = clients.upgrade().map_or_else(nbd::Clients::new, Ok)?;
+            clients = Arc::downgrade(&known);
+            Ok((stream, known))
         });
         match accepted {
             Ok(_) if Arc::strong_count(&stop) > CONNECTIONS_MAX => {}

@@ -18,7 +18,7 @@ use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::survey::ListStalled;
-use crate::{CutDisk, HostError, wire};
+use crate::{HostError, wire};
 
 /// Each file that is being fetched has some of its bytes in memory.
 const WARMED_FILES_AT_ONCE: usize = 4;
@@ -159,16 +159,13 @@ impl Writers for Cutting {
         &self,
         held: Self::Held,
         hold: &Hold,
-    ) -> Result<Vec<(DiskId, CutDisk)>, HostError> {
+    ) -> Result<Vec<(DiskId, disk::Unkept)>, HostError> {
         let mut roots = Vec::new();
         for (vm, id, held) in held {
             let (cut, hold) = (held.release(), hold.clone());
             roots.push(async move {
-                let cut = cut.root(&hold).await.map_err(|error| HostError::of_disk(&vm, &error))?;
-                Ok((
-                    id,
-                    CutDisk { root: cut.root, profile: cut.profile, attachment: cut.attachment },
-                ))
+                let cut = cut.root_to_keep(&hold).await;
+                Ok((id, cut.map_err(|error| HostError::of_disk(&vm, &error))?))
             });
         }
         all(roots.into_iter()).await

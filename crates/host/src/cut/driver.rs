@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use disk::{DiskError, DiskId};
+use disk::{DiskError, DiskId, Unkept};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -16,9 +16,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::machine::{Action, Coordinator, Event, Participant, Ticket};
+use crate::HostError;
 use crate::record::VmId;
 use crate::wire::{self, LANE, PATIENCE};
-use crate::{CutDisk, HostError};
 
 /// The longest that a cut can keep a guest's writes waiting.
 pub const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
@@ -34,7 +34,7 @@ static PAUSE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
     histogram
 });
 
-pub type Share = Vec<(DiskId, CutDisk)>;
+pub type Share = Vec<(DiskId, Unkept)>;
 
 /// A host's disks, as a cut sees them.
 pub trait Writers: Send + Sync + 'static {
@@ -123,7 +123,7 @@ pub async fn coordinate(
     hosts: Vec<(Peer, Vec<VmId>)>,
     hold: &Hold,
     noted: CancellationToken,
-) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+) -> Result<BTreeMap<DiskId, Unkept>, HostError> {
     let checks: Vec<_> = hosts.iter().map(|(peer, vms)| ready(endpoint, peer, vms)).collect();
     try_join_all(checks).await?;
     let (outcomes, mut outcome) = mpsc::unbounded_channel();
@@ -152,7 +152,7 @@ impl Cut {
     /// Sends one outcome, and stays to release any host that answers after it.
     async fn run(
         self: Arc<Self>,
-        outcome: mpsc::UnboundedSender<Result<BTreeMap<DiskId, CutDisk>, HostError>>,
+        outcome: mpsc::UnboundedSender<Result<BTreeMap<DiskId, Unkept>, HostError>>,
     ) {
         let (mut machine, mut actions) = Coordinator::<Share>::begin(self.hosts.len());
         let mut calls = futures::stream::FuturesUnordered::new();

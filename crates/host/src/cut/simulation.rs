@@ -51,7 +51,10 @@ impl Writers for Arc<Counter> {
 
     async fn finish(&self, held: Held, _: &Hold) -> Result<Share, HostError> {
         let root = Root::new(held.1, None);
-        Ok(vec![(self.name.clone(), CutDisk { root, profile: None, attachment: 1 })])
+        Ok(vec![(
+            self.name.clone(),
+            disk::Unkept { cut: CutDisk { root, profile: None, attachment: 1 }, is_idle: false },
+        )])
     }
 }
 
@@ -100,7 +103,7 @@ fn simulate(seed: u64, tally: &Arc<Tally>) {
         for _ in 0..CUTS {
             match coordinate(&endpoint, hosts.clone(), &hold, Default::default()).await {
                 Ok(cut) => {
-                    let counts: Vec<_> = cut.values().map(|disk| disk.root.size).collect();
+                    let counts: Vec<_> = cut.values().map(|disk| disk.cut.root.size).collect();
                     let is_prefix =
                         counts.is_sorted_by(|a, b| a >= b) && counts[0] - counts[HOSTS - 1] <= 1;
                     assert!(is_prefix, "CUT_SEED={seed} tore a cut: {counts:?}");

@@ -96,8 +96,11 @@ impl Hosts {
     }
 
     /// A sentence for each of these hosts that is too near a limit, given how many VMs it has.
-    pub async fn shortages(&self, vms: &BTreeMap<Name, u64>) -> Result<Vec<String>, CatalogError> {
-        let rooms = BTreeMap::from_iter(self.site.catalog().list::<Room>("").await?);
+    pub async fn shortages(
+        catalog: &Catalog,
+        vms: &BTreeMap<Name, u64>,
+    ) -> Result<Vec<String>, CatalogError> {
+        let rooms = BTreeMap::from_iter(catalog.list::<Room>("").await?);
         let describe = |(host, vms): (&Name, &u64)| {
             let shortage = rooms.get(host.as_str())?.shortage_at(*vms)?;
             Some(format!("host {host} takes no more VMs, since it {shortage}"))

@@ -74,7 +74,8 @@ pub fn place(
             let memory = host.memory_bytes as f64;
             let lacks_memory =
                 host.recorded.bytes + host.chosen.bytes + own > host.memory_bytes.into();
-            let flock_share = vms.len() as f64 * memory * host.speed / site_power;
+            let flock_share =
+                vms.len() as f64 * memory * (host.speed / site_power).max(1.0 / site_memory);
             let has_enough = given[i].vms as f64 >= FLOCK_SHARES_MAX * flock_share;
             ((lacks_memory, has_enough), (likely(host) + own as f64 / host.speed) / memory, i)
         };
@@ -169,7 +170,7 @@ mod tests {
             let (vms, ledger) = (vms(size(flock)), &mut ledgers[flock % 3]);
             let hosts = Vec::from_iter(names.iter().enumerate().map(|(i, name)| Candidate {
                 chosen: ledger.chosen(name),
-                speed: 0.3 + 0.04 * i as f64,
+                speed: [0.1, 0.15, 0.6, 1.0][i % 4],
                 ..host(name, 1 << 20, had(i) + ledger.recorded(name).vms)
             }));
             let earlier = vms.iter().filter_map(|vm| Some((vm.name.clone(), name(earlier?))));
