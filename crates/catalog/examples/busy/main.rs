@@ -15,6 +15,9 @@ use tokio::time::sleep;
 
 use self::site::{Count, Site, key};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const VOTERS: usize = 5;
 const SPELL: Duration = Duration::from_secs(4);
 

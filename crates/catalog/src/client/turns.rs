@@ -17,6 +17,8 @@ use crate::protocol::{Busy, Priority, Turn};
 const STRIDES: [u64; Priority::COUNT] = [1, 4, 16];
 /// A line that is this old serves its two ends in turn, so that a backlog does not hold up all new work.
 const BACKLOG_AFTER: Duration = Duration::from_secs(1);
+/// The longest wait in a line that [sheds](Turns::shed).
+const SHED_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Turns(Arc<Mutex<Lines>>);
@@ -45,6 +47,7 @@ struct Line {
     begun: VecDeque<Waiter>,
     fresh: VecDeque<Waiter>,
     served_newest: bool,
+    last_shed: Option<Instant>,
 }
 
 struct Waiter {
@@ -64,6 +67,12 @@ impl Line {
     }
 
     fn next(&mut self) -> Option<Waiter> {
+        while self.last_shed.is_some_and(|at| at.elapsed() < SHED_AFTER)
+            && self.fresh.len() > 1
+            && self.fresh.pop_front_if(|it| it.since.elapsed() > SHED_AFTER).is_some()
+        {
+            self.last_shed = Some(Instant::now());
+        }
         self.begun.pop_front().or_else(|| {
             let is_backlog = self.fresh.front()?.since.elapsed() > BACKLOG_AFTER;
             self.served_newest = is_backlog && !self.served_newest;
@@ -111,6 +120,12 @@ impl Turns {
             woken
         };
         timeout_at(until, woken).await.ok().and_then(Result::ok).ok_or(Busy)
+    }
+
+    /// Says that more arrives than can ever be served. Until that ends, fresh work is refused after a
+    /// short wait, so that it leaves no long backlog.
+    pub fn shed(&self, priority: Priority) {
+        self.0.lock().by_priority[priority as usize].last_shed = Some(Instant::now());
     }
 
     pub fn set_limit(&self, limit: usize) {
@@ -180,6 +195,24 @@ mod tests {
         all[2].has_begun = true;
         assert_eq!(order(&all, BACKLOG_AFTER / 2).await, [2, 0, 1, 3, 4]);
         assert_eq!(order(&all, BACKLOG_AFTER * 2).await, [2, 4, 0, 3, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_sheds_refuses_its_backlog_and_is_patient_again_afterwards() {
+        let (turns, turn) = (&Turns::new(1, usize::MAX), fresh(Ordinary));
+        for sheds in [true, false] {
+            let first = turns.enter(turn, 1, far()).await;
+            let is_served = |after| async move {
+                sleep(after * SHED_AFTER / 2).await;
+                turns.enter(turn, 1, far()).await.is_ok()
+            };
+            let (served, ()) = tokio::join!(join_all([0, 1, 3].map(is_served)), async move {
+                sleep(2 * SHED_AFTER).await;
+                sheds.then(|| turns.shed(Ordinary));
+                drop(first);
+            });
+            assert_eq!(served, [!sheds, !sheds, true]);
+        }
     }
 
     #[tokio::test(start_paused = true)]

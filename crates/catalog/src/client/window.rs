@@ -10,30 +10,47 @@ use tokio_util::task::AbortOnDropHandle;
 use super::route::{DEADLINE, LAST_TRY, PATIENCE, Route};
 use super::turns::{Place, Turns};
 use crate::CatalogError;
-use crate::protocol::{Answer, Busy, Turn};
+use crate::protocol::{Answer, Busy, Priority, Turn};
 
 const WINDOW_MIN: usize = 2;
 const WINDOW_MAX: usize = 256;
 /// A refusal takes one from the window, and this many answers add one. So under any load the leader
 /// refuses about one request in this many.
 const ANSWERS_PER_REFUSAL: usize = 32;
+/// Silence for this long ends a run of replies.
+const GAP: Duration = Duration::from_secs(2);
 const BUSY_PAUSES: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 
 pub struct Window {
     turns: Turns,
     /// The size, times [`ANSWERS_PER_REFUSAL`].
     credit: Mutex<usize>,
+    /// The first and last of the latest run of replies.
+    replies: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Default for Window {
     fn default() -> Self {
         let credit = Mutex::new(WINDOW_MAX * ANSWERS_PER_REFUSAL);
-        Self { turns: Turns::new(WINDOW_MAX, usize::MAX), credit }
+        Self { turns: Turns::new(WINDOW_MAX, usize::MAX), credit, replies: Mutex::default() }
     }
 }
 
 impl Window {
+    /// A burst gets the whole deadline, and so does an outage. Only a flood outlasts it among replies.
+    fn note_expiry(&self, priority: Priority) {
+        let is_steady =
+            |(first, last): (Instant, Instant)| last - first > DEADLINE / 2 && last.elapsed() < GAP;
+        if priority != Priority::Guest && self.replies.lock().is_some_and(is_steady) {
+            self.turns.shed(priority);
+        }
+    }
+
     fn note(&self, was_refused: bool) {
+        let (mut replies, now) = (self.replies.lock(), Instant::now());
+        let first = replies.filter(|(_, last)| now - *last < GAP).map_or(now, |(first, _)| first);
+        *replies = Some((first, now));
+        drop(replies);
         let mut credit = self.credit.lock();
         let next = if was_refused { *credit - ANSWERS_PER_REFUSAL } else { *credit + 1 };
         let next = next.clamp(WINDOW_MIN * ANSWERS_PER_REFUSAL, WINDOW_MAX * ANSWERS_PER_REFUSAL);
@@ -89,6 +106,9 @@ impl Visit<'_> {
     async fn enter(&mut self) -> Result<(), CatalogError> {
         self.place = None;
         let place = self.window().turns.enter(self.turn, self.cost, self.deadline - LAST_TRY).await;
+        if place.is_err() && Instant::now() + LAST_TRY >= self.deadline {
+            self.window().note_expiry(self.turn.priority);
+        }
         self.place = Some(place.map_err(|Busy| CatalogError::Unavailable)?);
         self.turn.has_begun = true;
         Ok(())
