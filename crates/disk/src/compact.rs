@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Extent, Leaf};
+use format::{Extent, Leaf};
 use tokio::time::timeout;
 
 use crate::cache::Reader;
@@ -52,11 +52,7 @@ impl Compaction {
             a.0 == b.0 && a.1.block_range().end == b.1.block_range().start
         };
         let bytes_of = |run: &[(u64, Extent)]| {
-            let slice = |((_, extent), chunk): (&(u64, Extent), Bytes)| {
-                let start = usize::from(extent.chunk_block) * BLOCK_BYTES;
-                let within = start..start + usize::from(extent.blocks) * BLOCK_BYTES;
-                (within.end <= chunk.len()).then(|| chunk.slice(within))
-            };
+            let slice = |((_, extent), chunk): (&(u64, Extent), Bytes)| extent.slice(&chunk);
             let slices = run.iter().zip(&mut chunks).map(slice).collect::<Option<_>>()?;
             Some((run[0].0, usize::from(run[0].1.block), join(slices)))
         };
@@ -64,12 +60,12 @@ impl Compaction {
     }
 }
 
-/// The extents of chunks that are at least half dead.
+/// The extents of chunks that are at least half dead. One leaf cannot tell that of a bundle.
 ///
 /// A clone may share the old chunk with its base, and then nothing is freed. Waiting for half
 /// means that it never copies more of a chunk than its guest has overwritten.
 fn worth_recutting(leaf: &Leaf) -> Vec<Extent> {
-    let slices = || leaf.extents.iter().filter(|extent| extent.blocks < extent.chunk_blocks);
+    let slices = || leaf.extents.iter().filter(|it| !it.is_bundled && it.blocks < it.chunk_blocks);
     let mut live_blocks: HashMap<_, usize> = HashMap::new();
     for slice in slices() {
         *live_blocks.entry(slice.chunk).or_default() += usize::from(slice.blocks);

@@ -67,10 +67,9 @@ impl Run {
         (changes <= worth.min(affordable) || runs.count() + 2 > RUNS_MAX).then_some(last)
     }
 
-    pub fn merge(&mut self, older: Vec<Patch>) {
-        let older = Patch { changes: older.into_iter().flat_map(|page| page.changes).collect() };
+    pub fn merge(&mut self, older: &Patch) {
         let apart = self.patch.blocks() + older.blocks();
-        self.patch = self.patch.over(&older);
+        self.patch = self.patch.over(older);
         self.rewritten_blocks = self.rewritten_blocks.max(apart - self.patch.blocks());
     }
 

@@ -17,9 +17,33 @@ pub struct Extent {
     pub chunk_block: u8,
     /// The length of the whole chunk, which tells a transfer what fetching it costs.
     pub chunk_blocks: u8,
+    /// Whether the chunk is a [bundle](crate::bundle), whose other blocks never lay beside these.
+    pub is_bundled: bool,
 }
 
 impl Extent {
+    /// All of a chunk of this many blocks.
+    pub fn whole(block: u16, blocks: u8, chunk: Fingerprint) -> Self {
+        Self { block, blocks, chunk, chunk_block: 0, chunk_blocks: blocks, is_bundled: false }
+    }
+
+    /// Its bytes, given its chunk's. `None` if those are too short.
+    pub fn slice(&self, chunk: &Bytes) -> Option<Bytes> {
+        let [start, length] = [self.chunk_block, self.blocks].map(|n| usize::from(n) * BLOCK_BYTES);
+        Some(chunk.slice_ref(chunk.get(start..start + length)?))
+    }
+
+    /// For adding up a sample of pages: what to count only once, and its bytes. That is the chunk, or
+    /// this extent's part of a bundle, since other pages have the other parts.
+    pub fn share(&self) -> ((Fingerprint, u8), usize) {
+        let bytes = usize::from(self.chunk_blocks) * BLOCK_BYTES;
+        if !self.is_bundled {
+            return ((self.chunk, 0), bytes);
+        }
+        let part = bytes * usize::from(self.blocks) / usize::from(self.chunk_blocks - 1);
+        ((self.chunk, self.chunk_block), part)
+    }
+
     pub fn block_range(&self) -> Range<usize> {
         usize::from(self.block)..usize::from(self.block) + usize::from(self.blocks)
     }
@@ -68,15 +92,7 @@ impl Leaf {
             .map(|run| {
                 let chunk =
                     Chunk::data(bytes.slice(run.start * BLOCK_BYTES..run.end * BLOCK_BYTES));
-                let blocks = run.len() as u8;
-                let extent = Extent {
-                    block: (block + run.start) as u16,
-                    blocks,
-                    chunk: chunk.id(),
-                    chunk_block: 0,
-                    chunk_blocks: blocks,
-                };
-                (extent, chunk)
+                (Extent::whole((block + run.start) as u16, run.len() as u8, chunk.id()), chunk)
             })
             .unzip();
         self.replace(block..block + bytes.len() / BLOCK_BYTES, extents);

@@ -3,6 +3,7 @@
 //! Everything here that produces bytes is a stored format: two sites must cut and encode the same
 //! disk in the same way, in every release. `tests/golden.rs` holds them to that.
 
+pub mod bundle;
 mod chunk;
 mod chunker;
 mod codec;
@@ -32,7 +33,7 @@ pub const BLOCK_BYTES: usize = 4096;
 pub const CHUNK_BLOCKS_MAX: usize = 32;
 /// The largest chunk, data or page.
 pub const CHUNK_BYTES_MAX: usize = CHUNK_BLOCKS_MAX * BLOCK_BYTES;
-/// The blocks that one leaf page describes. A chunk never crosses from one span to the next.
+/// The blocks that one leaf page describes. Only a [`bundle`] has blocks of several spans.
 pub const SPAN_BLOCKS: usize = 1024;
 /// The bytes that one leaf page describes.
 pub const SPAN_BYTES: u64 = (SPAN_BLOCKS * BLOCK_BYTES) as u64;

@@ -27,6 +27,8 @@ const VERSION: u8 = 1;
 const PATCHED_VERSION: u8 = 2;
 const PATCH_LEVEL: u8 = u8::MAX;
 pub(crate) const PATCH_HEADER: [u8; 2] = [PATCHED_VERSION, PATCH_LEVEL];
+/// Added to `chunk_blocks` for a bundle. A release that knows of none refuses the page.
+const BUNDLED: u8 = 0x80;
 /// An extent without its place.
 const SLICE_BYTES: usize = 35;
 const LEAF_ENTRY_BYTES: usize = 2 + SLICE_BYTES;
@@ -129,18 +131,21 @@ impl Page {
 impl Extent {
     /// Encodes all but its place.
     pub(crate) fn put_slice(&self, bytes: &mut Vec<u8>) {
-        bytes.extend([self.blocks, self.chunk_block, self.chunk_blocks]);
+        let length = self.chunk_blocks | if self.is_bundled { BUNDLED } else { 0 };
+        bytes.extend([self.blocks, self.chunk_block, length]);
         bytes.extend(self.chunk.as_bytes());
     }
 
     pub(crate) fn parse(block: u16, slice: &[u8; SLICE_BYTES]) -> Option<Self> {
-        let [blocks, chunk_block, chunk_blocks, chunk @ ..] = *slice;
+        let [blocks, chunk_block, length, chunk @ ..] = *slice;
+        let (chunk_blocks, is_bundled) = (length & !BUNDLED, length & BUNDLED != 0);
         let chunk = Fingerprint::from_bytes(chunk);
-        let extent = Self { block, blocks, chunk, chunk_block, chunk_blocks };
+        let extent = Self { block, blocks, chunk, chunk_block, chunk_blocks, is_bundled };
         let valid = blocks > 0
             && extent.block_range().end <= SPAN_BLOCKS
             && usize::from(chunk_block) + usize::from(blocks) <= chunk_blocks.into()
             && usize::from(chunk_blocks) <= CHUNK_BLOCKS_MAX
+            && (chunk_block > 0 || !is_bundled)
             && !chunk.is_page();
         valid.then_some(extent)
     }

@@ -15,7 +15,7 @@ fn change(number: usize, (start, blocks, is_data): (u64, u64, bool)) -> Change {
     }
     let (block, blocks) = ((start % SPAN) as u16, blocks.min(SPAN - start % SPAN) as u8);
     let chunk = Fingerprint::of_data(&number.to_le_bytes());
-    let extent = Extent { block, blocks, chunk, chunk_block: 0, chunk_blocks: blocks };
+    let extent = Extent::whole(block, blocks, chunk);
     Change::Data { span: start / SPAN, extent }
 }
 

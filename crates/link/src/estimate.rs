@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name, PatchRef};
+use format::{Chunk, Extent, Fingerprint, Name, PatchRef};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use site::Site;
@@ -23,6 +23,9 @@ const WEIGHED_RUNS: usize = 64;
 const WEIGHED_RUN_CHUNKS: usize = 32;
 /// Nothing is stored or kept, so any stamp will do.
 const FLOOR: u64 = 0;
+
+/// The pages and [shares](Extent::share) of chunks that have been counted.
+type Seen = Mutex<HashSet<(Fingerprint, u8)>>;
 
 /// Reads pages from either site, and stores none.
 struct Peek<'a> {
@@ -124,7 +127,7 @@ async fn sample(
     source: &dyn ChunkSource,
     disk: Disk,
     disks: usize,
-    seen: &Mutex<HashSet<Fingerprint>>,
+    seen: &Seen,
 ) -> Result<Sample, LinkError> {
     // How many pages each that is read stands for, the bytes of all those, and the top's patches.
     let tally = &Mutex::new((1.0, 0.0, Vec::new()));
@@ -134,7 +137,7 @@ async fn sample(
             at_common_places(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
         let times =
             maps::data_bytes(&unsealed).max(1) as f64 / maps::data_bytes(&sample).max(1) as f64;
-        sample.retain(|(_, page)| seen.lock().insert(page.page));
+        sample.retain(|(_, page)| seen.lock().insert((page.page, 0)));
         let pages = maps::read(source, sample).await?;
         let (scale, page_bytes, patches) = &mut *tally.lock();
         *scale *= times;
@@ -167,11 +170,11 @@ async fn sample_patches(
     site: &Site,
     source: &dyn ChunkSource,
     patches: Vec<PatchRef>,
-    seen: &Mutex<HashSet<Fingerprint>>,
+    seen: &Seen,
 ) -> Result<Sample, LinkError> {
     let ids = Vec::from_iter(patches.iter().map(|patch| patch.page));
     let mut listed = Vec::from_iter((0..).zip(patches).zip(site.sealed(&ids, FLOOR).await?));
-    listed.retain(|((_, patch), sealed)| !sealed && seen.lock().insert(patch.page));
+    listed.retain(|((_, patch), sealed)| !sealed && seen.lock().insert((patch.page, 0)));
     let (mut chunks, mut page_bytes) = (Vec::new(), 0);
     let some = spread(&listed, PAGES_PER_DISK_MIN);
     let scale = listed.len() as f64 / some.len().max(1) as f64;
@@ -194,14 +197,16 @@ impl Sample {
         site: &Site,
         mut chunks: Vec<(Item, Extent)>,
         scale: f64,
-        seen: &Mutex<HashSet<Fingerprint>>,
+        seen: &Seen,
     ) -> Result<Self, LinkError> {
-        chunks.retain(|(_, extent)| seen.lock().insert(extent.chunk));
+        chunks.retain(|(_, extent)| seen.lock().insert(extent.share().0));
         let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
         let mut held = site.have(&ids, FLOOR).await?.into_iter();
         chunks.retain(|_| held.next() == Some(false));
         let missing: usize =
-            chunks.iter().map(|(_, extent)| usize::from(extent.chunk_blocks) * BLOCK_BYTES).sum();
+            chunks.iter().map(|(_, extent)| extent.share().1).sum();
+        let mut listed = HashSet::new();
+        chunks.retain(|(_, extent)| listed.insert(extent.chunk));
         Ok(Self { chunks, chunk_bytes: scale * missing as f64, page_bytes: 0.0 })
     }
 

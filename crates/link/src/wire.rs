@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{Fingerprint, Name, Packed, Root};
+use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Fingerprint, Name, Packed, Root};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 use tree::{ReadError, Why};
@@ -116,6 +116,40 @@ pub struct Piece {
     pub forwarded: Vec<Option<Packed>>,
     /// Empty, or for each item the blocks that go in front of its basis.
     pub borrowed: Vec<Vec<Borrowed>>,
+    /// Empty, or for each item that is a bundle the places that its basis is made from.
+    pub runs: Vec<Runs>,
+}
+
+/// Runs of a disk's blocks: for each, its distance from the last, and its length.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Runs(Vec<(u64, u8)>);
+
+impl Runs {
+    /// They ascend.
+    pub fn of(runs: impl Iterator<Item = Range<u64>>) -> Runs {
+        let mut end = 0;
+        let entry = |run: Range<u64>| {
+            (run.start - std::mem::replace(&mut end, run.end), (run.end - run.start) as u8)
+        };
+        Runs(runs.map(entry).collect())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// In bytes. Whatever a peer has sent, they come to no more than a chunk.
+    pub fn ranges(&self) -> Vec<Range<u64>> {
+        const BLOCK: u64 = BLOCK_BYTES as u64;
+        let (mut end, mut blocks_left) = (0u64, CHUNK_BLOCKS_MAX);
+        let range = |&(gap, blocks): &(u64, u8)| {
+            blocks_left = blocks_left.checked_sub(blocks.max(1).into())?;
+            let start = end.checked_add(gap.checked_mul(BLOCK)?)?;
+            end = start.checked_add(u64::from(blocks) * BLOCK)?;
+            Some(start..end)
+        };
+        self.0.iter().map_while(range).collect()
+    }
 }
 
 /// Some blocks of a chunk that has been sent before.
@@ -129,6 +163,7 @@ pub struct Borrowed {
 impl Piece {
     pub fn len(&self) -> usize {
         self.bytes.len()
+            + self.runs.iter().map(|runs| 1 + 3 * runs.0.len()).sum::<usize>()
             + self.borrowed.iter().map(|runs| size_of_val(&runs[..])).sum::<usize>()
             + self.forwarded.iter().flatten().map(|one| one.bytes().len()).sum::<usize>()
     }

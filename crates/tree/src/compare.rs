@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Fingerprint, Page, PageRef, Root};
+use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Extent, Fingerprint, Page, PageRef, Root};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -33,7 +33,7 @@ async fn added(
     root: Root,
     basis: Option<Root>,
     sampled: usize,
-    counted: &Mutex<HashSet<(usize, Fingerprint)>>,
+    counted: &Mutex<HashSet<(usize, (Fingerprint, u8))>>,
 ) -> Result<u64, ReadError> {
     let old_top = basis.filter(|basis| basis.level() == root.level()).and_then(|basis| basis.top);
     let mut changes = Vec::from_iter(root.top.and_then(|top| change(top, old_top)));
@@ -48,11 +48,11 @@ async fn added(
         for (place, (listed, old)) in some.into_iter().enumerate() {
             let (new, old) = (pages.next(), old.and_then(|_| pages.next()));
             let known = HashSet::<_>::from_iter(old.iter().flat_map(|old| old.children()));
-            let is_new = |id| !known.contains(&id) && counted.lock().insert((place, id));
+            let is_new = |part @ (id, _)| !known.contains(&id) && counted.lock().insert((place, part));
             let added: u64 = match (new.as_deref(), old.as_deref()) {
                 (Some(Page::Leaf(leaf)), _) => {
-                    let added = leaf.extents.iter().filter(|extent| is_new(extent.chunk));
-                    added.map(|extent| u64::from(extent.chunk_blocks)).sum()
+                    let added = leaf.extents.iter().map(Extent::share).filter(|it| is_new(it.0));
+                    (added.map(|(_, bytes)| bytes).sum::<usize>() / BLOCK_BYTES) as u64
                 }
                 (Some(Page::Branch(branch)), old) => {
                     let old_child = |slot| match old {
@@ -62,7 +62,7 @@ async fn added(
                     let children = branch.children.iter();
                     changes.extend(children.filter_map(|(slot, it)| change(*it, old_child(slot))));
                     // A patch's count includes zeros, and it names at most a chunk for each change.
-                    let added = branch.patches.iter().filter(|patch| is_new(patch.page));
+                    let added = branch.patches.iter().filter(|patch| is_new((patch.page, 0)));
                     added.map(|it| it.blocks.min(u64::from(it.changes) * CHUNK_BLOCKS)).sum()
                 }
                 _ => return Err(ReadError::Malformed(listed.page)),

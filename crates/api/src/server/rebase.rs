@@ -51,8 +51,8 @@ pub fn rebase(parent: &Leaf, fresh: &Leaf, chunks: &Chunks) -> (Leaf, Vec<Chunk>
     }
     let added = runs.into_iter().flat_map(|(at, bytes)| leaf.overwrite(at, bytes.into())).collect();
 
-    let kept: HashMap<_, _> = leaf.extents.iter().map(|e| (e.chunk, e.chunk_blocks)).collect();
-    if kept.into_values().map(u64::from).sum::<u64>() > WASTE_MAX * leaf.blocks() {
+    let kept: HashMap<_, _> = leaf.extents.iter().map(Extent::share).collect();
+    if (kept.into_values().sum::<usize>() / BLOCK_BYTES) as u64 > WASTE_MAX * leaf.blocks() {
         let sent = changed(parent, fresh).map(|(_, extent)| chunks[&extent.chunk].clone());
         return (fresh.clone(), sent.collect());
     }

@@ -6,7 +6,9 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
+use format::bundle::{self, Run};
 use format::{BLOCK_BYTES, Chunk, Fingerprint, Root, SPAN_BYTES};
+use futures::future::try_join_all;
 use site::Site;
 use tree::ReadError;
 
@@ -14,12 +16,21 @@ use super::repair_floor;
 use crate::records::Flock;
 use crate::{Flocks, Result};
 
+const BLOCK: u64 = BLOCK_BYTES as u64;
 /// The part of a disk whose leaves are in memory at once.
 const WINDOW_BYTES: u64 = 1 << 30;
 /// A disk that gives none of about this many chunks, from all over, is passed over.
 const PROBES: usize = 16;
 
-type Places = Vec<(Fingerprint, Range<u64>)>;
+/// Where a chunk's bytes lie on a disk.
+#[derive(Clone)]
+enum Place {
+    Whole(Range<u64>),
+    /// Those of a bundle's runs that are still in use. It takes them all to make it again.
+    Bundle(Vec<Range<u64>>),
+}
+
+type Places = Vec<(Fingerprint, Place)>;
 
 /// Tries the disks of each flock's newest snapshot, but none that is in `tried`.
 /// A try counts only if all that it needed could be read, since an import may yet mend that.
@@ -65,8 +76,8 @@ async fn places(
     lost: &HashSet<Fingerprint>,
     reads: &mut Reads,
 ) -> Result<Places> {
-    let mut places = HashMap::new();
-    let bytes = |blocks: u16| u64::from(blocks) * BLOCK_BYTES as u64;
+    let (mut places, mut bundles) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
+    let bytes = |blocks: u16| u64::from(blocks) * BLOCK;
     for start in (0..root.size).step_by(WINDOW_BYTES as usize) {
         let window = start..root.size.min(start + WINDOW_BYTES);
         for (span, leaf) in
@@ -74,6 +85,11 @@ async fn places(
         {
             for extent in leaf.extents.iter().filter(|extent| lost.contains(&extent.chunk)) {
                 let used_from = span * SPAN_BYTES + bytes(extent.block);
+                if extent.is_bundled {
+                    let run = used_from..used_from + bytes(extent.blocks.into());
+                    bundles.entry(extent.chunk).or_default().push(run);
+                    continue;
+                }
                 let at = used_from.saturating_sub(bytes(extent.chunk_block.into()));
                 places.insert(extent.chunk, at..at + bytes(extent.chunk_blocks.into()));
             }
@@ -81,7 +97,8 @@ async fn places(
     }
     let mut places = Vec::from_iter(places);
     places.sort_by_key(|(_, range)| range.start);
-    Ok(places)
+    let bundles = bundles.into_iter().map(|(id, runs)| (id, Place::Bundle(runs)));
+    Ok(places.into_iter().map(|(id, range)| (id, Place::Whole(range))).chain(bundles).collect())
 }
 
 /// Stores the chunks whose bytes `donor` has, and returns the others.
@@ -93,19 +110,29 @@ async fn recut(
     reads: &mut Reads,
 ) -> Result<Places> {
     let mut left = Places::new();
-    for (id, range) in places {
-        let read = tree::read(site, donor, range.start..range.end.min(donor.size)).await;
-        let chunk = reads.unless_lost(read)?.and_then(|read| {
-            let mut bytes = read.to_vec();
-            bytes.resize((range.end - range.start) as usize, 0);
-            Chunk::verify(id, bytes.into()).ok()
-        });
-        match chunk {
+    for (id, place) in places {
+        match reads.unless_lost(cut(site, donor, &place).await)?.filter(|chunk| chunk.id() == id) {
             Some(chunk) => site.put(vec![chunk], floor).await?,
-            None => left.push((id, range)),
+            None => left.push((id, place)),
         }
     }
     Ok(left)
+}
+
+/// The chunk that `donor`'s bytes make in this place.
+async fn cut(site: &Site, donor: Root, place: &Place) -> Result<Chunk, ReadError> {
+    let read = async |range: &Range<u64>| {
+        let read = tree::read(site, donor, range.start..range.end.min(donor.size)).await?;
+        let mut bytes = read.to_vec();
+        bytes.resize((range.end - range.start) as usize, 0);
+        Ok::<_, ReadError>(Run { first_block: range.start / BLOCK, bytes: bytes.into() })
+    };
+    Ok(match place {
+        Place::Whole(range) => Chunk::data(read(range).await?.bytes),
+        Place::Bundle(runs) => {
+            bundle::tie(&try_join_all(Vec::from_iter(runs.iter().map(read))).await?).0
+        }
+    })
 }
 
 #[derive(Clone, Copy, Default)]

@@ -91,7 +91,14 @@ pub fn encode(target: &[u8], basis: &[u8], is_page: bool) -> Option<Vec<u8>> {
         return None;
     }
     put_step(&mut out, &target[done..], 0, 0);
-    (out.len() < target.len() * 7 / 8).then_some(out)
+    (out.len() + target.len().min(basis.len()) / 8 < target.len()).then_some(out)
+}
+
+/// Whether [`encode`] would find something to copy. Most that do have it in the same place.
+pub fn resembles(target: &[u8], basis: &[u8]) -> bool {
+    let pairs = target.chunks(COPY_BYTES_MIN).zip(basis.chunks(COPY_BYTES_MIN));
+    pairs.filter(|(new, old)| new == old).count() * COPY_BYTES_MIN > target.len() / 8
+        || encode(target, basis, false).is_some()
 }
 
 /// Neither half is the three lowest bytes, which earlier releases use, so those find no match.

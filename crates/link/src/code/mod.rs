@@ -21,9 +21,9 @@ use bytes::Bytes;
 use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint, Packed};
 use zstd::stream::raw::{self, CParameter, DParameter, InBuffer, Operation, OutBuffer};
 
-pub use self::delta::{block_hashes, hashed_bytes};
+pub use self::delta::{block_hashes, hashed_bytes, resembles};
 use self::effort::Step;
-use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX, Piece};
+use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX, Piece, Runs};
 
 /// Both ends keep this much of each stream, as a power of two.
 const WINDOW_LOG: u32 = 23;
@@ -50,15 +50,17 @@ impl Input {
 
 pub enum Basis {
     Bytes(Bytes),
+    /// For a bundle. The destination is told where the bytes are from.
+    Runs(Bytes, Runs),
     /// Bytes that only the destination holds, by their [`block_hashes`].
     Hashes(Bytes),
 }
 
-/// Whether coding a chunk against `basis` saves more than compression alone would.
-pub fn helps(chunk: &Chunk, basis: &[u8]) -> bool {
+/// Whether coding some blocks against `basis` saves more than compression alone would.
+pub fn helps(blocks: &[u8], basis: &[u8]) -> bool {
     let compressed = |bytes: &[u8]| zstd::bulk::compress(bytes, 1).map_or(0, |frame| frame.len());
-    let delta = delta::encode(chunk.bytes(), basis, false);
-    delta.is_some_and(|delta| compressed(&delta) < compressed(chunk.bytes()) * 15 / 16)
+    let delta = delta::encode(blocks, basis, false);
+    delta.is_some_and(|delta| compressed(&delta) < compressed(blocks) * 15 / 16)
 }
 
 /// How far back a frame looks, which is what its memory buys.
@@ -144,13 +146,20 @@ impl Encoder {
         if forwarded_bytes == 0 {
             forwarded.clear();
         }
-        Piece { starts_frame, count, bytes: out.into(), forwarded, borrowed: Vec::new() }
+        let mut runs = Vec::from_iter(inputs[..count as usize].iter().map(|input| match input {
+            Input::Coded(_, Some(Basis::Runs(_, runs))) => runs.clone(),
+            _ => Runs::default(),
+        }));
+        if runs.iter().all(Runs::is_empty) {
+            runs.clear();
+        }
+        Piece { starts_frame, count, bytes: out.into(), forwarded, borrowed: Vec::new(), runs }
     }
 
     /// Returns the length of the entry's body.
     fn entry(&mut self, chunk: &Chunk, basis: Option<&Basis>, out: &mut Vec<u8>) -> usize {
         let delta = basis.and_then(|basis| match basis {
-            Basis::Bytes(basis) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
+            Basis::Bytes(basis) | Basis::Runs(basis, _) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
             Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
         });
         let (body, mut header) = (delta.as_deref().unwrap_or(chunk.bytes()), Vec::new());

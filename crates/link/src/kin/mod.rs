@@ -80,7 +80,7 @@ impl Kin {
         let like = |Want { id, item, .. }: &Want| {
             let (span, index) = place(item)?;
             let leaf = own.get(&span)?;
-            let blocks = leaf.extents.get(index)?.block_range();
+            let blocks = leaf.extents.get(index).filter(|it| !it.is_bundled)?.block_range();
             let there = earlier.get(&span).map_or(&[][..], |leaf| leaf.overlapping(blocks));
             // The source has a basis's very bytes, and does better with those than with hashes.
             if disk.basis.is_some() && !there.is_empty() {

@@ -10,7 +10,7 @@ use tree::{ChunkSource, Mapped, ReadError};
 
 use super::{Pages, span_range};
 
-/// The part of a disk that an extent's chunk is coded against: where the whole chunk once lay.
+/// Where the whole of an extent's chunk once lay, unless that is a bundle.
 pub fn basis_range(span: u64, extent: &Extent) -> Range<u64> {
     let first = u64::from(extent.block.saturating_sub(extent.chunk_block.into()));
     let Range { start, end } = span_range(span);
@@ -57,11 +57,24 @@ pub enum Against {
     Nothing,
     Page(Fingerprint),
     Range(Range<u64>),
+    /// For a bundle: the basis at the places of those runs that gain by it, end to end. The source
+    /// chooses them, so there are none until it has replied.
+    Runs(Vec<Range<u64>>),
     /// These chunks end to end. The source is told only the hashes of their blocks.
     Chunks {
         ids: Vec<Fingerprint>,
         hashes: Bytes,
     },
+}
+
+impl Against {
+    /// For an extent's chunk, on a disk that has a basis.
+    pub fn place_of(span: u64, extent: &Extent) -> Against {
+        match extent.is_bundled {
+            true => Against::Runs(Vec::new()),
+            false => Against::Range(basis_range(span, extent)),
+        }
+    }
 }
 
 /// The bytes for each, or `None`. A basis only saves bytes, so no failure here is an error.
@@ -76,6 +89,7 @@ pub async fn bases(
         match against {
             Against::Page(id) => like.push(*id),
             Against::Range(range) => ranges.push(range.clone()),
+            Against::Runs(runs) => ranges.extend_from_slice(runs),
             Against::Chunks { ids, .. } => kin.extend(ids),
             Against::Nothing => {}
         }
@@ -90,6 +104,11 @@ pub async fn bases(
     let next = |against: &Against| match against {
         Against::Page(_) => like.next().map(|page| page.bytes().clone()),
         Against::Range(_) => data.next().flatten(),
+        Against::Runs(runs) => {
+            let runs = Vec::from_iter(data.by_ref().take(runs.len()));
+            let runs = runs.into_iter().collect::<Option<Vec<_>>>();
+            Some(runs.filter(|runs| !runs.is_empty())?.concat().into())
+        }
         Against::Chunks { ids, .. } => {
             let found = Vec::from_iter(kin.by_ref().take(ids.len()));
             let parts = found.iter().map(|chunk| Some(&chunk.as_ref()?.bytes()[..]));

@@ -11,13 +11,14 @@ use crate::maps::{self, Against};
 use crate::metrics::timed;
 use crate::room::Held;
 use crate::schedule::Want;
-use crate::wire::{Borrowed, Piece};
+use crate::wire::{Borrowed, Piece, Runs};
 use crate::{Class, blocking, site_for};
 
 /// A piece that has been through its stream, and so holds no later one up.
 pub struct Decoded {
     entries: Vec<Entry>,
     borrowed: Vec<Vec<Borrowed>>,
+    runs: Vec<Runs>,
     room: Held,
 }
 
@@ -41,13 +42,14 @@ impl LinkNode {
     ) -> Option<(Decoded, Decoder)> {
         let mut borrowed = std::mem::take(&mut piece.borrowed);
         borrowed.truncate(wants.len());
+        let runs = std::mem::take(&mut piece.runs);
         let raw_bytes = bytes_to_open(wants);
         let mut room = timed(class, "raw", self.raw[class as usize].take(raw_bytes)).await;
         let (entries, decoder) = blocking(class, move || (decoder.entries(piece), decoder)).await;
         let entries = entries?;
         // A chunk that is named by its fingerprint may be longer than was guessed.
         room.resize(raw_bytes.max(entries.iter().map(Entry::len).sum()));
-        Some((Decoded { entries, borrowed, room }, decoder))
+        Some((Decoded { entries, borrowed, runs, room }, decoder))
     }
 
     /// Reads what the entries are coded against, and checks them. Also returns their room in memory.
@@ -57,7 +59,7 @@ impl LinkNode {
         class: Class,
         basis: Option<Root>,
         wants: Vec<Want>,
-        Decoded { entries, borrowed, mut room }: Decoded,
+        Decoded { entries, borrowed, runs, mut room }: Decoded,
     ) -> (Vec<Opened>, Held) {
         let mut blocks = Vec::new();
         if !borrowed.is_empty() {
@@ -66,10 +68,12 @@ impl LinkNode {
             blocks = timed(class, "borrowed", self.borrow(job, &borrowed)).await;
             room = self.raw[class as usize].take(bytes_to_open(&wants)).await;
         }
-        let needed = |(want, entry): (&Want, &Entry)| {
-            if entry.is_delta { want.against.clone() } else { Against::Nothing }
+        let needed = |(at, (want, entry)): (usize, (&Want, &Entry))| match &want.against {
+            _ if !entry.is_delta => Against::Nothing,
+            Against::Runs(_) => Against::Runs(runs.get(at).map_or(Vec::new(), Runs::ranges)),
+            against => against.clone(),
         };
-        let against = Vec::from_iter(wants.iter().zip(&entries).map(needed));
+        let against = Vec::from_iter(wants.iter().zip(&entries).enumerate().map(needed));
         let (site, pages) = (site_for(&self.site, class), self.pages.for_class(class));
         let mut bases = maps::bases(&site, &pages, basis, &against).await;
         for (basis, blocks) in bases.iter_mut().zip(blocks).filter(|(_, blocks)| !blocks.is_empty())
@@ -96,7 +100,7 @@ fn open(want: Want, entry: Entry, basis: Option<Bytes>, borrows: bool) -> Opened
 fn bytes_to_open(wants: &[Want]) -> usize {
     let bytes = |want: &Want| match &want.against {
         Against::Nothing => want.bytes,
-        Against::Page(_) | Against::Range(_) => 2 * want.bytes,
+        Against::Page(_) | Against::Range(_) | Against::Runs(_) => 2 * want.bytes,
         Against::Chunks { hashes, .. } => want.bytes + hashed_bytes(hashes),
     };
     wants.iter().map(bytes).sum()

@@ -133,6 +133,7 @@ fn lend(input: &mut Input, mut found: Vec<(u8, Place)>) -> Vec<Borrowed> {
     let bytes = Vec::from_iter(found.iter().map(block)).concat();
     *basis = Some(match basis.take() {
         Some(Basis::Bytes(rest)) => Basis::Bytes([&bytes[..], &rest].concat().into()),
+        Some(Basis::Runs(rest, runs)) => Basis::Runs([&bytes[..], &rest].concat().into(), runs),
         Some(Basis::Hashes(rest)) => {
             Basis::Hashes([&block_hashes(&bytes)[..], &rest].concat().into())
         }
@@ -147,6 +148,7 @@ fn lend(input: &mut Input, mut found: Vec<(u8, Place)>) -> Vec<Borrowed> {
 fn has(basis: &Option<Basis>, number: u8, block: &[u8]) -> bool {
     match basis {
         Some(Basis::Bytes(bytes)) => bytes.chunks(BLOCK_BYTES).nth(number.into()) == Some(block),
+        Some(Basis::Runs(bytes, _)) => bytes.chunks(BLOCK_BYTES).any(|old| old == block),
         Some(Basis::Hashes(hashes)) => {
             let hash = block_hashes(block);
             hashes.chunks(hash.len()).any(|held| held == hash)

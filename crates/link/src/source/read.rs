@@ -1,6 +1,6 @@
 //! Reads what a request names, once there is room for it in memory.
 
-mod probes;
+mod scattered;
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use bytes::Bytes;
 use format::{CHUNK_BYTES_MAX, Extent, Fingerprint};
 use tree::{ChunkSource, ReadError};
 
+use self::scattered::Scattered;
 use super::stream::Line;
 use super::{Source, raw_bytes};
 use crate::Class;
@@ -68,11 +69,8 @@ impl Source {
         drop(line);
 
         let site = crate::site_for(&self.site, class);
+        let scattered = Scattered::take_from(&mut against, class);
         let bases = async {
-            if let Some(basis) = basis.filter(|_| class == Class::Bulk) {
-                let pruning = probes::prune(&site, &pages, basis, &ids, &mut against);
-                _ = tokio::time::timeout(BASIS_TIME_MAX, pruning).await;
-            }
             let read = maps::bases(&site, &pages, basis, &against);
             let read = tokio::time::timeout(BASIS_TIME_MAX, read).await.unwrap_or_default();
             let mut bases = Vec::from_iter(read.into_iter().map(|bytes| bytes.map(Basis::Bytes)));
@@ -107,7 +105,11 @@ impl Source {
             true => packed.next().map(Input::Forwarded),
             false => Some(Input::Coded(chunks.next()?, basis)),
         };
-        let inputs = Vec::from_iter(bases.into_iter().enumerate().map_while(input));
+        let mut inputs = Vec::from_iter(bases.into_iter().enumerate().map_while(input));
+        if let Some(basis) = basis {
+            let giving = scattered.give_bases(&site, &pages, basis, &mut inputs);
+            _ = tokio::time::timeout(BASIS_TIME_MAX, giving).await;
+        }
         room.resize(copies * raw_bytes(&inputs));
         Ok((inputs, room))
     }
@@ -140,7 +142,7 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
     };
     let at = |found: Option<(u64, Extent)>| {
         let (span, extent) = found.ok_or_else(|| bad("a place that holds no data"))?;
-        let range = Against::Range(maps::basis_range(span, &extent));
+        let range = Against::place_of(span, &extent);
         Ok::<_, ReadError>((
             extent.chunk,
             range,

@@ -19,7 +19,7 @@ pub(super) static MARKS: LazyLock<Chunk> =
 
 pub(super) fn mark(block: usize) -> Option<Extent> {
     let (chunk_block, chunk_blocks) = ((block % CHUNK_BLOCKS_MAX) as u8, CHUNK_BLOCKS_MAX as u8);
-    Some(Extent { block: block as u16, blocks: 1, chunk: MARKS.id(), chunk_block, chunk_blocks })
+    Some(Extent { chunk_block, chunk_blocks, ..Extent::whole(block as u16, 1, MARKS.id()) })
 }
 
 /// The spans that have holes, in order.
