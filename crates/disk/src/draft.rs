@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use format::bundle::{self, Run};
-use format::{is_zero, BLOCK_BYTES, Change, Chunk, Leaf, Patch, Root, SPAN_BLOCKS};
+use format::{BLOCK_BYTES, Change, Chunk, Leaf, Patch, Root, SPAN_BLOCKS, is_zero};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -18,13 +18,13 @@ use tree::{ChunkSink, ReadError};
 
 use crate::DiskError;
 use crate::batches::Batches;
-use crate::draft::bundling::{Bundling, RUN_BLOCKS_MAX};
 use crate::cache::Reader;
+use crate::draft::bundling::{Bundling, RUN_BLOCKS_MAX};
 use crate::entry::Entry;
+use crate::fold::unbundle::Worn;
 use crate::live::whole_sectors;
 use crate::overlay::{Overlay, Part};
 use crate::read::read;
-use crate::fold::unbundle::Worn;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const SPAN: u64 = SPAN_BLOCKS as u64;
@@ -64,7 +64,7 @@ impl Draft {
     /// `parent` includes everything before `position`.
     pub fn new(parent: Root, position: u64) -> Self {
         let (patch, closed, bundling) = Default::default();
-Self { parent, position, patch, closed, bundling }
+        Self { parent, position, patch, closed, bundling }
     }
 
     /// `entries` start where the parent ends.
@@ -128,7 +128,12 @@ Self { parent, position, patch, closed, bundling }
     }
 
     /// Its own changes with `newer` on top, and without the bundles that those wear out.
-    async fn under(&self, newer: &Patch, reader: &Reader, sink: &Batches) -> Result<Patch, DiskError> {
+    async fn under(
+        &self,
+        newer: &Patch,
+        reader: &Reader,
+        sink: &Batches,
+    ) -> Result<Patch, DiskError> {
         let worn = newer.wears(self.patch.extents().map(|(_, span, extent)| (span, extent)));
         let worn = Vec::from_iter(worn.map(|(id, at)| (id, self.bundling.lock().is_calm_at(at))));
         let mut patch = newer.over(&self.patch);
@@ -225,7 +230,8 @@ impl Pending {
             let (mut changes, mut chunks) = (Vec::new(), Vec::new());
             for lot in lots {
                 let each = lot.iter().zip(&mut contents);
-                let runs = each.map(|(run, slices)| Run { first_block: run.start, bytes: join(slices) });
+                let runs =
+                    each.map(|(run, slices)| Run { first_block: run.start, bytes: join(slices) });
                 cut(runs.collect(), &mut changes, &mut chunks);
             }
             (changes, chunks)

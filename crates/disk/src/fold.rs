@@ -19,12 +19,12 @@ use tree::ChunkSink;
 
 use crate::DiskError;
 use crate::batches::Batches;
-use crate::draft::bundling::Bundling;
 use crate::cache::Reader;
 use crate::compact::Compaction;
+use crate::draft::bundling::Bundling;
 use crate::draft::{Draft, stopped};
-use crate::runs::{Effort, PATCHES_MAX, Run, spans_to_sample};
 use crate::fold::unbundle::Worn;
+use crate::runs::{Effort, PATCHES_MAX, Run, spans_to_sample};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const SPAN: u64 = SPAN_BLOCKS as u64;
@@ -69,7 +69,12 @@ impl Fold<'_> {
         Ok(root)
     }
 
-    async fn map(&self, parent: Root, patch: Patch, bundling: &Mutex<Bundling>) -> Result<Root, DiskError> {
+    async fn map(
+        &self,
+        parent: Root,
+        patch: Patch,
+        bundling: &Mutex<Bundling>,
+    ) -> Result<Root, DiskError> {
         if patch.changes.is_empty() {
             return Ok(parent);
         }

@@ -44,7 +44,8 @@ async fn store_disk(side: &Side, pool: &[Fingerprint], share: f64, seed: u64) ->
                 blocks: CHUNK_BLOCKS,
                 chunk,
                 chunk_block: 0,
-                chunk_blocks: CHUNK_BLOCKS, is_bundled: false,
+                chunk_blocks: CHUNK_BLOCKS,
+                is_bundled: false,
             }
         });
         let (page, encoded) = Leaf { extents: extents.collect() }.encode().unwrap();

@@ -97,7 +97,7 @@ pub async fn missing_bytes(
 }
 
 fn disks(wanted: &[Wanted]) -> Vec<Disk> {
-    wanted.iter().map(|wanted| Disk { root: wanted.root, basis: wanted.basis }).collect()
+    wanted.iter().map(|wanted| Disk::new(wanted.root, wanted.basis)).collect()
 }
 
 fn large(disks: &[Disk]) -> usize {
@@ -203,8 +203,7 @@ impl Sample {
         let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
         let mut held = site.have(&ids, FLOOR).await?.into_iter();
         chunks.retain(|_| held.next() == Some(false));
-        let missing: usize =
-            chunks.iter().map(|(_, extent)| extent.share().1).sum();
+        let missing: usize = chunks.iter().map(|(_, extent)| extent.share().1).sum();
         let mut listed = HashSet::new();
         chunks.retain(|(_, extent)| listed.insert(extent.chunk));
         Ok(Self { chunks, chunk_bytes: scale * missing as f64, page_bytes: 0.0 })

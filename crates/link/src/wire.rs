@@ -52,6 +52,15 @@ impl Item {
 pub struct Disk {
     pub root: Root,
     pub basis: Option<Root>,
+    /// Whether the basis may itself be arriving.
+    pub may_lack_basis: bool,
+}
+
+impl Disk {
+    /// The destination has all of `basis`.
+    pub fn new(root: Root, basis: Option<Root>) -> Disk {
+        Disk { root, basis, may_lack_basis: false }
+    }
 }
 
 /// Names one of a destination's link nodes at its partner's gates.

@@ -48,7 +48,8 @@ async fn added(
         for (place, (listed, old)) in some.into_iter().enumerate() {
             let (new, old) = (pages.next(), old.and_then(|_| pages.next()));
             let known = HashSet::<_>::from_iter(old.iter().flat_map(|old| old.children()));
-            let is_new = |part @ (id, _)| !known.contains(&id) && counted.lock().insert((place, part));
+            let is_new =
+                |part @ (id, _)| !known.contains(&id) && counted.lock().insert((place, part));
             let added: u64 = match (new.as_deref(), old.as_deref()) {
                 (Some(Page::Leaf(leaf)), _) => {
                     let added = leaf.extents.iter().map(Extent::share).filter(|it| is_new(it.0));

@@ -19,7 +19,8 @@ fn map(spans: u64, name: impl Fn(u64) -> u64) -> (Vec<(u64, PageRef)>, Vec<Chunk
             blocks: CHUNK_BLOCKS,
             chunk: Fingerprint::of_data(&name(span * LEAF_CHUNKS + index).to_le_bytes()),
             chunk_block: 0,
-            chunk_blocks: CHUNK_BLOCKS, is_bundled: false,
+            chunk_blocks: CHUNK_BLOCKS,
+            is_bundled: false,
         };
         let extents = (0..LEAF_CHUNKS).map(extent).collect();
         let (page, chunk) = Leaf { extents }.encode().unwrap();

@@ -48,7 +48,9 @@ impl Worn {
     pub async fn read(reader: &Reader, worn: &[(Fingerprint, bool)]) -> Self {
         let ids = Vec::from_iter(worn.iter().map(|(id, _)| *id));
         let each = worn.iter().zip(soon(reader.chunks(&ids)).await.unwrap_or_default());
-        Self(each.map(|(&(id, is_calm), bytes)| (id, Bundle { bytes, is_calm, named: 0 })).collect())
+        Self(
+            each.map(|(&(id, is_calm), bytes)| (id, Bundle { bytes, is_calm, named: 0 })).collect(),
+        )
     }
 
     /// For bundles that nothing else names. Returns the new chunks.

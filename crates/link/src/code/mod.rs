@@ -159,7 +159,9 @@ impl Encoder {
     /// Returns the length of the entry's body.
     fn entry(&mut self, chunk: &Chunk, basis: Option<&Basis>, out: &mut Vec<u8>) -> usize {
         let delta = basis.and_then(|basis| match basis {
-            Basis::Bytes(basis) | Basis::Runs(basis, _) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
+            Basis::Bytes(basis) | Basis::Runs(basis, _) => {
+                delta::encode(chunk.bytes(), basis, chunk.id().is_page())
+            }
             Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
         });
         let (body, mut header) = (delta.as_deref().unwrap_or(chunk.bytes()), Vec::new());

@@ -187,7 +187,7 @@ impl LinkNode {
             Guide::Strayed => NEXT_BYTES,
             Guide::Lost => ((rate * BESIDE_S) as u64).clamp(NEXT_BYTES, BESIDE_BYTES_MAX),
         };
-        let disk = Some(Disk { root, basis: job.basis(root) });
+        let disk = Some(Disk { root, basis: job.basis(root), may_lack_basis: true });
         let errand =
             |class, tier| Errand { job: job.clone(), class, tier, disk, completes_bytes: 0 };
         if guide == Guide::Lost {

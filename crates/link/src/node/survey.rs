@@ -176,9 +176,7 @@ pub fn patched(errand: &Errand, patch: u16, (change, span, extent): (usize, u64,
 }
 
 fn want(errand: &Errand, item: Item, span: u64, extent: &Extent) -> Want {
-    let against = errand
-        .basis()
-        .map_or(Against::Nothing, |_| Against::place_of(span, extent));
+    let against = errand.basis().map_or(Against::Nothing, |_| Against::place_of(span, extent));
     Want {
         item,
         against,

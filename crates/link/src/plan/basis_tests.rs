@@ -22,7 +22,8 @@ fn leaf(base: u64, clone: u64, span: u64) -> Leaf {
             blocks: CHUNK_BLOCKS,
             chunk: Fingerprint::of_data(&name.to_le_bytes()),
             chunk_block: 0,
-            chunk_blocks: CHUNK_BLOCKS, is_bundled: false,
+            chunk_blocks: CHUNK_BLOCKS,
+            is_bundled: false,
         }
     };
     Leaf { extents: (0..LEAF_CHUNKS).map(extent).collect() }

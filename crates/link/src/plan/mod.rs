@@ -22,7 +22,8 @@ pub struct Planned {
 impl Planned {
     /// The disk as the walk codes it.
     pub fn walked(self) -> Disk {
-        Disk { basis: self.disk.basis.or(self.elder), ..self.disk }
+        let may_lack_basis = self.elder.is_some();
+        Disk { basis: self.disk.basis.or(self.elder), may_lack_basis, ..self.disk }
     }
 }
 

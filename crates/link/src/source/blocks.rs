@@ -8,26 +8,32 @@
 //! A chunk is entered only once it has been coded, so no two can wait for each other's blocks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use format::{BLOCK_BYTES, Fingerprint};
+use format::{BLOCK_BYTES, Fingerprint, bundle};
 use futures::future::join_all;
 use quick_cache::sync::Cache;
 use rpc::{Method, Peer, Router};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::moved::{Moved, Sought};
 use crate::code::{Basis, Input, block_hashes};
 use crate::crew::Crew;
 use crate::handle;
-use crate::wire::{Borrowed, Item};
+use crate::wire::{Borrowed, Disk, Item};
 
 /// Each piece makes two calls to each of this many nodes.
 const KEEPERS_MAX: usize = 4;
 /// At each: 2 GB of data, in about 35 MB.
 const BLOCKS_MAX: usize = 1 << 19;
+/// A piece waits this long for the reading of its basis, and then takes what has been found.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
+/// A chunk with fewer new blocks is a scattered change.
+const DENSE_BLOCKS_MIN: usize = 5;
 
 /// A chunk, and the number of one of its blocks.
-type Place = (Fingerprint, u8);
+pub type Place = (Fingerprint, u8);
 
 #[derive(Serialize, Deserialize)]
 struct Find(Vec<u64>);
@@ -63,8 +69,18 @@ struct Block {
     earlier: Option<Place>,
 }
 
+impl Block {
+    fn note(&mut self, earlier: Option<Place>) {
+        self.earlier = self.earlier.or(earlier.filter(|(id, _)| *id != self.place.0));
+    }
+}
+
 /// The blocks of one piece that their bases lack, by keeper. One that does not answer only costs bytes.
-pub struct Blocks(Crew, Vec<(Peer, Vec<Block>)>);
+pub struct Blocks {
+    crew: Crew,
+    scope: u32,
+    parts: Vec<(Peer, Vec<Block>)>,
+}
 
 impl Blocks {
     /// `scope` tells the transfer from others. A chunk that did not open is asked for again by its
@@ -89,24 +105,64 @@ impl Blocks {
             }
         }
         parts.retain(|(_, blocks)| !blocks.is_empty());
-        Blocks(crew.clone(), parts)
+        Blocks { crew: crew.clone(), scope, parts }
     }
 
-    /// Puts the blocks that each input can borrow in front of its basis, and says where they are.
-    pub async fn borrow(&mut self, inputs: &mut [Input]) -> Vec<Vec<Borrowed>> {
-        let Blocks(crew, parts) = self;
+    /// Finds those that the disk's basis has in another place.
+    pub async fn find_moved(
+        &mut self,
+        moved: &Moved,
+        disk: Disk,
+        items: &[Item],
+        inputs: &[Input],
+    ) {
+        // Two chunks of a basis that is arriving could wait for each other's blocks.
+        let Some(basis) = disk.basis.filter(|_| !disk.may_lack_basis) else { return };
+        let blocks = Vec::from_iter(self.parts.iter_mut().flat_map(|(_, blocks)| blocks));
+        let mut new_blocks = vec![0; inputs.len()];
+        blocks.iter().for_each(|block| new_blocks[block.position] += 1);
+        let is_dense = |at: &usize| match &inputs[*at] {
+            Input::Coded(chunk, _) => {
+                new_blocks[*at] >= DENSE_BLOCKS_MIN && bundle::untie(chunk.bytes()).is_none()
+            }
+            Input::Forwarded(_) => false,
+        };
+        let dense = Vec::from_iter((0..inputs.len()).filter(is_dense));
+        let span =
+            |at: &usize| if let Item::At { span, .. } = items[*at] { Some(span) } else { None };
+        let sought = Sought {
+            root: disk.root,
+            basis,
+            scope: self.scope,
+            spans: dense.iter().filter_map(span).collect(),
+            hashes: blocks.iter().map(|block| block.hash).collect(),
+            dense_blocks: dense.iter().map(|at| new_blocks[*at] as u64).sum(),
+        };
+        _ = tokio::time::timeout(SEARCH_TIME_MAX, moved.search(&sought)).await;
+        for (block, earlier) in blocks.into_iter().zip(moved.known(&sought)) {
+            block.note(earlier);
+        }
+    }
+
+    /// Finds those that have crossed before.
+    pub async fn find_sent(&mut self) {
+        let Blocks { crew, parts, .. } = self;
         let find = async |(keeper, blocks): &mut (Peer, Vec<Block>)| {
             let find = Find(blocks.iter().map(|block| block.hash).collect());
             for (block, earlier) in
                 blocks.iter_mut().zip(crew.call_unless_silent(keeper, &find).await?)
             {
-                block.earlier = earlier.filter(|(id, _)| *id != block.place.0);
+                block.note(earlier);
             }
             Some(())
         };
         join_all(Vec::from_iter(parts.iter_mut().map(find))).await;
+    }
+
+    /// Puts the blocks that each input can borrow in front of its basis, and says where they are.
+    pub fn borrow(&self, inputs: &mut [Input]) -> Vec<Vec<Borrowed>> {
         let mut found = vec![Vec::new(); inputs.len()];
-        for block in parts.iter().flat_map(|(_, blocks)| blocks) {
+        for block in self.parts.iter().flat_map(|(_, blocks)| blocks) {
             found[block.position].extend(block.earlier.map(|earlier| (block.place.1, earlier)));
         }
         inputs.iter_mut().zip(found).map(|(input, found)| lend(input, found)).collect()
@@ -114,11 +170,11 @@ impl Blocks {
 
     /// Enters the new blocks of the first `count` inputs, which have been coded.
     pub fn enter(self, count: usize) {
-        for (keeper, blocks) in self.1 {
+        for (keeper, blocks) in self.parts {
             let new =
                 blocks.iter().filter(|block| block.position < count && block.earlier.is_none());
             let (crew, enter) =
-                (self.0.clone(), Enter(new.map(|block| (block.hash, block.place)).collect()));
+                (self.crew.clone(), Enter(new.map(|block| (block.hash, block.place)).collect()));
             tokio::spawn(async move { crew.call_unless_silent(&keeper, &enter).await });
         }
     }

@@ -5,6 +5,7 @@
 mod blocks;
 mod expected;
 mod gate;
+mod moved;
 mod read;
 mod stream;
 pub mod turnstile;
@@ -23,6 +24,7 @@ use tokio::sync::Semaphore;
 use self::blocks::Blocks;
 use self::expected::Expected;
 pub use self::gate::Gates;
+use self::moved::Moved;
 use self::read::Reading;
 use self::stream::{Coder, Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
@@ -46,6 +48,7 @@ pub struct Source {
     site: Site,
     pages: Pages,
     expected: Expected,
+    moved: Moved,
     traffic: Arc<Traffic>,
     pub streams: Streams,
     pub gates: Arc<Gates>,
@@ -72,6 +75,7 @@ impl Source {
         let room = |class| Room::new(class, "read", long_streams * READ_BYTES_PER_STREAM);
         let source = Arc::new(Source {
             expected: Expected::new(crew.site.clone()),
+            moved: Moved::new(&crew.site, &pages),
             site: crew.site.clone(),
             crew,
             pages,
@@ -159,10 +163,17 @@ impl Source {
             ask.scope.map(|scope| Blocks::of(&self.crew, scope, items, &inputs)),
         )
         .await;
-        let mut borrowed = match blocks.as_mut().filter(|_| ask.borrows) {
-            Some(blocks) => timed(class, "borrow", blocks.borrow(&mut inputs)).await,
-            None => Vec::new(),
-        };
+        let borrow = blocks.as_mut().map(async |blocks| {
+            if let Some(disk) = place.disk {
+                blocks.find_moved(&self.moved, disk, items, &inputs).await;
+            }
+            if ask.borrows {
+                blocks.find_sent().await;
+            }
+            blocks.borrow(&mut inputs)
+        });
+        let mut borrowed =
+            timed(class, "borrow", OptionFuture::from(borrow)).await.unwrap_or_default();
         let before =
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
         let withdrawn = || stream.begin_coding(ask.turn.number);

@@ -88,9 +88,8 @@ pub async fn pull(
         bytes_remaining: logical_bytes,
         stalled: None,
     });
-    let profiles = wanted
-        .iter()
-        .filter_map(|wanted| Some((Disk { root: wanted.profile?, basis: None }.into(), None)));
+    let profiles =
+        wanted.iter().filter_map(|wanted| Some((Disk::new(wanted.profile?, None).into(), None)));
     let all: Vec<Entry> = wanted.iter().map(entry).chain(profiles).collect();
     let sweep =
         Sweep::new(&team, logical_bytes, wanted.iter().any(|wanted| wanted.basis.is_some()));
@@ -114,7 +113,7 @@ pub async fn pull(
 
 fn entry(wanted: &Wanted) -> Entry {
     let basis = wanted.basis.filter(|basis| *basis != wanted.root);
-    (Disk { root: wanted.root, basis }.into(), wanted.profile)
+    (Disk::new(wanted.root, basis).into(), wanted.profile)
 }
 
 /// Gives the disks their bases and elders. The pages that this needs cross in `class`.

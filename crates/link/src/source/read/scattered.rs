@@ -141,13 +141,15 @@ fn compare(
     basis: Root,
     read: impl Iterator<Item = (usize, Option<Bytes>)>,
 ) -> Vec<Short> {
-    let (mut tries, mut has_gained) = ([0usize; SHORT_BLOCKS_MAX + 1], [false; SHORT_BLOCKS_MAX + 1]);
+    let (mut tries, mut has_gained) =
+        ([0usize; SHORT_BLOCKS_MAX + 1], [false; SHORT_BLOCKS_MAX + 1]);
     for (at, old) in read {
         let short = &mut shorts[at];
         let (kind, new) = (short.kind(), &short.run.bytes);
         (short.is_tried, short.basis) = (true, old.filter(|old| resembles(new, old)));
         tries[kind] += 1;
-        has_gained[kind] = has_gained[kind] || short.basis.as_ref().is_some_and(|it| helps(new, it));
+        has_gained[kind] =
+            has_gained[kind] || short.basis.as_ref().is_some_and(|it| helps(new, it));
     }
     for kind in (1..=SHORT_BLOCKS_MAX).filter(|kind| tries[*kind] > 0) {
         let misses = match MISSES.get(&(basis, kind)) {

@@ -1,0 +1,216 @@
+//! Finds blocks that a disk's basis has in another place, as after a guest has copied or defragmented files.
+//!
+//! No index is kept. As new data passes, a small share as much of the basis is read, from all over. A span
+//! that turns out to have any of the new data is read whole, with its neighbours, and the destination
+//! [borrows](super::blocks) their blocks. What that saves pays for further spans. See journal/moved-blocks.md.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use format::{BLOCK_BYTES, Extent, Fingerprint, Leaf, Root, SPAN_BLOCKS};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, UnitWeighter};
+use site::Site;
+use tokio::sync::Mutex;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::blocks::Place;
+use crate::maps::{self, Pages};
+use crate::{Class, blocking};
+
+/// 2 GB of data, in about 40 MB.
+const TABLE_ENTRIES_MAX: usize = 1 << 19;
+/// The table should forget in about the order that it learnt.
+const TABLE_HOT_SHARE: f64 = 0.1;
+const SEARCHES_MAX: usize = 1024;
+/// For so many new blocks, one of the basis's leaves is read, and one of its chunks.
+const BLOCKS_PER_LEAF: u64 = 16;
+const BLOCKS_PER_CHUNK: u64 = 512;
+/// The first few leaves each have a chunk read.
+const EAGER_CHUNKS: u64 = 16;
+/// One fingerprint in this many is an anchor, by which a leaf shows where data has come from.
+const ANCHOR_ONE_IN: u64 = 4;
+/// Spans that may be read before any has paid, and the blocks that pay for one more.
+const SPANS_ON_TRUST: u64 = 4;
+const BLOCKS_PER_SPAN: u64 = SPAN_BLOCKS as u64 / 64;
+/// Each span that is found to be a source has so many of the nearest unread ones read.
+const NEIGHBOURS: usize = 4;
+/// With this many read in vain so far, it is one. They would otherwise push each other out of the table.
+const UNUSED_SPANS_MAX: usize = 128;
+const SPANS_AT_ONCE: usize = 4;
+
+pub struct Moved {
+    site: Site,
+    pages: Pages,
+    /// By a block's hash or an anchor, mixed with the search's key: its span, and a block's place.
+    table: Cache<u64, (u64, Option<Place>)>,
+    searches: Cache<u64, Arc<Mutex<Search>>>,
+}
+
+/// What is known of one basis in one transfer.
+#[derive(Default)]
+struct Search {
+    new_blocks: u64,
+    found_blocks: u64,
+    leaves_sampled: u64,
+    chunks_sampled: u64,
+    /// The spans that new data has come from, and those of them whose neighbours are yet to be read.
+    sources: HashSet<u64>,
+    leads: Vec<u64>,
+    read: HashSet<u64>,
+}
+
+/// One piece's question.
+pub struct Sought {
+    pub root: Root,
+    pub basis: Root,
+    /// Seeds the hashes.
+    pub scope: u32,
+    pub spans: BTreeSet<u64>,
+    pub hashes: Vec<u64>,
+    /// How many of the blocks lie in long runs. Scattered ones are seldom copies, and start no search.
+    pub dense_blocks: u64,
+}
+
+impl Sought {
+    fn key(&self) -> u64 {
+        self.basis.top.map_or(0, |top| top.page.prefix()) ^ u64::from(self.scope)
+    }
+}
+
+fn anchors(leaf: &Leaf) -> impl Iterator<Item = u64> {
+    let whole = leaf.extents.iter().filter(|extent| !extent.is_bundled);
+    whole.map(|extent| extent.chunk.prefix()).filter(|it| it.is_multiple_of(ANCHOR_ONE_IN))
+}
+
+impl Moved {
+    pub fn new(site: &Site, pages: &Pages) -> Moved {
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(TABLE_ENTRIES_MAX)
+            .weight_capacity(TABLE_ENTRIES_MAX as u64)
+            .hot_allocation(TABLE_HOT_SHARE)
+            .build()
+            .expect("the options are in range");
+        let (hasher, lifecycle) = (Default::default(), DefaultLifecycle::default());
+        Moved {
+            site: site.bulk().hasty(),
+            pages: pages.clone(),
+            table: Cache::with_options(options, UnitWeighter, hasher, lifecycle),
+            searches: Cache::new(SEARCHES_MAX),
+        }
+    }
+
+    /// Where the basis has each block, as far as it has been read.
+    pub fn known(&self, sought: &Sought) -> Vec<Option<Place>> {
+        sought.hashes.iter().map(|hash| self.table.get(&(hash ^ sought.key()))?.1).collect()
+    }
+
+    /// Reads as much more of the basis as the piece gives reason to. Safe to cancel.
+    pub async fn search(&self, sought: &Sought) {
+        let new = || (sought.dense_blocks > 0).then(Arc::default).ok_or(());
+        let Ok(search) = self.searches.get_or_insert_with(&sought.key(), new) else { return };
+        let (spans, chunks) = search.lock().await.next_sample(sought);
+        let (anchors, ()) =
+            tokio::join!(self.new_anchors(sought), self.sample(sought, &spans, chunks));
+        let find = |key: &u64| self.table.get(&(key ^ sought.key()));
+        let sources = || anchors.iter().chain(&sought.hashes).filter_map(find).map(|it| it.0);
+        // Other pieces wait for these spans, since they probably need them too.
+        let (mut search, mut counted) = (search.lock().await, 0);
+        loop {
+            let found = sought.hashes.iter().filter_map(find).count().max(counted);
+            search.found_blocks += (found - std::mem::replace(&mut counted, found)) as u64;
+            let spans = search.next_spans(sources(), sought.basis.spans());
+            if spans.is_empty() {
+                return;
+            }
+            let leaves = self.leaves(sought.basis, &spans).await;
+            let each =
+                leaves.iter().flat_map(|(span, it)| it.extents.iter().map(|it| (*span, *it)));
+            self.enter_blocks(sought, each.collect()).await;
+        }
+    }
+
+    /// Those that the piece's spans have gained.
+    async fn new_anchors(&self, sought: &Sought) -> Vec<u64> {
+        let spans = Vec::from_iter(sought.spans.iter().copied());
+        let (new, old) =
+            tokio::join!(self.leaves(sought.root, &spans), self.leaves(sought.basis, &spans));
+        let old = HashSet::<_>::from_iter(old.iter().flat_map(|(_, leaf)| anchors(leaf)));
+        new.iter().flat_map(|(_, leaf)| anchors(leaf)).filter(|it| !old.contains(it)).collect()
+    }
+
+    /// Enters the anchors of these spans, and the blocks of one chunk in each of the first few.
+    async fn sample(&self, sought: &Sought, spans: &[u64], chunks: usize) {
+        let leaves = self.leaves(sought.basis, spans).await;
+        for (span, leaf) in &leaves {
+            anchors(leaf).for_each(|it| self.table.insert(it ^ sought.key(), (*span, None)));
+        }
+        let any = |(span, leaf): &(u64, Leaf)| {
+            (*span, leaf.extents[rand::random_range(0..leaf.extents.len())])
+        };
+        let spread = leaves.iter().cycle().step_by((leaves.len() / chunks.max(1)).max(1));
+        let extents = spread.skip(rand::random_range(0..=leaves.len())).take(chunks).map(any);
+        self.enter_blocks(sought, extents.collect()).await;
+    }
+
+    /// None is empty. A search only saves bytes, so no failure is an error.
+    async fn leaves(&self, root: Root, spans: &[u64]) -> Vec<(u64, Leaf)> {
+        let ranges = Vec::from_iter(spans.iter().copied().map(maps::span_range));
+        tree::leaves(&self.pages, root, &ranges).await.unwrap_or_default()
+    }
+
+    async fn enter_blocks(&self, sought: &Sought, extents: Vec<(u64, Extent)>) {
+        let spans =
+            HashMap::<Fingerprint, _>::from_iter(extents.iter().map(|it| (it.1.chunk, it.0)));
+        if spans.is_empty() {
+            return;
+        }
+        let chunks = self.site.find(&Vec::from_iter(spans.keys().copied())).await;
+        let seed = sought.scope.into();
+        let hash_all = move || {
+            let mut blocks = Vec::new();
+            for chunk in chunks.into_iter().flatten().flatten() {
+                let each = (0..).zip(chunk.bytes().chunks_exact(BLOCK_BYTES));
+                blocks.extend(each.map(|(at, it)| (xxh3_64_with_seed(it, seed), (chunk.id(), at))));
+            }
+            blocks
+        };
+        for (hash, place) in blocking(Class::Bulk, hash_all).await {
+            self.table.insert(hash ^ sought.key(), (spans[&place.0], Some(place)));
+        }
+    }
+}
+
+impl Search {
+    /// The spans whose leaves are now due to be read, and how many chunks.
+    fn next_sample(&mut self, sought: &Sought) -> (Vec<u64>, usize) {
+        self.new_blocks += sought.dense_blocks;
+        let (leaves, spans) = (self.new_blocks / BLOCKS_PER_LEAF, sought.basis.spans());
+        let chunks = leaves.min(EAGER_CHUNKS) + self.new_blocks / BLOCKS_PER_CHUNK;
+        let chunks = chunks - std::mem::replace(&mut self.chunks_sampled, chunks);
+        // Counting with the bits reversed spreads any number of them evenly.
+        let places = spans.next_power_of_two().max(2);
+        let first = self.leaves_sampled;
+        self.leaves_sampled = leaves.min(places).max(first + 2 * chunks);
+        let spread =
+            (first..self.leaves_sampled).map(|it| it.reverse_bits() >> (64 - places.ilog2()));
+        (spread.filter(|span| *span < spans).collect(), chunks as usize)
+    }
+
+    /// Takes note of some sources, and returns the spans to read now. They count as read.
+    fn next_spans(&mut self, sources: impl Iterator<Item = u64>, end: u64) -> Vec<u64> {
+        self.leads.extend(sources.filter(|span| self.sources.insert(*span)));
+        let (afforded, mut spans) =
+            (SPANS_ON_TRUST + self.found_blocks / BLOCKS_PER_SPAN, Vec::new());
+        while (self.read.len() as u64) < afforded
+            && spans.len() < SPANS_AT_ONCE
+            && let Some(lead) = self.leads.pop()
+        {
+            let is_sparing = self.read.len() > self.sources.len() + UNUSED_SPANS_MAX;
+            let around = (0..end).flat_map(|by| [lead + by, lead.wrapping_sub(by + 1)]);
+            let unread = around.filter(|span| *span < end && self.read.insert(*span));
+            spans.extend(unread.take(if is_sparing { 1 } else { NEIGHBOURS }));
+        }
+        spans
+    }
+}
