@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::DiskError;
 use crate::batches::Batches;
 use crate::disks::Need;
+use crate::draft::bundling::Bundling;
 use crate::draft::{Draft, Pending};
 use crate::entry::Entry;
 use crate::error::Backoff;
@@ -27,9 +28,11 @@ use crate::runs::Effort;
 const FOLD_BYTES: u64 = 16 << 20;
 /// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
-/// Each separate write takes a chunk, so this many are drafted ahead of the fold. That needs no
-/// catalog write of its own, and leaves a cut little to do.
+/// Separate writes are drafted ahead of the fold once they would take about this many chunks. That needs
+/// no catalog write of its own, and leaves a cut little to do.
 const DRAFT_STRETCHES: usize = 128;
+/// However well they are bundled, a cut has to store their bytes.
+const STRETCHES_PER_CHUNK_MAX: f64 = 4.0;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal<'a> {
@@ -57,6 +60,7 @@ pub(crate) struct Folding {
     /// Set while folds in the background are being tried again because a chunk was missing.
     has_met_loss: AtomicBool,
     profiled_at: parking_lot::Mutex<Option<Instant>>,
+    bundling: Arc<parking_lot::Mutex<Bundling>>,
 }
 
 /// A fold that has not been committed.
@@ -74,6 +78,12 @@ struct Begun {
 struct Awaited<'a>(&'a watch::Sender<usize>);
 
 impl Folding {
+    /// How many of the next draft's stretches should take no chunk of their own.
+    fn bundled_stretches(&self) -> usize {
+        let per_chunk = self.bundling.lock().runs_per_chunk.clamp(1.0, STRETCHES_PER_CHUNK_MAX);
+        (DRAFT_STRETCHES as f64 * (per_chunk - 1.0)) as usize
+    }
+
     /// Keeps folds from beginning, unless one is under way.
     pub fn forestall(&self) -> Option<impl Drop> {
         self.turn.try_lock().ok()
@@ -215,8 +225,9 @@ impl Attached {
     async fn draft_ahead(&self) {
         let mut turn = self.folding.turn.lock().await;
         let position = {
+            let bundled = self.folding.bundled_stretches();
             let mut state = self.state.lock();
-            state.drafted_stretches = state.overlay.stretches();
+            state.drafted_stretches = state.overlay.stretches() + bundled;
             state.limit()
         };
         let extend = async {
@@ -311,7 +322,8 @@ impl Attached {
         let (parent, hold) = self.shared.catalog.transact(begin).await?;
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
-        let draft = Draft::new(parent.root, parent_position);
+        let bundling = self.folding.bundling.clone();
+        let draft = Draft { bundling, ..Draft::new(parent.root, parent_position) };
         Ok(Begun { hold, edition: parent.edition, parent_position, draft, relies_on: None })
     }
 
@@ -469,7 +481,7 @@ impl Attached {
 
     /// Takes up the catalog's root, and lets go of the entries that it includes.
     pub fn adopt(&self, record: &DiskRecord) {
-        let folded = record.journal.folded;
+        let (folded, bundled) = (record.journal.folded, self.folding.bundled_stretches());
         let mut state = self.state.lock();
         if record.edition < state.edition {
             return;
@@ -485,7 +497,7 @@ impl Attached {
             return;
         }
         (state.root, state.folded, state.dirty_since) = (record.root, folded, Instant::now());
-        state.drafted_stretches = 0;
+        state.drafted_stretches = bundled;
         let count = state.entries.partition_point(|entry| entry.position < folded);
         let unfolded = state.entries.split_off(count);
         state.naming.bytes = unfolded.iter().map(|entry| entry.named_bytes()).sum();

@@ -1,5 +1,7 @@
 //! Disks whose scattered writes lie over their leaves, as patches.
 
+mod bundles;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
