@@ -37,6 +37,7 @@ def options() -> argparse.Namespace:
         ("hot", 0.0, f"share of the writes that go to {HOT_SHARE} of the pages, unevenly"),
         ("age", 0, "such rounds of writes, each with a snapshot, before the first copy"),
         ("copies", 1, "rounds that are measured, of which the last is a move"),
+        ("booted", 1, "whether a boot has read those places, so that they cross as a boot set"),
         ("link", "10gbit", "the link's rate"),
     ]:
         parser.add_argument(f"--{name}", type=type(default), default=default, help=meaning)
@@ -96,20 +97,22 @@ def main(given: argparse.Namespace, pool, c: Cluster) -> None:
     world = ("--data", f"{given.gb}GB", "--bases", 2, "--own", 0.033, "--packages", 0.03)
     c.run("synth", *world, "--seed", seed, "import", "east", "flock1", "--vms", given.vms)
     snapshot = "east:flock1@" + c.run("show", "east:flock1")["snapshots"][-1]["name"]
-    # Reads of the flock itself would become its boot profile, and the changes would cross as a boot set.
-    c.run("launch", snapshot, "--as", "reader", "--disks-only")
-    readers = list(enumerate(c.disks("east:reader"), seed))
+    c.run("copy", snapshot, "west")
+    # A clone's reads become the boot profile of its original, if that lives at its site.
+    site = "east" if given.booted else "west"
+    c.run("launch", snapshot.replace("east", site), "--as", "reader", "--disks-only")
+    readers = list(enumerate(c.disks(f"{site}:reader"), seed))
     rounds = [
         pool.starmap(plan, [(uri, seed, number, given) for seed, uri in readers])
         for number in range(given.age + given.copies)
     ]
-    c.run("stop", "east:reader")
-    c.run("rm", "east:reader", "--yes")
+    c.run("stop", f"{site}:reader")
+    c.run("rm", f"{site}:reader", "--yes")
     c.run("launch", "east:flock1", "--disks-only")
 
     writing, sending, cuts, took, gb = Counter(), Counter(), [], 0.0, 0.0
     for number, plans in enumerate(rounds, -given.age):
-        if number == 0:
+        if number == 0 and given.age:
             c.run("copy", snapshot, "west")
         before, snapshot = spent(c), f"east:flock1@round{number}"
         pool.starmap(write, zip(c.disks("east:flock1"), plans, strict=True))

@@ -274,8 +274,8 @@ struct AnyAsk;
 
 impl rpc::Method for AnyAsk {
     const NAME: &str = "link.wan.ask.v2";
-    /// Whether a frame starts, the count of chunks, the coded bytes, and what is forwarded and borrowed.
-    type Reply = Result<(bool, u32, Bytes, Vec<Option<Bytes>>, Vec<()>), String>;
+    /// Whether a frame starts, the count of chunks, the coded bytes, what is forwarded and borrowed, and bundles' runs.
+    type Reply = Result<(bool, u32, Bytes, Vec<Option<Bytes>>, Vec<()>, Vec<()>), String>;
 }
 
 fn piece_of(body: &[u8]) -> Bytes {
@@ -306,7 +306,14 @@ async fn nobody_sees_a_bad_peers_bytes() {
             let (bytes, asked) = (bytes.clone(), asked.clone());
             east.link_node(index).wan_router.handle(move |_, AnyAsk| {
                 asked.fetch_add(1, Relaxed);
-                std::future::ready(Ok((true, count, bytes.clone(), Vec::new(), Vec::new())))
+                std::future::ready(Ok((
+                    true,
+                    count,
+                    bytes.clone(),
+                    Vec::new(),
+                    Vec::new(),
+                    Vec::new(),
+                )))
             });
         }
         asked

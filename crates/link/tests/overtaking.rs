@@ -21,7 +21,7 @@ struct AnyOvertake;
 
 impl rpc::Method for AnyOvertake {
     const NAME: &str = "link.wan.overtake.v2";
-    type Reply = Option<(bool, u32, Bytes, Vec<Bytes>, Vec<()>)>;
+    type Reply = Option<(bool, u32, Bytes, Vec<Bytes>, Vec<()>, Vec<()>)>;
 }
 
 #[derive(PartialEq)]
@@ -49,7 +49,7 @@ async fn read_beside_stuck_bulk(source: Source) -> (u64, u64) {
         let entry = [&postcard::to_stdvec(&8192u32).unwrap()[..], &noise(2, 4096)].concat();
         let piece = Bytes::from(zstd::encode_all(&entry[..], 1).unwrap());
         let lie = move |_, AnyOvertake| {
-            std::future::ready(Some((true, 1, piece.clone(), Vec::new(), Vec::new())))
+            std::future::ready(Some((true, 1, piece.clone(), Vec::new(), Vec::new(), Vec::new())))
         };
         east.link_node(0).wan_router.handle(lie);
     }

@@ -100,9 +100,14 @@ impl Bundling {
         self.regions.get(&(block / REGION_BLOCKS)).is_none_or(Region::is_calm)
     }
 
+    /// These count as rewrites too, which is how it learns that earlier attachments' bundles do not last.
     /// One that there is no room for is noted when it loses its next block.
     pub fn note_worn(&mut self, worn: impl Iterator<Item = (Fingerprint, u64)>) {
-        self.worn.extend(worn.take(WORN_MAX.saturating_sub(self.worn.len())));
+        for (id, block) in worn {
+            let region = self.regions.entry(block / REGION_BLOCKS).or_default();
+            region.rewritten.insert((block % REGION_BLOCKS) as u32);
+            self.worn.extend((self.worn.len() < WORN_MAX).then_some((id, block)));
+        }
     }
 
     /// Up to `count` worn bundles, near one another, each with whether its region is calm.

@@ -67,7 +67,8 @@ impl Kin {
             Item::At { span, extent } => Some((span, usize::from(extent))),
             _ => None,
         };
-        let spans: BTreeSet<_> = sought.iter().filter_map(|s| Some(place(&s.item)?.0)).collect();
+        let plain = sought.iter().filter(|want| !matches!(want.against, Against::Runs(_)));
+        let spans: BTreeSet<_> = plain.filter_map(|s| Some(place(&s.item)?.0)).collect();
         spans.first()?;
         let own = self.leaves(Some(disk.root), &spans).await;
         let earlier = match disk.basis {

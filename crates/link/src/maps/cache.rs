@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use format::{Chunk, Fingerprint};
+use format::{Chunk, Fingerprint, Page};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use site::Site;
@@ -14,6 +14,8 @@ use crate::{Class, room};
 const CACHE_BYTES: u64 = 32 << 20;
 /// The rest is for pages that have been used once. A copy uses a leaf again a second later.
 const CACHE_HOT_SHARE: f64 = 0.3;
+/// Branches and patches, of up to 30 kB each. Every piece goes through them.
+const DECODED_PAGES_MAX: usize = 256;
 /// No guest waits for this many pages, so they can share calls with others.
 pub const GATHERED_PAGES_MIN: usize = 12;
 const BULK_GATHERED_PAGES_MIN: usize = 3;
@@ -42,11 +44,13 @@ pub struct Pages {
     site: Site,
     is_bulk: bool,
     cache: Arc<Cache<Fingerprint, Chunk, ByLength>>,
+    decoded: Arc<Cache<Fingerprint, Arc<Page>>>,
 }
 
 impl Pages {
     pub fn new(site: Site) -> Pages {
-        Pages { site, is_bulk: false, cache: Arc::new(cache(CACHE_BYTES)) }
+        let decoded = Arc::new(Cache::new(DECODED_PAGES_MAX));
+        Pages { site, is_bulk: false, cache: Arc::new(cache(CACHE_BYTES)), decoded }
     }
 
     /// The same cache. Bulk's reads ride in the calls that its chunks cause, and not in guests'.
@@ -85,15 +89,28 @@ impl ChunkSource for Pages {
         read.iter().for_each(|page| self.remember(page));
         Ok(fill(cached, read))
     }
+
+    async fn pages(&self, ids: &[Fingerprint]) -> Result<Vec<Arc<Page>>, ReadError> {
+        let cached = Vec::from_iter(ids.iter().map(|id| self.decoded.get(id)));
+        let decode = |chunk: &Chunk| {
+            let page = Arc::new(Page::decode(chunk)?);
+            if !matches!(*page, Page::Leaf(_)) {
+                self.decoded.insert(chunk.id(), page.clone());
+            }
+            Ok(page)
+        };
+        let read = self.get(&absent(ids, &cached)).await?;
+        Ok(fill(cached, read.iter().map(decode).collect::<Result<_, ReadError>>()?))
+    }
 }
 
 /// The ids whose slots are empty.
-pub fn absent(ids: &[Fingerprint], slots: &[Option<Chunk>]) -> Vec<Fingerprint> {
+pub fn absent<T>(ids: &[Fingerprint], slots: &[Option<T>]) -> Vec<Fingerprint> {
     ids.iter().zip(slots).filter(|(_, slot)| slot.is_none()).map(|(id, _)| *id).collect()
 }
 
 /// Fills the empty slots in order.
-pub fn fill(slots: Vec<Option<Chunk>>, rest: Vec<Chunk>) -> Vec<Chunk> {
+pub fn fill<T>(slots: Vec<Option<T>>, rest: Vec<T>) -> Vec<T> {
     let mut rest = rest.into_iter();
     slots.into_iter().map(|slot| slot.or_else(|| rest.next()).expect("one for each gap")).collect()
 }

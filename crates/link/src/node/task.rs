@@ -21,6 +21,9 @@ const LEAF_SURVEY_BYTES: usize = 128 * CHUNK_SURVEY_BYTES;
 const LOOKED_UP_AT_ONCE: usize = 8192;
 /// How often a host's prefetch looks whether staging has come to its last chunk.
 const FOLLOW_EVERY: Duration = Duration::from_millis(30);
+/// After a longer wait it looks less often, and is late by at most one part in this many.
+const FOLLOW_LATE_ONE_IN: u32 = 8;
+const FOLLOW_EVERY_MAX: Duration = Duration::from_millis(500);
 
 impl LinkNode {
     pub(super) async fn run(
@@ -82,11 +85,13 @@ impl LinkNode {
 
     /// Staging names chunks by place, which costs fewer bytes, and racing it would take its credit.
     async fn follow_staging(&self, errand: &Errand, mut wants: Vec<Want>) -> Result<(), LinkError> {
+        let began = tokio::time::Instant::now();
         while errand.job.is_staging() {
             wants = self.lacking(errand, wants).await?;
             let Some(last) = wants.last() else { return Ok(()) };
             loop {
-                tokio::time::sleep(FOLLOW_EVERY).await;
+                let pause = began.elapsed() / FOLLOW_LATE_ONE_IN;
+                tokio::time::sleep(pause.clamp(FOLLOW_EVERY, FOLLOW_EVERY_MAX)).await;
                 if !errand.job.is_staging()
                     || self.lacking(errand, vec![last.clone()]).await?.is_empty()
                 {

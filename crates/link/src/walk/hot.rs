@@ -24,7 +24,9 @@ pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
     let profiles = try_join_all(Vec::from_iter(profiles)).await?;
     let mut levels = Vec::new();
     for (&(Planned { disk, .. }, _), profile) in disks.iter().zip(&profiles) {
-        let hottest = profile.heat.hot_levels(disk.root.data_bytes());
+        let mut hottest = profile.heat.hot_levels(disk.root.data_bytes());
+        // All that differs from a basis has been used once, by the write. That is the sweep's work.
+        hottest.retain(|(level, _)| *level > 1 || disk.basis.is_none());
         levels
             .extend(hottest.into_iter().map(|(level, bytes)| (level, bytes, disk, &profile.heat)));
     }

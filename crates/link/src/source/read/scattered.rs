@@ -23,16 +23,23 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 const SHORT_BLOCKS_MAX: usize = 4;
 /// Whatever share of a disk's blocks would gain, on average about 3% of them then go without.
 const MISSES_MAX: usize = 24;
-/// While all are read, so many count as one try, since neighbours are alike.
+/// Once a kind has gained, and while all are read, so many count as one try, since neighbours are alike.
 const READS_PER_TRY: usize = 12;
 /// Each try in vain puts the next further off, up to this.
 const TRIED_ONE_IN_MAX: usize = 256;
 const KINDS_MAX: usize = 16384;
 
-/// By basis and length in blocks, how many tries in a row have been in vain.
-static MISSES: LazyLock<Cache<(Root, usize), usize>> = LazyLock::new(|| Cache::new(KINDS_MAX));
+#[derive(Clone, Copy, Default)]
+struct Tries {
+    /// How many in a row have been in vain.
+    misses: usize,
+    has_ever_gained: bool,
+}
 
-/// A piece's bundles and, in bulk, its short chunks. Their bases are read after they are.
+/// By basis and length in blocks.
+static TRIES: LazyLock<Cache<(Root, usize), Tries>> = LazyLock::new(|| Cache::new(KINDS_MAX));
+
+/// A piece's bundles and short chunks. Their bases are read after they are.
 pub struct Scattered {
     class: Class,
     /// Each one's position, and where it lay unless it is a bundle.
@@ -61,8 +68,7 @@ impl Scattered {
             let range = match against {
                 Against::Runs(_) => None,
                 Against::Range(range)
-                    if class == Class::Bulk
-                        && range.end - range.start <= SHORT_BLOCKS_MAX as u64 * BLOCK =>
+                    if range.end - range.start <= SHORT_BLOCKS_MAX as u64 * BLOCK =>
                 {
                     Some(range.clone())
                 }
@@ -123,9 +129,8 @@ fn choose(shorts: &[Short], basis: Root, class: Class, is_first: bool) -> Vec<us
     for kind in 1..=SHORT_BLOCKS_MAX {
         let is_left = |at: &usize| shorts[*at].kind() == kind && !shorts[*at].is_tried;
         let left = Vec::from_iter((0..shorts.len()).filter(is_left));
-        let one_in = match MISSES.get(&(basis, kind)) {
-            _ if class != Class::Bulk => 1,
-            None if is_first => (left.len() / MISSES_MAX).max(1),
+        let one_in = match TRIES.get(&(basis, kind)).map(|tries| tries.misses) {
+            None if is_first && class == Class::Bulk => (left.len() / MISSES_MAX).max(1),
             None | Some(..MISSES_MAX) => 1,
             Some(misses) if is_first => misses.min(TRIED_ONE_IN_MAX),
             Some(_) => continue,
@@ -152,11 +157,13 @@ fn compare(
             has_gained[kind] || short.basis.as_ref().is_some_and(|it| helps(new, it));
     }
     for kind in (1..=SHORT_BLOCKS_MAX).filter(|kind| tries[*kind] > 0) {
-        let misses = match MISSES.get(&(basis, kind)) {
-            Some(misses @ ..MISSES_MAX) => misses + tries[kind].div_ceil(READS_PER_TRY),
-            misses => misses.unwrap_or(0) + tries[kind],
+        let Tries { misses, has_ever_gained } = TRIES.get(&(basis, kind)).unwrap_or_default();
+        let per_try = if has_ever_gained && misses < MISSES_MAX { READS_PER_TRY } else { 1 };
+        let now = match has_gained[kind] {
+            true => Tries { misses: 0, has_ever_gained: true },
+            false => Tries { misses: misses + tries[kind].div_ceil(per_try), has_ever_gained },
         };
-        MISSES.insert((basis, kind), if has_gained[kind] { 0 } else { misses });
+        TRIES.insert((basis, kind), now);
     }
     shorts
 }
