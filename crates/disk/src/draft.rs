@@ -256,13 +256,20 @@ fn groups(lots: Vec<Lot>) -> Vec<Vec<Lot>> {
     groups
 }
 
-/// Adds the changes and chunks of one lot. No chunk has a block of zeros.
-fn cut(mut runs: Vec<Run>, changes: &mut Vec<Change>, chunks: &mut Vec<Chunk>) {
-    let is_solid = |run: &Run| !run.bytes.chunks(BLOCK_BYTES).any(is_zero);
-    if runs.len() > 1 && runs.iter().filter(|run| is_solid(run)).count() > 1 {
-        let (chunk, tied) = bundle::tie(&Vec::from_iter(runs.extract_if(.., |run| is_solid(run))));
+/// Adds the changes and chunks of one lot. Zeros need no chunk, and equal runs can share one.
+fn cut(runs: Vec<Run>, changes: &mut Vec<Change>, chunks: &mut Vec<Chunk>) {
+    let is_for_bundle = |run: &Run| {
+        !run.bytes.chunks(BLOCK_BYTES).any(is_zero)
+            && runs.iter().filter(|other| other.bytes == run.bytes).count() == 1
+    };
+    let (mut tied, mut runs): (Vec<_>, Vec<_>) =
+        runs.iter().cloned().partition(|run| runs.len() > 1 && is_for_bundle(run));
+    if tied.len() > 1 {
+        let (chunk, places) = bundle::tie(&tied);
         chunks.push(chunk);
-        changes.extend(tied);
+        changes.extend(places);
+    } else {
+        runs.append(&mut tied);
     }
     for Run { first_block, bytes } in runs {
         let (span, mut leaf) = (first_block / SPAN, Leaf::default());

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 
-use super::loads::{Chunks, Load, Loads};
+use super::loads::{Bundles, Chunks, Load, Loads};
 use super::output::{Blank, Output};
 use super::patches::{Granting, Patches};
 use crate::{Error, Progress, blocking, cores, spawn};
@@ -33,6 +33,7 @@ struct Shared {
     path: String,
     tops: HashMap<Fingerprint, Grant>,
     writes: Semaphore,
+    bundles: parking_lot::Mutex<Bundles>,
     progress: Arc<Progress>,
 }
 
@@ -61,6 +62,7 @@ impl Fetch {
             path: format!("/v1/exports/{}/read", begun.id),
             tops: begun.grants.iter().map(|grant| (grant.id, *grant)).collect(),
             writes: Semaphore::new(WRITES_AT_ONCE),
+            bundles: Default::default(),
             progress,
         }))
     }
@@ -209,10 +211,23 @@ impl Fetch {
     }
 
     async fn load(&self, load: &Arc<Load>) -> Result<Chunks, Error> {
-        let reads = load.grants.chunks(GRANTS_MAX).map(|grants| self.read(grants));
-        let granted = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect();
-        let load = load.clone();
-        blocking(move || load.open(granted).map_err(damaged)).await
+        let kept = Vec::from_iter(load.grants.iter().map(|it| self.0.bundles.lock().get(it.id)));
+        let wanted = load.grants.iter().zip(&kept).filter(|(_, kept)| kept.is_none());
+        let wanted = Vec::from_iter(wanted.map(|(grant, _)| *grant));
+        let reads = wanted.chunks(GRANTS_MAX).map(|grants| self.read(grants));
+        let mut read = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
+        let next = |kept: Option<_>| kept.or_else(|| Some(read.next()?.packed));
+        let packed = Vec::from_iter(kept.into_iter().map_while(next));
+        let (load, shared) = (load.clone(), self.0.clone());
+        blocking(move || {
+            let chunks = load.open(&packed).map_err(damaged)?;
+            let mut bundles = shared.bundles.lock();
+            for (Grant { id, .. }, packed) in load.grants.iter().zip(&packed) {
+                bundles.offer(*id, &chunks[id], packed);
+            }
+            Ok(chunks)
+        })
+        .await
     }
 
     async fn write(self, spans: Row, loads: Vec<Arc<Load>>) -> Result<(), Error> {

@@ -6,9 +6,9 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
-use api::wire::{Grant, Granted};
+use api::wire::Grant;
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Corrupt, Fingerprint, SPAN_BLOCKS};
+use format::{BLOCK_BYTES, Corrupt, Fingerprint, Packed, SPAN_BLOCKS, bundle};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 use super::buffer::Buffer;
@@ -16,6 +16,8 @@ use super::buffer::Buffer;
 const KEPT_MAX: usize = 16;
 /// Loads for the rows in progress. A row that needs more has them to itself.
 const WORKING_MAX: usize = 24;
+/// Of up to 36 KiB each.
+const BUNDLES_MAX: usize = 4096;
 
 pub type Chunks = HashMap<Fingerprint, Bytes>;
 
@@ -31,16 +33,42 @@ pub struct Load {
 
 impl Load {
     /// Verifies the answers to [`Self::grants`].
-    pub fn open(&self, granted: Vec<Granted>) -> Result<Chunks, Corrupt> {
+    pub fn open(&self, packed: &[Packed]) -> Result<Chunks, Corrupt> {
         let (mut buffer, mut end, mut places) = (Buffer::take(), 0, Vec::new());
-        for ((grant, &blocks), granted) in self.grants.iter().zip(&self.blocks).zip(granted) {
+        for ((grant, &blocks), packed) in self.grants.iter().zip(&self.blocks).zip(packed) {
             let room = &mut buffer[end..][..usize::from(blocks) * BLOCK_BYTES];
             let start = end;
-            end += granted.packed.open_into(grant.id, room)?;
+            end += packed.open_into(grant.id, room)?;
             places.push((grant.id, start..end));
         }
         let bytes = buffer.freeze(end);
         Ok(places.into_iter().map(|(id, place)| (id, bytes.slice(place))).collect())
+    }
+}
+
+/// The latest bundles as they came, since one may serve rows that are far apart.
+#[derive(Default)]
+pub struct Bundles {
+    packed: HashMap<Fingerprint, Packed>,
+    /// Oldest first.
+    ids: VecDeque<Fingerprint>,
+}
+
+impl Bundles {
+    pub fn get(&self, id: Fingerprint) -> Option<Packed> {
+        self.packed.get(&id).cloned()
+    }
+
+    /// Keeps a verified chunk if it is a bundle.
+    pub fn offer(&mut self, id: Fingerprint, bytes: &Bytes, packed: &Packed) {
+        if !self.packed.contains_key(&id) && bundle::untie(bytes).is_some() {
+            // A slice would keep its whole reply alive.
+            self.packed.insert(id, Bytes::copy_from_slice(packed.bytes()).into());
+            self.ids.push_back(id);
+            for oldest in self.ids.drain(..self.ids.len().saturating_sub(BUNDLES_MAX)) {
+                self.packed.remove(&oldest);
+            }
+        }
     }
 }
 

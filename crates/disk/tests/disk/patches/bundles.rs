@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use disk::{Disks, LiveDisk, testing};
-use format::{Extent, Fingerprint, Root};
+use format::{Fingerprint, Root};
 use futures::future::try_join_all;
 use link::testing::Pair;
 use link::{Progress, Wanted};
@@ -53,27 +53,25 @@ impl Guest {
         root
     }
 
-    /// An extent for each chunk that any page of the map names, and none of the base's does.
-    async fn added(&self, root: Root) -> Vec<Extent> {
-        let (mut added, old) = tokio::join!(named(&self.site, root), named(&self.site, self.base));
-        added.retain(|id, _| !old.contains_key(id));
-        added.into_values().collect()
-    }
-}
-
-async fn named(site: &Site, root: Root) -> HashMap<Fingerprint, Extent> {
-    let (mut named, mut ids) = (HashMap::new(), vec![root.top.unwrap().page]);
-    while !ids.is_empty() {
-        for page in site.pages(&std::mem::take(&mut ids)).await.unwrap() {
-            ids.extend(page.children().into_iter().filter(Fingerprint::is_page));
-            named.extend(page.extents().into_iter().map(|extent| (extent.chunk, extent)));
+    /// Each bundle that any page of the map names, with how many blocks of data it holds.
+    async fn bundles(&self, root: Root) -> HashMap<Fingerprint, usize> {
+        let (mut bundles, mut ids) = (HashMap::new(), vec![root.top.unwrap().page]);
+        while !ids.is_empty() {
+            for page in self.site.pages(&std::mem::take(&mut ids)).await.unwrap() {
+                ids.extend(page.children().into_iter().filter(Fingerprint::is_page));
+                let bundled = page.extents().into_iter().filter(|it| it.is_bundled);
+                bundles.extend(bundled.map(|it| (it.chunk, usize::from(it.chunk_blocks) - 1)));
+            }
         }
+        bundles
     }
-    named
-}
 
-fn data_blocks(chunks: &[Extent]) -> usize {
-    chunks.iter().map(|it| usize::from(it.chunk_blocks) - usize::from(it.is_bundled)).sum()
+    async fn dead_bundled_blocks(&self, root: Root) -> usize {
+        let leaves = tree::leaves(&self.site, root, std::slice::from_ref(&(0..root.size))).await;
+        let extents = leaves.unwrap().into_iter().flat_map(|(_, leaf)| leaf.extents);
+        let live = extents.filter(|it| it.is_bundled).map(|it| usize::from(it.blocks));
+        self.bundles(root).await.values().sum::<usize>() - live.sum::<usize>()
+    }
 }
 
 /// No two adjoin.
@@ -94,11 +92,11 @@ async fn bundles_hold_eight_blocks_and_are_taken_apart_where_many_are_rewritten(
         let mut guest = Guest::new(cluster.site(), &testing::host(&cluster, "host")).await;
         let blocks = scattered(count);
         guest.touch(&blocks, 1).await;
-        let added = guest.added(guest.snapshot().await).await;
-        assert_eq!((added.len(), data_blocks(&added)), (count / 8, count));
+        let bundles = guest.bundles(guest.snapshot().await).await;
+        assert_eq!(Vec::from_iter(bundles.into_values()), vec![8; count / 8]);
 
         guest.touch(&blocks[..count / 2], 2).await;
-        assert_eq!(data_blocks(&guest.added(guest.snapshot().await).await), count);
+        assert_eq!(guest.dead_bundled_blocks(guest.snapshot().await).await, 0);
     }
 }
 
@@ -122,7 +120,7 @@ async fn bundles_cross_against_their_basis_even_where_they_are_overwritten() {
         guest.touch(&blocks[..count / 2], 2).await;
         // This takes no bundle apart.
         let root = guest.disk.checkpoint().await.unwrap().root;
-        assert!(data_blocks(&guest.added(root).await) > count * 5 / 4);
+        assert!(guest.dead_bundled_blocks(root).await > count * 2 / 5);
 
         let carried = pull("second", root, Some(guest.base)).await;
         assert!(carried < count * BLOCK / 5, "{count} small changes took {carried} bytes");
@@ -156,10 +154,9 @@ async fn bundled_blocks_survive_any_overwrites_folds_and_crashes() {
         if round % 4 == 3 {
             guest.disk = host(&format!("host{round}")).attach("d").await.unwrap();
         }
-        let added = guest.added(guest.snapshot().await).await;
-        bundles.extend(added.iter().filter(|it| it.is_bundled).map(|it| it.chunk));
+        bundles.extend(guest.bundles(guest.snapshot().await).await.into_keys());
     }
     assert_same(&read_all(&guest.disk).await, &guest.model, "the disk");
-    let left = guest.added(guest.snapshot().await).await.iter().filter(|it| it.is_bundled).count();
+    let left = guest.bundles(guest.snapshot().await).await.len();
     assert!(bundles.len() > 200 && left < bundles.len() / 2, "{left} of {}", bundles.len());
 }

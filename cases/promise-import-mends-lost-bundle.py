@@ -1,0 +1,40 @@
+"""Importing the same bytes mends a snapshot that has lost a bundle of its guest's scattered writes.
+
+In the control the writes are too few to be bundled."""
+
+import os
+
+from cluster import uris
+from lose_chunks import lose_by_hand
+from nbd import Disk
+from sites_by_hand import main
+from verdict import SetUpFailed, need, until
+
+
+def trial(s, control):
+    s.site("east", {"c": "catalog,link", **{name: "storage" for name in ("e1", "e2", "e3")}})
+    image = bytearray(os.urandom(32 << 20))
+    s.load("east", "shop", {"vm": image})
+    before = s.run("verify", "east:shop@one")["chunks"]
+    disk = Disk(*uris(s.run("launch", "east:shop", "--disks-only")).values())
+    offsets = range(0, len(image), (4096 if control else 512) << 10)
+    for at in offsets:
+        image[at : at + 4096] = block = os.urandom(4096)
+        disk.write(at, block)
+    disk.close()
+    s.run("stop", "east:shop")
+    s.run("snapshot", "east:shop@two")
+    added = s.run("verify", "east:shop@two")["chunks"] - before
+    if (added < len(offsets)) == control:
+        raise SetUpFailed(f"{len(offsets)} writes made {added} chunks")
+    s.settle("east")
+    lose_by_hand(s, block[:64])
+    s.attempt("verify", "east:shop@two")
+    need(lambda: "default/shop@two" in s.status("east")["damaged"], 60, "the survey")
+    s.load("east", "again", {"vm": image})
+    if not until(lambda: not s.status("east")["damaged"], 60, 1):
+        return False, f"still damaged: {s.status('east')['damaged']}"
+    return s.export("east:shop@two") == {"vm": image}, "the snapshot was exported and compared"
+
+
+main(trial)
