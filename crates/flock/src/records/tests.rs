@@ -79,6 +79,7 @@ fn the_first_releases_records_open() {
             disks_only: false,
             was: mode,
             round_began: Some(time()),
+            cut: None,
             stopped: Some(time()),
             stopped_there: None,
             launched: false,

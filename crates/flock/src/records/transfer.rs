@@ -83,9 +83,12 @@ pub struct Move {
     pub was: Option<Mode>,
     /// `None` between rounds.
     pub round_began: Option<Timestamp>,
-    /// How long each round took that has arrived whole, from before its cut.
+    /// When the latest round was cut, and its [`Round::writing`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cut: Option<(Timestamp, Duration)>,
+    /// Those that have arrived whole.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub rounds: Vec<Duration>,
+    pub rounds: Vec<Round>,
     pub stopped: Option<Timestamp>,
     /// The same moment as the destination would date it, from a letter that is not held up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -96,6 +99,23 @@ pub struct Move {
     pub whole: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub live: Option<Live>,
+}
+
+/// What a round has shown of the link and of the guests. Before 0.8.0, only its time was stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Round {
+    /// The time to cut and to send it, without any in which it was stalled or queued.
+    #[serde(flatten)]
+    pub crossing: Duration,
+    /// On the link.
+    #[serde(default)]
+    pub bytes: u64,
+    /// How long guests at full speed take to write as much. Zero if that is unknown.
+    #[serde(default)]
+    pub writing: Duration,
+    /// Part of `crossing` is reckoned, since the round was held up or changed runners.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_gaps: bool,
 }
 
 /// When a move began to slow its guests' writes.
@@ -111,15 +131,22 @@ pub struct Live {
     pub max_pause: Duration,
     /// The disks are ready, so the guests pause as soon as their memory is.
     pub is_due: bool,
-    /// How long memory took when it last outdated the disks' forecast.
+    /// The forecast for memory and the hand-over.
+    #[serde(default)]
+    pub pause: Duration,
+    /// The best rate at which memory has crossed.
+    #[serde(default)]
+    pub bytes_per_s: u64,
+    /// The least pause of disks and memory together that was too long, and how many since were no shorter.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub outdated_by: Option<Duration>,
+    pub missed: Option<(Duration, usize)>,
     /// Sent so far.
     pub memory_bytes: u64,
     /// One way over the link.
     pub trip: Duration,
 }
 
+/// The states of a transfer at its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Step {

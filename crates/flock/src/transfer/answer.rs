@@ -5,28 +5,23 @@ use std::time::Duration;
 use catalog::{NodeState, Role, Txn};
 use jiff::Timestamp;
 use link::Transfer;
-use site::{Hold, Pin};
+use site::Hold;
 
-use super::incoming::abandon;
+use super::destination::{Event, Stage};
 use super::room::Reservation;
 use super::wire::{JobLetter, Letter, Report, Want};
-use super::{live, recheck, word};
-use crate::commands::launch::choose_mode;
+use super::{incoming, live, recheck};
 use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::scheduler;
 use crate::records::{
-    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Progress, Reached,
-    is_scheduled,
+    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Outcome, Placed, Progress, Reached,
 };
-use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
 use crate::{Error, Flocks, Result, Usage, network, partner};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
-/// Two letters that were not held up take the same time to within this.
-const JITTER_S: f64 = 0.25;
 
 type Received = Job<Incoming>;
 
@@ -154,7 +149,8 @@ async fn apply(
         return Ok(Applied::InDoubt(None));
     }
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
-    let mut flock = match existing.filter(|_| !is_foreign) {
+    let is_here = existing.is_some() && !is_foreign;
+    let mut flock = match existing.filter(|_| is_here) {
         Some(flock) => flock,
         None => {
             let term = latest_term(tx, &letter.lineage, &letter.term).await?;
@@ -179,92 +175,17 @@ async fn apply(
     };
     let mut job =
         job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
-    if let Some(word) = &asked.outcome {
-        word::follow(tx, &job, word).await?;
-        return Received::load(tx, id).await.map(recorded);
+    let mut refusal = None;
+    if let (Ask::Take(_), Stage::Expecting, None) = (&asked.ask, job.stage(), job.reported_part()) {
+        let (stored, mut taking) = (job.cargo(tx).await?, job.clone());
+        (taking.task.disks_only, taking.task.memory_bytes) = (asked.disks_only, asked.memory_bytes);
+        let cargo = asked.cargo.as_ref().unwrap_or(&stored);
+        let networks = network::lack_of_networks(flocks, tx, &taking, &flock, cargo);
+        refusal = lack_of_hosts(flocks)?.or(networks.await?);
     }
-    if let (Some(part), Some(Arrival::Expected)) = (job.reported_part(), job.task.arrival) {
-        // The job has been severed, and its runner has yet to wind it up.
-        abandon(tx, id, part).await?;
-        return Received::load(tx, id).await.map(recorded);
-    }
-    if job.reported_part().is_some() || job.task.arrival == Some(Arrival::Taken) {
-        if job.task.timed_by.as_ref().is_none_or(|node| *node == flocks.me) {
-            correct_downtime(tx, &mut job, asked);
-        }
-        return Ok(recorded(job));
-    }
-    // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
-    let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
-    let next = asked.cargo.as_ref().filter(|cargo| cargo.round > job.task.round && is_free);
-    match (&asked.ask, next) {
-        (Ask::Withdraw, _) => drop(abandon(tx, id, Outcome::Cancelled).await?),
-        (Ask::Offer, Some(cargo)) => {
-            let lane = unload(tx, &mut job, &mut flock, cargo).await?;
-            resume(tx, &job, &flock, lane).await?;
-        }
-        (Ask::Take(_), _) => {
-            job.task.disks_only = asked.disks_only;
-            job.task.memory_bytes = asked.memory_bytes;
-            // Only readings of one clock can be compared.
-            let is_mine = asked.stopped.as_ref().is_none_or(|(_, node)| *node == flocks.me);
-            let own = stopped_at(asked).filter(|_| is_mine).map(|time| (time, flocks.me.clone()));
-            (job.task.stopped, job.task.timed_by) =
-                own.into_iter().chain(asked.stopped.clone()).min().unzip();
-            job.save(tx);
-            let cargo = job.cargo(tx).await?;
-            let networks =
-                network::lack_of_networks(flocks, tx, &job, &flock, next.unwrap_or(&cargo));
-            let refusal = lack_of_hosts(flocks)?.or(networks.await?);
-            let able = refusal.is_none() && flock.disks.is_none() && !is_foreign;
-            if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able)
-                == Arrival::Taken
-            {
-                if let Some(cargo) = next {
-                    unload(tx, &mut job, &mut flock, cargo).await?;
-                }
-
-                take(tx, &mut job, &mut flock, asked.round).await?;
-                resume(tx, &job, &flock, None).await?;
-            } else {
-                let promoted =
-                    format!("{} was promoted while it was being handed over", letter.flock);
-                abandon(tx, id, Outcome::Failed(refusal.unwrap_or(Error::Conflict(promoted))))
-                    .await?;
-            }
-        }
-        (Ask::Offer | Ask::Watch, _) => {}
-    }
-    Received::load(tx, id).await.map(recorded)
-}
-
-/// A hand-over that was held up on its way made the guests' stop seem later than it was. Its repeat
-/// shows by how much.
-fn correct_downtime(tx: &Txn, job: &mut Received, asked: &JobLetter) {
-    // Not the letters of later hours, by when the clocks may have drifted apart.
-    let is_repeat = asked.until != Want::Closed
-        && asked.ask != Ask::Withdraw
-        && job.task.arrival == Some(Arrival::Taken);
-    let Some((noted, stopped)) = job.task.stopped.zip(stopped_at(asked)) else { return };
-    let missed_s = noted.duration_since(stopped).as_secs_f64();
-    if is_repeat && missed_s > JITTER_S {
-        job.task.stopped = Some(stopped);
-        job.downtime_s = job.downtime_s.map(|seconds| seconds + missed_s);
-        job.save(tx);
-    }
-}
-
-/// By this site's clock, and late by any time for which the letter was held up.
-fn stopped_at(asked: &JobLetter) -> Option<Timestamp> {
-    Timestamp::now().checked_sub(asked.down_for?).ok()
-}
-
-/// Saves a job whose work has changed, and has its runner start over.
-async fn resume(tx: &Txn, job: &Received, flock: &Flock, lane: Option<Lane>) -> Result<()> {
-    job.save(tx);
-    flock.save(tx);
-    job.set_lane(tx, lane).await?;
-    interrupt(tx, &job.id).await
+    let event = Event::Letter { asked, me: &flocks.me, refusal };
+    Box::pin(incoming::record(tx, &mut job, is_here.then_some(&mut flock), event)).await?;
+    Ok(recorded(job))
 }
 
 /// Records a job that this site has not heard of: as begun if it can be, and else as refused.
@@ -278,7 +199,7 @@ async fn open(
     is_foreign: bool,
     is_pruned: bool,
 ) -> Result<Received> {
-    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer && !asked.was_heard);
+    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer && !asked.was_heard && asked.outcome.is_none());
     let refusal = match cargo {
         None => Some(Received::unrecorded_part(asked.was_heard)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
@@ -314,25 +235,20 @@ async fn open(
         created: asked.created,
         ..Job::new(&flocks.name, &flock, task)
     };
-    let (Some(cargo), None) = (cargo, &job.task.part) else {
-        flocks.enqueue(tx, &job, None);
-        if let Some(word) = &asked.outcome {
-            word::follow(tx, &job, word).await?;
+    flocks.enqueue(tx, &job, None);
+    if let (Some(cargo), None) = (cargo, &job.task.part) {
+        let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
+        job.task.dependents = None;
+        job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
+        if asked.is_move {
+            flock.moving = Some(job.id.clone());
+            // Room is kept from now on, so that no quota has a say in the hand-over.
+            flock.awaited = Some((job.id.clone(), cargo.description.usage().plus(Usage::SNAPSHOT)));
+            flock.save(tx);
         }
-        return Ok(job);
-    };
-    let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
-    job.task.dependents = None;
-    job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
-    if asked.is_move {
-        flock.moving = Some(job.id.clone());
-        // Room is kept from now on, so that no quota has a say in the hand-over.
-        flock.awaited = Some((job.id.clone(), cargo.description.usage().plus(Usage::SNAPSHOT)));
     }
-    let lane = unload(tx, &mut job, &mut flock, cargo).await?;
-    flock.save(tx);
-    flocks.enqueue(tx, &job, lane);
-    Ok(job)
+    let event = Event::Letter { asked, me: &flocks.me, refusal: None };
+    Box::pin(incoming::record(tx, &mut job, Some(&mut flock), event)).await.map(|()| job)
 }
 
 /// Why a new job must be refused. One that only has to wait is an error, and is offered again.
@@ -409,68 +325,4 @@ pub fn other_lineage(flocks: &Flocks, key: &Key) -> Error {
         "site {} has a different flock that is also named {key}; `rm` it there, or send a clone with another name",
         flocks.name
     ))
-}
-
-/// Makes `cargo` the job's round and lists its snapshot as arriving. Returns the queue that the
-/// round waits in. The caller saves both records.
-async fn unload(
-    tx: &Txn,
-    job: &mut Received,
-    flock: &mut Flock,
-    cargo: &Cargo,
-) -> Result<Option<Lane>> {
-    let before = match job.task.reached {
-        Reached::Committed => Some(job.cargo(tx).await?.description),
-        _ => None,
-    };
-    let wanted = cargo.unpack(tx, &flock.key, before).await?;
-    let bases = wanted.iter().filter_map(|wanted| wanted.basis).collect();
-    tx.put(&job.pin_key(), &Pin { roots: bases, covered_by: None });
-    tx.put(&job.id, &Cargo { wanted, ..cargo.clone() });
-    job.snapshot = cargo.snapshot.as_ref().map(|label| label.name.clone());
-    job.logical_bytes = cargo.description.logical_bytes();
-    let task = &mut job.task;
-    (task.round, task.reached) = (cargo.round, Reached::Recorded);
-    task.target = cargo.snapshot.as_ref().map(|label| label.id.clone());
-    if !flock.standing.live {
-        (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
-        flock.was_disks_only = cargo.disks_only;
-    }
-    let Some(label) = &cargo.snapshot else { return Ok(None) };
-    // One that is listed already is walked all the same. Only its seals say that it is still whole.
-    match flock.entry_mut(&label.id) {
-        Some(entry) => {
-            entry.also_in.extend(entry.arriving.as_ref().map(|_| job.id.clone()));
-            entry.interim_of.take_if(|_| task.arrival.is_none());
-        }
-        None => {
-            let is_recalled = flock.standing.live && task.arrival.is_none() && label.is_scheduled();
-            let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
-            // A restored site may take itself for the home until this very letter is read.
-            entry.is_recalled = is_recalled && !is_scheduled(&job.id);
-            entry.shared.insert(task.from.clone());
-            entry.interim_of = task.arrival.map(|_| job.id.clone());
-        }
-    }
-    Ok((!cargo.urgent).then_some(Lane::Copies))
-}
-
-/// Gives the flock writable disks from the job's last round, and its lock to the job for the launch.
-async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Result<()> {
-    let cargo = job.cargo(tx).await?;
-    let Some(label) = cargo.snapshot.filter(|_| cargo.round == round) else {
-        return Err(Error::Unavailable("the hand-over came without the flock's last state".into()));
-    };
-    let arriving = job.task.transfer.clone().filter(|_| job.task.reached != Reached::Committed);
-    job.task.arrival = Some(Arrival::Taken);
-    if arriving.is_some() {
-        super::dependents::add(tx, job, &flock.key.name);
-    }
-    flock.retain(&label.id);
-    flock.set_disks(tx, &cargo.description, arriving).await?;
-    flock.set_off(cargo.off);
-    (flock.moving, flock.awaited) = (None, None);
-    job.seize(flock);
-    choose_mode(flock, job.task.disks_only, false)?;
-    Ok(())
 }

@@ -53,7 +53,7 @@ impl West {
         let commit = |tx| async move {
             let job = Job::<Incoming>::load(&tx, id).await?;
             let cargo = job.cargo(&tx).await?;
-            incoming::commit(&tx, job, &cargo, is_first).await
+            super::fetch::commit(&tx, job, &cargo, is_first).await
         };
         self.flocks.transact(commit).await.unwrap()
     }
@@ -258,8 +258,9 @@ async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hol
         assert_eq!((&report.part, report.closed, report.deleted), (&part, !is_move, false));
         let (_, shown) = west.tell_again("east-2", Ask::Watch, None).await;
         assert!(!shown.has_ended());
-        let (_, shown) = west.tell_again("east-2", Ask::Watch, part).await;
-        assert_eq!(shown.state == JobState::Done, !is_move);
+        let (report, shown) = west.tell_again("east-2", Ask::Watch, Some(Outcome::Done)).await;
+        let state = if is_move { JobState::Unknown } else { JobState::Done };
+        assert_eq!((shown.state, report.deleted), (state, false), "a move is done only if taken");
         assert_eq!(west.shop().await.whole(None).unwrap().label.id, "s1");
     }
 }
@@ -341,9 +342,6 @@ async fn clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold
     }
     assert_eq!(catalog.get::<Job>("east-1").await.unwrap(), before);
     west.flocks.job_cancel(None, "east-1").await.unwrap_err();
-    let stored = serde_json::json!(before);
-    let listed = stored.pointer("/task/receive/dependents").unwrap();
-    assert!(listed.is_null(), "release 0.6.0 would take {listed} for all of them");
 
     let waiting = async || {
         let flocks = catalog.list::<Flock>("").await.unwrap();
@@ -386,10 +384,16 @@ async fn a_move_that_was_taken_is_not_refused_once_its_record_is_pruned() {
     let west = West::start().await;
     west.tell(Ask::Offer).await;
     assert_eq!(west.tell(take()).await, Arrival::Taken);
+    let taken = west.shop().await;
     west.flocks.catalog().delete::<Job>("east-1").await.unwrap();
     let (report, shown) = west.tell_again("east-1", take(), None).await;
     assert_eq!(report.part, Some(Outcome::Unknown(Severed::Forgotten)));
     assert_eq!(shown.state, JobState::Unknown);
+    assert_eq!(west.shop().await, taken);
+
+    let mut east = super::source_tests::Source::handed_over();
+    east.hear(report);
+    assert!(!east.flock.standing.live, "its source has taken it back");
 }
 
 #[tokio::test]

@@ -37,6 +37,12 @@ pub async fn give_way(tx: &Txn, job: &Job<Incoming>, cargo: &Cargo) -> Result<()
     Ok(hold.give_way(tx, grace).await?)
 }
 
+/// As [`give_way`], unless the round is pinned already.
+pub async fn catch_up(tx: &Txn, job: &Job<Incoming>, cargo: &Cargo) -> Result<()> {
+    let pin = tx.get::<Pin>(&pin_key(&job.id, cargo.round)).await?;
+    if pin.is_none() { give_way(tx, job, cargo).await } else { Ok(()) }
+}
+
 /// Closes the hold, with all that lasts as long.
 pub fn close(tx: &Txn, transfer: &Transfer) {
     transfer.hold.close(tx);

@@ -10,14 +10,15 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 use host::{Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
-use jiff::Timestamp;
 
+use super::exchange::Exchange;
+use super::source::Event;
 use super::wire::{Body, Letter};
-use super::{exchange, incoming, rounds};
+use super::{destination, incoming, outgoing};
 use crate::handover::Arrival;
-use crate::records::{Flock, Incoming, Job, Key, Live, Move, Outcome, Outgoing, Step};
+use crate::records::{Flock, Incoming, Job, Key, Live, Outgoing, Step};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, When, memory, relief, vms};
+use crate::{Error, Flocks, Result, memory, relief, vms};
 
 /// A host that takes longer to say that it has its guests is taken to have lost them.
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
@@ -45,19 +46,13 @@ pub async fn require_hooks(flocks: &Flocks, key: &Key) -> Result<()> {
 
 /// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in its
 /// `share` of the pause.
-pub async fn copy(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
+pub async fn copy(exchange: &Exchange<'_>, share: Duration) -> Result<()> {
     let keep_in_touch = async {
-        loop {
-            exchange::talk(runner).await?;
-            if runner.update(|_, job: Sent| async move { Ok(job.task.step) }).await?
-                != Step::Copying
-            {
-                return Ok(());
-            }
-        }
+        while exchange.talk().await? == Step::Copying {}
+        Ok(())
     };
     tokio::select! {
-        copied = copy_rounds(runner, live, share) => copied,
+        copied = copy_rounds(exchange.runner, share) => copied,
         ended = keep_in_touch => ended,
     }
 }
@@ -86,7 +81,7 @@ pub struct Departing {
     to: Name,
 }
 
-async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
+async fn copy_rounds(runner: &Runner, share: Duration) -> Result<()> {
     let flocks = &runner.flocks;
     let Departing { berths, hardware, flock, to } =
         relief::or_seek(runner, depart(runner).await).await?;
@@ -96,41 +91,17 @@ async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()
         letter.send(flocks, &to).await
     };
     let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
-    let began = tokio::time::Instant::now();
     let (sent, usage) =
         tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
-    let memory_bytes = relief::or_seek(runner, sent).await?;
+    let bytes = relief::or_seek(runner, sent).await?;
+    let pass = super::forecast::Pass { bytes, bytes_per_s: 0, pause: share };
     // Only now, since a `stop` may fail while memory crosses.
     let late = flocks.hosts.lateness(&berths).await;
     if !late.is_empty() {
         tell(late).await?;
     }
     let trip = Duration::from_secs_f64(usage.round_trip_ms.unwrap_or(0.0) / 2e3);
-    let pass = began.elapsed();
-    let record = |tx: Txn, mut job: Sent| async move {
-        let (mut flock, mut live) = (job.load_flock(&tx).await?, live.clone());
-        let pauses_for_disks =
-            |it: &Move| it.when == When::Complete && it.within.is_none() && it.slowed.is_none();
-        if live.is_due
-            && job.task.moving.as_ref().is_some_and(pauses_for_disks)
-            && rounds::outdates_forecast(pass, live.outdated_by, live.max_pause)
-        {
-            (live.is_due, live.outdated_by) = (false, Some(pass));
-        }
-        // While another job has the flock, the guests go on writing, so the rounds go on too.
-        if job.task.step != Step::Copying || (live.is_due && !job.try_lock(&mut flock)) {
-            return Ok(());
-        }
-        job.task.step = if live.is_due { Step::Stopping } else { Step::Sending };
-        if let Some(moving) = &mut job.task.moving {
-            moving.stopped = live.is_due.then(Timestamp::now);
-            moving.live = Some(Live { memory_bytes, trip, ..live });
-        }
-        job.save(&tx);
-        flock.save(&tx);
-        Ok(())
-    };
-    runner.update(record).await
+    outgoing::tell(runner, Event::MemorySent { pass, trip }).await
 }
 
 /// Pauses the guests and fences their disks. Returns once the destination has loaded their memory.
@@ -155,23 +126,6 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
         memory::Purpose::Move,
     )
     .await
-}
-
-/// [`Step::Finishing`]: waits for the disks' last changes, unless the guests must go on here by now.
-pub async fn finish(runner: &Runner, live: &Live, paused_for: Duration) -> Result<()> {
-    let left = memory::patience(live.max_pause).saturating_sub(paused_for);
-    if let Ok(talked) = tokio::time::timeout(left, exchange::talk(runner)).await {
-        return talked;
-    }
-    let go_back = |tx: Txn, mut job: Sent| async move {
-        // The flock may have been handed over just as the time ran out.
-        if job.task.step == Step::Finishing {
-            job.task.step = Step::Restarting;
-            job.save(&tx);
-        }
-        Ok(())
-    };
-    runner.update(go_back).await
 }
 
 /// At the destination: reserves hosts and starts the QEMUs that will take the guests over.
@@ -239,14 +193,11 @@ pub async fn refuse_if_lost(flocks: &Flocks, letter: &Letter, id: &str) -> Resul
         _ => "a host that had the guests' memory did not answer; try again".into(),
     };
     let refuse = |tx: Txn| async move {
-        let is_open = |job: &Received| {
-            job.task.from == letter.from && job.task.arrival == Some(Arrival::Expected)
-        };
-        if let Some(mut job) = Received::find(&tx, id).await?.filter(is_open) {
-            job.task.stopped = Some(Timestamp::now());
-            job.save(&tx);
+        if let Some(mut job) = Received::find(&tx, id).await?
+            && job.task.from == letter.from
+        {
             let error = Error::Failed(format!("at site {}, {cause}", flocks.name));
-            incoming::abandon(&tx, id, Outcome::Failed(error)).await?;
+            incoming::apply(&tx, &mut job, destination::Event::GuestsLost(error)).await?;
         }
         Ok(())
     };

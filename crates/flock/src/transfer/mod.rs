@@ -1,8 +1,9 @@
 //! Copies and moves.
 //!
-//! Both sites record the job under one id. The source's runner ([`outgoing`]) leads: it writes to
-//! the destination ([`wire`]), which records what it is told ([`answer`]) and has a runner of its
-//! own fetch the data and launch the VMs ([`incoming`]).
+//! Both sites record the job under one id, and each has a state machine with no I/O: [`source`] and
+//! [`destination`]. The source's runner ([`outgoing`]) leads. It writes to the destination ([`wire`]),
+//! which records what it is told ([`answer`]) and has a runner of its own fetch the data and launch the
+//! VMs ([`incoming`]).
 //!
 //! The source pins what it sends until the destination reports the job closed, and the destination
 //! has a hold open until then. Only the source decides the job's [`outcome`].
@@ -10,12 +11,16 @@
 mod answer;
 #[cfg(test)]
 mod answer_tests;
+mod begin;
 mod blur;
 mod cargo;
 mod cells;
 pub mod dependents;
+mod destination;
 mod estimate;
 mod exchange;
+mod fetch;
+pub mod forecast;
 mod hold;
 pub mod incoming;
 mod live;
@@ -33,6 +38,10 @@ mod shortage;
 mod size;
 #[cfg(test)]
 mod size_tests;
+mod source;
+#[cfg(test)]
+mod source_tests;
+mod timing;
 pub mod wire;
 mod word;
 
@@ -92,9 +101,7 @@ impl Flocks {
                 outgoing::load(&tx, &mut job, &flock, Some(label), description).await?;
             } else if flock.require_idle().and(flock.require_whole()).is_ok() {
                 let description = flock.live()?.describe(&tx).await?;
-                outgoing::load_present(&tx, &mut job, &mut flock, description, Timestamp::now())
-                    .await?;
-                flock.save(&tx);
+                begin::load_present(&tx, &mut job, &mut flock, description, Timestamp::now()).await?;
             }
             Ok(self.enqueue(&tx, &job, None))
         };
@@ -123,12 +130,12 @@ impl Flocks {
                 live::require_running(&flock)?;
             }
             let disks_only = plan.disks_only || flock.is_disks_only();
-            let shutdown = outgoing::shutdown_time(&tx, key, plan).await?;
+            let shutdown = shutdown_time(&tx, key, plan).await?;
             let moving = Move { disks_only, shutdown, ..plan.clone() };
             let job = self.outgoing(&flock, to, detach, Some(moving));
             flock.moving = Some(job.id.clone());
             flock.save(&tx);
-            Ok(self.enqueue(&tx, &job, outgoing::lane(plan).filter(|_| flock.arriving().is_none())))
+            Ok(self.enqueue(&tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))
         };
         self.job(Some(project), &self.once(&once, begin).await?).await
     }
@@ -168,10 +175,24 @@ impl Flocks {
     }
 }
 
+/// What a move with `--within` must allow for its guests to shut down.
+async fn shutdown_time(tx: &Txn, flock: &Key, plan: &Move) -> Result<Duration> {
+    Ok(match plan.halt {
+        Halt::Ask(timeout) | Halt::AskThenForce(timeout)
+            if plan.within.is_some()
+                && plan.live.is_none()
+                && host::may_linger(tx, &flock.path()).await? =>
+        {
+            timeout
+        }
+        _ => Duration::ZERO,
+    })
+}
+
 /// A move with these options, unless they do not go together.
 fn plan(request: &MoveRequest) -> Result<Move> {
     let max_pause = request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
-    // The disks' last changes cross after the last pages, and each gets half of the pause.
+    // The disks' last changes cross after the last pages, which get at most half of the pause.
     let crossings = if request.when == When::Complete { 2 } else { 1 };
     let live = request.live.then(|| Live {
         max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT * crossings),
@@ -189,6 +210,7 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         disks_only: request.disks_only,
         was: None,
         round_began: None,
+        cut: None,
         shutdown: Duration::ZERO,
         slowed: None,
         has_overrun: false,
@@ -228,9 +250,7 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
     let (id, to) = (&job.id, &job.task.to);
     let give_up = |tx: Txn| async move {
         let abandoned = outgoing::abandon(&tx, id, Outcome::Cancelled).await?;
-        // Guests that have been asked to shut down are left to do so, and are then started again.
-        let job = Job::<Outgoing>::load(&tx, id).await?;
-        if abandoned && !(job.locked && job.task.step == Step::Stopping) {
+        if abandoned && Job::<Outgoing>::load(&tx, id).await?.task.step != Step::Stopping {
             interrupt(&tx, id).await?;
         }
         Ok(abandoned)

@@ -8,7 +8,6 @@
 //! Its source then decides nothing but `unknown`, and nobody gets the flock through it.
 
 use format::Name;
-use jiff::Timestamp;
 
 use crate::handover::{Arrival, Ask, Departure, Standing};
 use crate::records::{Incoming, Job, Outcome, Outgoing, Severed};
@@ -62,11 +61,8 @@ impl Job<Outgoing> {
 
     /// Makes the job's ending its outcome. Call it once no guest is left to start again here.
     pub fn decide(&mut self) {
-        if let Some(outcome) =
-            self.severed.clone().map(Outcome::Unknown).or(self.task.ending.clone())
-        {
-            self.conclude(outcome);
-        }
+        let ending = self.severed.clone().map(Outcome::Unknown).or(self.task.ending.clone());
+        self.outcome = self.outcome.take().or(ending);
     }
 
     /// What a source says when it is asked. `None` while it has yet to decide.
@@ -131,6 +127,5 @@ impl Job<Incoming> {
         }
         self.end_part(shown.clone());
         self.outcome = Some(shown);
-        self.ended.get_or_insert_with(Timestamp::now);
     }
 }

@@ -10,8 +10,9 @@ use host::Warm;
 use link::{Class, LinkSource, Transfer};
 use tokio_util::sync::CancellationToken;
 
-use super::incoming::{REPORT_PERIOD, report};
-use super::room;
+use super::destination::Event;
+use super::fetch::{REPORT_PERIOD, report};
+use super::{incoming, room};
 use crate::Result;
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
@@ -39,15 +40,7 @@ pub async fn prepare(
     Box::pin(room::admit(runner, transfer, cargo)).await?;
     tracing::debug!(job = job.id, "there is room");
     let link = &runner.flocks.link;
-    let reach = |reached| {
-        runner.update(move |tx, mut job: Received| async move {
-            if job.task.reached < reached {
-                job.task.reached = reached;
-                job.save(&tx);
-            }
-            Ok(())
-        })
-    };
+    let reach = |reached| incoming::tell(runner, Event::Reached(reached));
     let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
     blobs.retain(|_| !job.task.disks_only);
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));

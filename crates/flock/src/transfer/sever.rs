@@ -7,9 +7,8 @@ use catalog::{CatalogError, Dump, Txn};
 use format::Name;
 use link::PairedSite;
 
-use super::word;
 use crate::Result;
-use crate::records::{Incoming, Job, Run, Severed, Task};
+use crate::records::{Job, Run, Severed, Task};
 use crate::runner::interrupt;
 
 /// The jobs that have work left, of every kind.
@@ -56,9 +55,4 @@ async fn mark(tx: &Txn, mut job: Job, why: Severed) -> Result<()> {
     job.severed = Some(why);
     job.save(tx);
     interrupt(tx, &job.id).await
-}
-
-/// The destination's first step in a severed job.
-pub async fn wind_up(tx: Txn, job: Job<Incoming>) -> Result<()> {
-    word::record(&tx, &job, Job::wind_up).await
 }

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use catalog::Txn;
 
+use super::destination::Event;
 use super::wire::{Body, Letter, Report, Want};
 use super::{answer, exchange, incoming};
 use crate::partner::Epochs;
-use crate::records::{Incoming, Job, Outcome, Outgoing, Run};
+use crate::records::{Incoming, Job, Outcome, Outgoing};
 use crate::runner::Runner;
 use crate::{Flocks, Result};
 
@@ -18,25 +19,6 @@ use crate::{Flocks, Result};
 const ASK_PERIOD: Duration = Duration::from_secs(1);
 
 type Received = Job<Incoming>;
-
-pub async fn follow(tx: &Txn, job: &Received, word: &Outcome) -> Result<()> {
-    record(tx, job, |job| job.hear(word)).await
-}
-
-/// Saves what `rule` makes of a job. If its part is over, it fetches no more than flocks here need.
-pub async fn record(tx: &Txn, before: &Received, rule: impl FnOnce(&mut Received)) -> Result<()> {
-    let mut job = before.clone();
-    rule(&mut job);
-    if job != *before {
-        job.save(tx);
-    }
-    match (job.part(), &job.task.transfer) {
-        (Some(part), Some(_)) => drop(incoming::abandon(tx, &job.id, part).await?),
-        (_, None) if job.outcome.is_some() => tx.delete::<Run>(&job.id),
-        _ => {}
-    }
-    Ok(())
-}
 
 /// The step of a job that has nothing left to do but hear.
 pub async fn wait(runner: &Runner) -> Result<()> {
@@ -55,7 +37,7 @@ pub async fn ask(runner: &Runner) -> Result<Option<Outcome>> {
     let (letter, source) = runner.update(write).await?;
     let word = letter.send(flocks, &source).await?.outcome;
     if let Some(word) = &word {
-        runner.update(|tx, job| async move { follow(&tx, &job, word).await }).await?;
+        incoming::tell(runner, Event::Word(word.clone())).await?;
     }
     Ok(word)
 }

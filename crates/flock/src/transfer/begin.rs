@@ -1,0 +1,185 @@
+//! Choosing what a round sends.
+
+use std::time::{Duration, Instant};
+
+use catalog::Txn;
+use futures::future::OptionFuture;
+use jiff::Timestamp;
+use site::Pin;
+
+use super::source::Event;
+use super::{live, outgoing};
+use crate::commands::snapshot;
+use crate::records::{Cargo, Flock, Halt, Job, Key, Label, Move, Outgoing, Step};
+use crate::runner::Runner;
+use crate::{Description, Error, Result, When, relief, vms};
+
+/// How long a cut is tried again for a snapshot that the job cannot do without.
+const CUT_PATIENCE: Duration = Duration::from_secs(20);
+
+type Sent = Job<Outgoing>;
+
+/// Takes the present state, while the guests run, as the job's next round. Returns how long the cut took.
+pub async fn round(runner: &Runner, moving: Option<&Move>) -> Result<Duration> {
+    let is_late = |tx: Txn, job: Sent| async move {
+        Ok(job.snapshot.is_some() || job.load_flock(&tx).await?.arriving().is_some())
+    };
+    if moving.is_none() && runner.update(is_late).await? {
+        return copy_arriving(runner).await.map(|()| Duration::ZERO);
+    }
+    runner.arrived().await?;
+    let is_preview = moving.is_some_and(|moving| moving.when == When::Ready);
+    let lane = moving.and_then(Move::lane);
+    if lane.is_some() {
+        runner.update(|tx, job: Sent| async move { job.set_lane(&tx, lane).await }).await?;
+        runner.take_turn().await;
+    }
+    let (flock, began) = (runner.lock().await?, Instant::now());
+    if let Some(moving) = moving.filter(|it| it.live.is_some() && it.rounds.is_empty()) {
+        // Every later runner inherits the berths, and only the hosts know which guests need one.
+        relief::seek(runner).await;
+        stop_powered_off(runner, moving).await?;
+    }
+    // No cut can be made without every host, so a forced move sends what has been folded. Such rounds
+    // forecast nothing of the last changes, so if the pause has a bound it fences what is in the way.
+    let forced = moving.filter(|moving| !matches!(moving.halt, Halt::Ask(_)));
+    let must_cut = forced.is_some_and(|moving| moving.max_pause.is_some());
+    let may_preview = forced.is_some() && !must_cut;
+    let is_preview = is_preview || (may_preview && has_host_down(runner, &flock.key).await?);
+    // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
+    let cutting = async {
+        match must_cut {
+            true => vms::cut_by_force(runner, CUT_PATIENCE).await,
+            false => vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await,
+        }
+    };
+    let is_memory_next = is_preview && moving.is_some_and(|moving| moving.live.is_some());
+    let departing = OptionFuture::from(is_memory_next.then(|| live::depart(runner)));
+    let (cut, _reported_when_memory_is_sent) = tokio::join!(cutting, departing);
+    let cut = &match cut {
+        Ok(cut) => Some(cut),
+        Err(_) if is_preview => None,
+        Err(error) if may_preview && has_host_down(runner, &flock.key).await? => {
+            // The host has died during the cut, and the next try does without it.
+            return Err(Error::Unavailable(error.to_string()));
+        }
+        Err(error) => return Err(error),
+    };
+    let record = |tx: Txn, mut job: Sent| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        flock.require_whole()?;
+        let (description, as_of) = match cut {
+            Some(vms::Cut { description, began, hold: Some(hold) }) => {
+                hold.require(&tx).await.map(|()| (description.clone(), *began))?
+            }
+            _ => (flock.live()?.describe(&tx).await?, Timestamp::now()),
+        };
+        match is_preview {
+            true => pack(&tx, &mut job, &mut flock, None, description, as_of).await?,
+            false => load_present(&tx, &mut job, &mut flock, description, as_of).await?,
+        }
+        // A move was checked when it was queued.
+        if moving.is_none() {
+            runner.flocks.enforce_quota(&tx).await?;
+        }
+        Ok(())
+    };
+    runner.update(record).await.map(|()| began.elapsed())
+}
+
+async fn has_host_down(runner: &Runner, flock: &Key) -> Result<bool> {
+    let read = |tx| async move { Ok(host::assignments(&tx, &flock.path()).await?) };
+    let (assigned, members) = (runner.flocks.transact(read).await?, runner.flocks.members());
+    Ok(assigned.iter().any(|vm| !members.is_running(&vm.host)))
+}
+
+/// Cuts a flock that is still arriving now, and sends that once it is whole.
+async fn copy_arriving(runner: &Runner) -> Result<()> {
+    let name = &snapshot::take(runner, None, "copy").await?;
+    let record = |tx: Txn, mut job: Sent| async move {
+        let flock = job.load_flock(&tx).await?;
+        let entry = flock.whole(Some(name))?;
+        let description = flock.contents(&tx, entry).await?;
+        load(&tx, &mut job, &flock, Some(entry.label.clone()), description).await
+    };
+    runner.update(record).await
+}
+
+/// Makes a snapshot a copy's round, and saves the job.
+pub async fn load(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &Flock,
+    label: Option<Label>,
+    description: Description,
+) -> Result<()> {
+    pack(tx, job, &mut flock.clone(), label, description, Timestamp::now()).await
+}
+
+/// Stores and pins `description` as the job's next round.
+async fn pack(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &mut Flock,
+    label: Option<Label>,
+    description: Description,
+    as_of: Timestamp,
+) -> Result<()> {
+    let head_start = label.is_none() && job.task.moving.as_ref().is_some_and(Move::has_rounds);
+    job.snapshot = label.as_ref().map(|label| label.name.clone());
+    job.logical_bytes = description.logical_bytes();
+    let (cargo, roots) =
+        Cargo::pack(tx, flock, &job.task.to, job.task.round + 1, label, description).await?;
+    tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, head_start, ..cargo });
+    tx.put(&job.pin_key(), &Pin { roots, covered_by: None });
+    outgoing::record(tx, job, Some(flock), Event::Loaded(as_of)).await.map(drop)
+}
+
+/// Makes the job's next round of a snapshot made for the purpose, and saves both records.
+pub async fn load_present(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &mut Flock,
+    description: Description,
+    as_of: Timestamp,
+) -> Result<()> {
+    let is_move = job.task.moving.is_some();
+    // A move's snapshot always has a name of its own, which the destination cannot have in use.
+    let held = if is_move { None } else { flock.holding(tx, &description).await? };
+    let label = if let Some(label) = held.filter(|label| flock.is_last_anywhere(label)) {
+        label.clone()
+    } else {
+        let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
+        flock.put_snapshot(tx, &label, &description, None).interim_of = Some(job.id.clone());
+        flock.save(tx);
+        label
+    };
+    pack(tx, job, flock, Some(label), description, as_of).await
+}
+
+/// Records the VMs whose guests have powered off as stopped, so that the move leaves them so. The flock
+/// counts as launched even if all have, since a stopped one would be launched at its destination.
+pub async fn stop_powered_off(runner: &Runner, moving: &Move) -> Result<()> {
+    let read =
+        |tx: Txn, job: Sent| async move { Ok(host::assignments(&tx, &job.flock.path()).await?) };
+    let (assigned, members) = (runner.update(read).await?, runner.flocks.members());
+    let reachable =
+        Vec::from_iter(assigned.iter().filter(|vm| members.is_running(&vm.host)).cloned());
+    let off = &runner.flocks.hosts.powered_off(&reachable).await;
+    // A live move of no guest is refused when it looks for their memory.
+    if off.is_empty() || (moving.live.is_some() && off.len() == assigned.len()) {
+        return Ok(());
+    }
+    // A stop hook may have tidying to do, and a socket stays only after a shut-down.
+    vms::ask(runner, moving.halt, off).await?;
+    let record = |tx: Txn, job: Sent| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        off.iter().for_each(|vm| host::unassign(&tx, vm));
+        let names = off.iter().map(|vm| vm.spec.name.clone());
+        flock.set_off(flock.off().into_iter().chain(names).collect());
+        flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await?;
+    vms::take_away(runner, off).await
+}

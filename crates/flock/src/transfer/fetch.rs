@@ -1,0 +1,209 @@
+//! Bringing a whole round to its destination, and committing it.
+
+use std::time::Duration;
+
+use catalog::Txn;
+use link::{LinkError, Transfer};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::destination::{Event, Stage};
+use super::incoming::apply;
+use super::prepare::prewarm;
+use super::shortage::{self, Shortage};
+use super::{blur, dependents, hold, word};
+use crate::handover::Arrival;
+use crate::records::{Cargo, Incoming, Job, Outcome, Progress, Reached, Schedule};
+use crate::runner::Runner;
+use crate::{Error, Result, mend};
+
+pub const REPORT_PERIOD: Duration = Duration::from_millis(400);
+/// Figures are not worth holding a commit up for.
+const STATS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The walk begins this long before the boot set ends. Any sooner it would only compete for CPUs.
+const WALK_LEAD: Duration = Duration::from_millis(300);
+
+type Received = Job<Incoming>;
+
+/// If the site fills, the job waits for room where guests depend on it, or a move is copying first.
+/// Any other fails: a move would otherwise stop its guests for a site that cannot take them.
+pub async fn pull_while_room(
+    runner: &Runner,
+    job: &Received,
+    transfer: &Transfer,
+    cargo: &Cargo,
+) -> Result<()> {
+    let copies_first = job.task.arrival.is_some() && cargo.snapshot.is_some() && !cargo.urgent;
+    let mut shortage = Shortage::default();
+    loop {
+        let pull = async |transfer| pull(runner, job, &transfer, cargo).await;
+        let full = match hold::until_intact(runner, transfer, pull).await {
+            Err(full @ Error::Full(_)) => full,
+            pulled => return pulled,
+        };
+        shortage.note_failure();
+        loop {
+            let read = |tx, job| async move {
+                tokio::try_join!(dependents::exist(&tx, &job), dependents::have_disks(&tx, &job))
+            };
+            let (is_needed, has_guests) = runner.update(read).await?;
+            if !is_needed && !copies_first {
+                return Err(full);
+            }
+            let stalled = Some(full.to_string());
+            report(runner, job, |it| (it.stalled, it.is_depended_on) = (stalled, has_guests)).await;
+            tokio::time::sleep(shortage::LOOK_PERIOD).await;
+            if shortage.is_worth_a_try(runner.flocks.site.room().await) {
+                break;
+            }
+        }
+    }
+}
+
+/// Brings a whole round, and commits its snapshot if it has one. False if it must be walked again.
+async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<bool> {
+    let (link, began) = (&runner.flocks.link, tokio::time::Instant::now());
+    let (sender, pulled) = watch::channel(link::Progress::default());
+    let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
+    let is_in_use = job.task.arrival == Some(Arrival::Taken);
+    // If any of this fails, the walk brings the same data.
+    let hurrying = async {
+        if is_in_use {
+            let wanted = &cargo.wanted;
+            let staging = async {
+                _ = Box::pin(link.stage_with_notice(
+                    transfer,
+                    wanted,
+                    |_| WALK_LEAD,
+                    &nearly_staged,
+                ))
+                .await;
+                nearly_staged.cancel();
+                staged.cancel();
+            };
+            let mapping = async {
+                _ = Box::pin(link.bring_maps(transfer, wanted, &mapped)).await;
+                mapped.cancel();
+            };
+            tokio::join!(staging, mapping);
+        }
+        std::future::pending().await
+    };
+    let fetching = async {
+        if is_in_use {
+            let lull = link.await_lull(transfer, &cargo.wanted);
+            tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
+            tracing::debug!(job = job.id, "the walk begins");
+        }
+        Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
+    };
+    let reporting = async {
+        loop {
+            tokio::time::sleep(REPORT_PERIOD).await;
+            let now = pulled.borrow().clone();
+            let left =
+                (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
+            let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
+            let is_depended_on = runner.update(read).await;
+            report(runner, job, |progress| {
+                progress.is_depended_on = is_depended_on.unwrap_or(progress.is_depended_on);
+                progress.source_lacks = matches!(now.stalled, Some(LinkError::SourceLacks(_)));
+                progress.stalled = now.stalled.map(|cause| cause.to_string());
+                progress.boot_set_here = staged.is_cancelled();
+                // Both are upper bounds. A zero is the round before's.
+                let known = progress.bytes_remaining.filter(|known| *known > 0);
+                progress.bytes_remaining =
+                    left.into_iter().chain(known).min().or(progress.bytes_remaining);
+            })
+            .await;
+        }
+    };
+    tokio::select! {
+        pulled = fetching => pulled?,
+        never = hurrying => never,
+        never = reporting => never,
+    }
+    if job.task.arrival == Some(Arrival::Expected) {
+        prewarm(runner, job, transfer, cargo).await;
+    }
+    blur::wait(job, cargo, began).await;
+    if job.task.arrival.is_none() {
+        // Once a link heals, the last data can outrun the news that the copy was cancelled.
+        _ = Box::pin(word::ask(runner)).await;
+    }
+    report(runner, job, |progress| {
+        (progress.stalled, progress.bytes_remaining) = (None, Some(0));
+        (progress.is_depended_on, progress.source_lacks) = (false, false);
+    })
+    .await;
+    let mut is_first = true;
+    loop {
+        let record = |tx: Txn, job| async move {
+            match hold::is_intact(&tx, transfer).await? {
+                true => Ok(commit(&tx, job, cargo, is_first).await?.then_some(true)),
+                false => Ok(Some(false)),
+            }
+        };
+        if let Some(is_committed) = runner.update(record).await? {
+            return Ok(is_committed);
+        }
+        is_first = false;
+    }
+}
+
+/// Notes what the job has cost so far, along with `change`.
+pub async fn report(runner: &Runner, job: &Received, change: impl FnOnce(&mut Progress)) {
+    let stats = runner.flocks.link.stats(&runner.id);
+    let stats = tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default();
+    let note = |progress: &mut Progress| {
+        // A link node that restarts forgets its last few.
+        if stats.link_bytes >= progress.stats.link_bytes {
+            // The walk learns late of what boot sets and guests bring, so that is counted off here.
+            let landed = stats.landed_bytes.saturating_sub(progress.stats.landed_bytes);
+            let left = progress.bytes_remaining.unwrap_or(job.logical_bytes);
+            if landed > 0 && left > 0 {
+                progress.bytes_remaining = Some(left.saturating_sub(landed).max(1));
+            }
+            progress.stats = stats;
+        }
+        change(progress);
+    };
+    runner.note(note).await;
+}
+
+/// Commits the round's snapshot, or gives the job up if that has been deleted.
+async fn list_whole(tx: &Txn, job: &mut Received, cargo: &Cargo) -> Result<()> {
+    let (Some(label), Some(_)) = (&cargo.snapshot, &job.task.target) else { return Ok(()) };
+    let flock = job.find_flock(tx).await?;
+    let Some(mut flock) = flock.filter(|flock| flock.entry_by_id(&label.id).is_some()) else {
+        // It was whole already, so its deletion did not end this job.
+        let text = format!("snapshot {} was deleted at the destination; send it again", label.name);
+        return apply(tx, job, Event::Deleted(Outcome::Failed(Error::Conflict(text)))).await;
+    };
+    flock.put_snapshot(tx, label, &cargo.description, None);
+    Schedule::note_arrival(tx, &flock, label).await?;
+    mend::note(tx, &flock.key, Some(&label.name), &cargo.description, true).await?;
+    flock.save(tx);
+    Ok(())
+}
+
+/// One step in recording that the round's snapshot, and then everything that was made from it early,
+/// is whole. Returns true if it was the last.
+pub async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo, is_first: bool) -> Result<bool> {
+    if is_first {
+        list_whole(tx, &mut job, cargo).await?;
+    }
+    if job.stage() == Stage::Closed {
+        return Ok(true);
+    }
+    let is_last = dependents::release_some(tx, &mut job).await?;
+    // Every launch of a clone reads the job.
+    if job.task.dependents.is_some() {
+        job.save(tx);
+    }
+    if is_last {
+        apply(tx, &mut job, Event::Reached(Reached::Committed)).await?;
+    }
+    Ok(is_last)
+}

@@ -1,0 +1,158 @@
+//! What a move waits for at its source, and for how long. No I/O and no clock.
+
+use std::time::Duration;
+
+use host::Mode;
+use jiff::Timestamp;
+
+use super::forecast::{self, Brake, FUTILE_ROUNDS, Forecast, LOAD_MAX, Next, SLOWED_TIME_MAX};
+use super::wire::Want;
+use crate::When;
+use crate::handover::Departure;
+use crate::records::{Job, Lane, Live, Move, Outgoing, Reached, Slowed, Step};
+
+/// How long stopped guests wait for stalled last changes before they are started again, and for any
+/// that their move can hand over without.
+pub const FINISH_PATIENCE: Duration = Duration::from_secs(10);
+/// The last fold, the hand-over and the launch get a twentieth of `--within`, and at least this.
+const MARGIN_MIN: Duration = Duration::from_secs(2);
+/// A live move that overruns its pause fails, so it plans for only this share of it.
+const LIVE_PAUSE_PLANNED: f64 = 0.9;
+
+pub fn between(earlier: Timestamp, later: Timestamp) -> Duration {
+    later.duration_since(earlier).try_into().unwrap_or_default()
+}
+
+impl Move {
+    /// Whether the disks cross whole while the guests run.
+    pub fn has_rounds(&self) -> bool {
+        self.within.is_some() || self.when == When::Complete
+    }
+
+    /// A move that copies first is limited at its destination, with the copies. One with a deadline
+    /// queues only for its first round.
+    pub fn lane(&self) -> Option<Lane> {
+        (self.when == When::Ready && self.rounds.is_empty()).then_some(Lane::Moves)
+    }
+
+    pub fn awaits_last_changes(&self) -> bool {
+        let has_caught_up = forecast::have_caught_up(&self.rounds) && self.round_began.is_none();
+        self.when == When::Complete || (has_caught_up && self.live.is_none())
+    }
+
+    /// For how much longer the guests' writes are to be slowed.
+    pub fn slowing_left(&self, now: Timestamp) -> Duration {
+        self.slowed.map_or(Duration::ZERO, |it| SLOWED_TIME_MAX.saturating_sub(between(it.since, now)))
+    }
+
+    /// How long the guests would take, at full speed, to write what they have since the last cut.
+    pub fn unsent(&self, now: Timestamp) -> Duration {
+        let Some((cut, _)) = self.cut else { return Duration::ZERO };
+        let slowed = self.slowing_left(cut).saturating_sub(self.slowing_left(now));
+        between(cut, now).saturating_sub(slowed / 2)
+    }
+
+    fn brake(&self, now: Timestamp) -> Brake {
+        match self.slowed {
+            None => Brake::Unused,
+            Some(_) if self.slowing_left(now).is_zero() => Brake::Spent,
+            Some(Slowed { after_rounds, .. }) => Brake::On { after_rounds },
+        }
+    }
+
+    /// How long the disks' last changes would take if the guests stopped now.
+    fn pause(&self, now: Timestamp) -> Option<Duration> {
+        let link_rate_min = self.live.as_ref().map_or(0, |live| live.bytes_per_s);
+        let forecast = Forecast::new(&self.rounds, self.unsent(now), link_rate_min)?;
+        tracing::debug!(?forecast, pause = ?forecast.pause(), ?self.live, ?self.slowed, "a forecast");
+        Some(forecast.pause())
+    }
+
+    /// How long they may take: what memory leaves of the pause.
+    fn bound(&self) -> Option<Duration> {
+        let left = |it: &Live| it.max_pause.mul_f64(LIVE_PAUSE_PLANNED).saturating_sub(it.pause);
+        self.max_pause.map(|all| self.live.as_ref().map_or(all, left))
+    }
+
+    pub fn after_round(&self, now: Timestamp) -> Next {
+        match self.bound() {
+            Some(bound) => forecast::next(&self.rounds, self.pause(now), bound, self.brake(now)),
+            None => forecast::next_unbounded(&self.rounds),
+        }
+    }
+
+    /// None of the disks' writes crossed while memory did, so the two take turns until both fit at once.
+    pub fn after_memory(&mut self, now: Timestamp) -> Next {
+        let (over, brake) = (self.pause(now).zip(self.bound()), self.brake(now));
+        let (Some((pause, _)), Some(live)) = (over.filter(|(it, max)| it > max), &mut self.live)
+        else {
+            return Next::Stop;
+        };
+        let both = pause + live.pause;
+        let (best, futile) = match live.missed {
+            Some((best, futile)) if both > best.mul_f64(LOAD_MAX) => (best, futile + 1),
+            _ => (both, 0),
+        };
+        (live.missed, live.is_due) = (Some((best, futile)), false);
+        match (futile, brake) {
+            (0, _) => Next::Round,
+            (_, Brake::Unused) => Next::Slow,
+            (..=FUTILE_ROUNDS, Brake::On { .. }) => Next::Round,
+            _ => Next::GiveUp(pause),
+        }
+    }
+
+    /// How long after the request a move with `--within` stops its guests and hands over, at the latest.
+    pub fn deadlines(&self) -> Option<(Duration, Duration)> {
+        let within = self.within?;
+        let margin = (within / 20).max(MARGIN_MIN);
+        Some((within.saturating_sub(margin + self.shutdown), within.saturating_sub(margin * 3 / 4)))
+    }
+}
+
+impl Job<Outgoing> {
+    /// Whether a move with a deadline should wait no longer for its last changes.
+    pub fn is_hand_over_due(&self, now: Timestamp) -> bool {
+        let Some(moving) = &self.task.moving else { return false };
+        let waited = moving.round_began.map(|began| between(began, now));
+        moving.deadlines().is_some_and(|(_, hand_over)| {
+            between(self.created, now) >= hand_over || waited > Some(FINISH_PATIENCE)
+        })
+    }
+
+    /// What the source is waiting to hear, given how the flock is launched.
+    pub fn want(&self, mode: Option<Mode>, now: Timestamp) -> Want {
+        let job = &self.task;
+        let deadlines = job.moving.as_ref().and_then(Move::deadlines);
+        let has_time = deadlines.is_some_and(|(stop, _)| between(self.created, now) < stop);
+        match (job.step, &job.moving) {
+            // Guests that keep their memory need no boot set.
+            (Step::Sending, Some(Move { when: When::Ready, live: Some(live), .. }))
+                if live.memory_bytes == 0 =>
+            {
+                Want::Reached(Reached::Checked)
+            }
+            (Step::Sending, Some(moving)) if moving.when == When::Ready && !has_time => {
+                Want::Reached(match mode {
+                    // An earlier round has brought the boot set.
+                    _ if !moving.rounds.is_empty() => Reached::Recorded,
+                    // A stopped flock has no downtime to save, so its launch overlaps its boot set.
+                    None => Reached::Checked,
+                    // The deadline has come, and the boot set can follow.
+                    Some(_) if moving.within.is_some() => Reached::Checked,
+                    Some(_) => Reached::Staged,
+                })
+            }
+            (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => {
+                Want::Reached(Reached::Committed)
+            }
+            (_, Some(Move { departure: Departure::Given(_) | Departure::Taken, launched, .. }))
+                if !launched && job.ending.is_none() =>
+            {
+                Want::Launched
+            }
+            _ if job.round_heard == 0 => Want::Nothing,
+            _ => Want::Closed,
+        }
+    }
+}
