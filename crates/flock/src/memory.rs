@@ -11,6 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::pace::{Cause, Pace, Step};
 use crate::runner::Runner;
+use crate::transfer::forecast::Pass;
 use crate::{Error, Flocks, Result};
 
 pub const NO_ROOM: &str =
@@ -59,9 +60,9 @@ impl Purpose {
     }
 }
 
-/// Sends rounds until the next would fit in `aim`, and returns the bytes sent. A drain settles for
+/// Sends rounds until the next would fit in `aim`. A drain settles for
 /// up to [`DRAIN_PAUSE_MAX`] if its guests' writes are not what takes the time.
-pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duration) -> Result<u64> {
+pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duration) -> Result<Pass> {
     let (purpose, limit) = match route.site {
         Some(_) => (Purpose::Move, aim),
         None => (Purpose::Drain, DRAIN_PAUSE_MAX),
@@ -79,7 +80,7 @@ pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duratio
         tracing::debug!(?took, ?hand_over, ?sent, "a round of memory");
         match pace.after(took, hand_over, sent) {
             Step::Round => {}
-            Step::Pause => return Ok(sent.bytes),
+            Step::Pause => return Ok(pace.pass()),
             Step::GiveUp(pause, cause) => return Err(purpose.refusal(pause, cause)),
         }
     }

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 
 pub use self::supervisor::supervise;
 use crate::commands::{evacuate, launch, promote, snapshot, stop};
-use crate::records::{Flock, Job, Kind, Outcome, Progress, Reading, Run, Step, Task};
+use crate::records::{Flock, Job, Kind, Outcome, Progress, Run, Step, Task};
 use crate::transfer::{incoming, outgoing, sever};
 use crate::{Error, Flocks, Result, recover, relief, sparing};
 
@@ -49,10 +49,6 @@ pub struct Runner {
     /// The job's progress as stored, once it has been read.
     noted: tokio::sync::Mutex<Option<Progress>>,
     stalled_since: Mutex<Option<Instant>>,
-    /// When a move's destination last told this runner that it expects the flock.
-    pub heard: Mutex<Option<Instant>>,
-    /// When the last letter that was answered left, and when it arrived by its destination's clock.
-    pub delivery: Mutex<Option<(Instant, Reading)>>,
 }
 
 impl Runner {

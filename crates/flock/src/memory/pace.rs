@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use host::Sent;
 
-use crate::transfer::rounds::{self, Next};
+use crate::records::Round;
+use crate::transfer::forecast::{FUTILE_ROUNDS, Forecast, LOAD_MAX, Pass, needs_more_than};
 
 /// QEMU takes a few seconds to slow a guest, and a host's burst of other work as long to pass.
 const SECOND_TRY_MIN: Duration = Duration::from_secs(6);
@@ -32,7 +33,9 @@ pub struct Pace {
     aim: Duration,
     /// The longest pause, if [`Cause::Slowness`] keeps it from the aim.
     limit: Duration,
-    times: Vec<Duration>,
+    rounds: Vec<Round>,
+    /// The latest forecast, with the hand-over.
+    pause: Duration,
     /// The first round, which carries so much that its time is mostly that of carrying.
     first: Option<(Duration, Sent)>,
     sent: Sent,
@@ -50,26 +53,36 @@ impl Pace {
         self.is_slowed
     }
 
+    pub fn pass(&self) -> Pass {
+        let rates = self.rounds.iter().map(|it| (it.bytes as f64 / it.crossing.as_secs_f64()) as u64);
+        Pass { bytes: self.sent.bytes, bytes_per_s: rates.max().unwrap_or(0), pause: self.pause }
+    }
+
     pub fn after(&mut self, took: Duration, hand_over: Duration, sent: Sent) -> Step {
+        // The first count may include earlier passes.
+        let bytes = self.first.map_or(0, |_| sent.bytes.saturating_sub(self.sent.bytes));
         let writes = self.time_of_writes(took, sent);
-        let before = self.times.last().copied().unwrap_or(Duration::MAX);
-        self.times.push(took);
+        let writing = self.rounds.last().map_or(Duration::ZERO, |before| before.crossing);
+        self.rounds.push(Round { crossing: took, bytes, writing, has_gaps: false });
         self.second_try = self.second_try.map(|lasted| lasted + took);
-        let round = match rounds::next(&self.times, Some(self.aim.saturating_sub(hand_over))) {
+        let Some(forecast) = Forecast::new(&self.rounds, took, 0) else { return Step::Round };
+        let (pause, whole) = (forecast.pause() + hand_over, took + hand_over);
+        self.pause = pause;
+        match pause <= self.aim {
             // One more round is cheap, and would shorten the pause by much.
-            Next::Stop if took > self.aim / 3 && took < before / 2 => return Step::Round,
-            Next::Stop => return Step::Pause,
-            Next::Round => return Step::Round,
-            Next::GiveUp(round) => round,
-        };
-        let (pause, whole) = (round + hand_over, took + hand_over);
+            true if took > self.aim / 3 && took < writing / 2 => return Step::Round,
+            true => return Step::Pause,
+            false if !needs_more_than(LOAD_MAX, &self.rounds, FUTILE_ROUNDS) => return Step::Round,
+            false => {}
+        }
         let cause = if writes > whole / 2 { Cause::Writes } else { Cause::Slowness };
         let slows = !self.is_slowed && writes > whole / SLIGHT_SHARE;
         if cause == Cause::Slowness && pause <= self.limit {
             Step::Pause
         } else if slows || self.second_try.is_none() {
             // QEMU slows a guest only between passes, so it gets as many rounds again.
-            (self.times, self.second_try) = (vec![took], Some(Duration::ZERO));
+            self.rounds = vec![Round { crossing: took, bytes, ..Round::default() }];
+            self.second_try = Some(Duration::ZERO);
             self.is_slowed |= slows;
             Step::Round
         } else if self.second_try > Some(SECOND_TRY_MIN) {

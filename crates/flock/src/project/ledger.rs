@@ -3,7 +3,8 @@
 //! Every transaction that changes such a project's usage appends a [`Posting`] under a key of its
 //! own. That never conflicts, so no quota holds up a hand-over or a deletion. Only a check reads the
 //! postings, and it folds them into the [`Total`]. Two checks of one project both write the total,
-//! so one of them runs again and sees what the other added. See journal/quotas.md.
+//! so one of them runs again and sees what the other added. Checks that are far from the quota need not
+//! see each other: see [`pass_if_far`]. See journal/quotas.md.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -34,6 +35,38 @@ pub struct Posting {
 
 impl Record for Posting {
     const TABLE: &str = "project_posting";
+}
+
+/// Two checks that take the same one conflict. Keyed by the project and a number under [`SLOTS`].
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Slot(String);
+
+impl Record for Slot {
+    const TABLE: &str = "project_slot";
+}
+
+const SLOTS: u32 = 64;
+/// With more, a check folds them however far it is from the quota.
+const POSTINGS_MAX: usize = 256;
+
+/// Lets in a `gain` of up to a 128th of the quota while under half of it is used. At most one check for
+/// each slot can be unseen, so they cannot together use up the other half.
+pub async fn pass_if_far(tx: &Txn, project: &Name, quota: Quota, gain: Usage) -> Result<bool> {
+    let times = |usage: Usage, count| (0..count).fold(Usage::NONE, |sum, _| sum.plus(usage));
+    if quota.excess(Usage::NONE, times(gain, 2 * SLOTS)).is_some()
+        || tx.get::<Total>(project).await?.is_none()
+    {
+        return Ok(false);
+    }
+    let slot = format!("{project}/{}", rand::random_range(0..SLOTS));
+    let (read, taken) = tokio::join!(read(tx, project), tx.get::<Slot>(&slot));
+    let ((used, postings), _) = (read?, taken?);
+    let is_far = postings.len() < POSTINGS_MAX && quota.excess(times(used, 2), gain).is_none();
+    if is_far {
+        tx.put(&slot, &Slot(random_id()));
+    }
+    Ok(is_far)
 }
 
 /// The projects whose usage the transaction has changed so far.
@@ -75,7 +108,10 @@ pub async fn post(tx: &Txn) -> Result<()> {
 
 /// The project's usage as the transaction began, which no other check can add to before it commits.
 pub async fn settle(tx: &Txn, project: &Name) -> Result<Usage> {
-    let (usage, postings) = read(tx, project).await?;
+    let prefix = format!("{project}/");
+    let (read, slots) = tokio::join!(read(tx, project), tx.list::<Slot>(&prefix));
+    let (usage, postings) = read?;
+    slots?.iter().for_each(|(key, _)| tx.delete::<Slot>(key));
     postings.iter().for_each(|key| tx.delete::<Posting>(key));
     tx.put(project, &Total(usage));
     Ok(usage)

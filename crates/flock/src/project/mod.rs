@@ -193,6 +193,9 @@ impl Flocks {
             return Ok(None);
         }
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(None) };
+        if Box::pin(ledger::pass_if_far(tx, project, quota, gain)).await? {
+            return Ok(None);
+        }
         Ok(self.refusal(project, quota, ledger::settle(tx, project).await?, gain))
     }
 

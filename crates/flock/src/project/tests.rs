@@ -7,7 +7,7 @@ use site::Site;
 
 use super::*;
 use crate::records::Flock;
-use crate::samples::{cargo, flock, label, name};
+use crate::samples::{West, cargo, flock, label, name};
 
 async fn start() -> (Flocks, catalog::testing::Cluster) {
     let cluster = catalog::testing::Cluster::start(1).await;
@@ -88,4 +88,18 @@ fn a_misspelt_or_impossible_limit_is_refused() {
     for change in [json!({ "cpu": 1 }), json!({ "disk_iops": 0 }), json!({ "jobs": -1 })] {
         assert!(Quota::default().changed(change.as_object().unwrap()).is_err(), "{change}");
     }
+}
+
+#[tokio::test]
+async fn checks_made_at_once_fill_a_large_quota_exactly() {
+    use futures::StreamExt;
+    let (flocks, east) = (&West::start().await.flocks, &name("east"));
+    let quota = serde_json::json!({ "jobs": 130 });
+    flocks.change_quota(&name("acme"), quota.as_object().unwrap()).await.unwrap();
+    let begin = |tx| async move {
+        flocks.outgoing(&flock("shop"), east, true, None).save(&tx);
+        flocks.enforce_quota(&tx).await
+    };
+    let begun = futures::stream::iter(0..160).map(|_| flocks.transact(begin)).buffer_unordered(8);
+    assert_eq!(begun.collect::<Vec<_>>().await.into_iter().flatten().count(), 130);
 }

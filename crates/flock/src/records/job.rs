@@ -75,6 +75,7 @@ impl fmt::Display for Severed {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "most jobs are transfers")]
 pub enum Task {
     Snapshot {
         name: Option<Name>,

@@ -8,9 +8,8 @@ use link::Transfer;
 use site::Hold;
 
 use super::destination::{Event, Stage};
-use super::room::Reservation;
 use super::wire::{JobLetter, Letter, Report, Want};
-use super::{incoming, live, recheck};
+use super::{incoming, live, recheck, room};
 use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::scheduler;
@@ -64,8 +63,16 @@ pub(super) async fn answer(
         let is_over = |job: Option<&Job>| {
             job.and_then(Job::narrow).is_none_or(|job| is_worth_reporting(&job, asked))
         };
-        let _ =
-            tokio::time::timeout(asked.until.patience(), flocks.catalog().wait(id, is_over)).await;
+        let catalog = flocks.catalog();
+        let progressed = async {
+            let before = catalog.get::<Progress>(id).await?;
+            catalog.wait(id, |now| now != before.as_ref()).await
+        };
+        tokio::select! {
+            _ = catalog.wait(id, is_over) => {}
+            _ = Box::pin(progressed), if asked.until == Want::Closed => {}
+            () = tokio::time::sleep(asked.until.patience()) => {}
+        }
     }
     let (key, lineage) = (&letter.flock, &letter.lineage);
     let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
@@ -78,7 +85,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
     let (job, progress, room, flock) = tokio::join!(
         Received::load(tx, id),
         tx.get::<Progress>(id),
-        tx.get::<Reservation>(id),
+        room::is_admitted(tx, id),
         flock
     );
     let job = job?;
@@ -101,7 +108,7 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
         closed,
         deleted,
         is_salvaged,
-        is_admitted: room?.is_some() || reached == Reached::Committed || progress.is_depended_on,
+        is_admitted: room? || reached == Reached::Committed || progress.is_depended_on,
         progress,
         received: None,
     })

@@ -146,6 +146,9 @@ impl Flocks {
 /// Answers [`Body::Admit`].
 pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<()> {
     let wanted = try_offer(flocks, letter, cargo).await?;
+    if room::is_plenty(flocks, cargo.description.logical_bytes()).await? {
+        return Ok(());
+    }
     let (runs, limits) = tokio::join!(flocks.catalog().list::<Run>(""), flocks.limits());
     let ahead = runs?.into_iter().filter(|(_, run)| matches!(run.queue, Some((Lane::Copies, _))));
     let must_queue = ahead.count() >= limits?.copies as usize;

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::destination::{Event, Stage};
+use super::figures::{self, Pacer, report};
 use super::incoming::apply;
 use super::prepare::prewarm;
 use super::shortage::{self, Shortage};
@@ -16,10 +17,6 @@ use crate::handover::Arrival;
 use crate::records::{Cargo, Incoming, Job, Outcome, Progress, Reached, Schedule};
 use crate::runner::Runner;
 use crate::{Error, Result, mend};
-
-pub const REPORT_PERIOD: Duration = Duration::from_millis(400);
-/// Figures are not worth holding a commit up for.
-const STATS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The walk begins this long before the boot set ends. Any sooner it would only compete for CPUs.
 const WALK_LEAD: Duration = Duration::from_millis(300);
@@ -64,7 +61,7 @@ pub async fn pull_while_room(
 /// Brings a whole round, and commits its snapshot if it has one. False if it must be walked again.
 async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<bool> {
     let (link, began) = (&runner.flocks.link, tokio::time::Instant::now());
-    let (sender, pulled) = watch::channel(link::Progress::default());
+    let (sender, mut pulled) = watch::channel(link::Progress::default());
     let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
     // If any of this fails, the walk brings the same data.
@@ -99,9 +96,15 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };
     let reporting = async {
+        let (pacer, mut was_stalled) = (Pacer::start(), false);
         loop {
-            tokio::time::sleep(REPORT_PERIOD).await;
+            let changed = async { pulled.wait_for(|now| now.stalled.is_some() != was_stalled).await.map(drop) };
+            tokio::select! {
+                () = pacer.tick() => {}
+                Ok(()) = changed => {}
+            }
             let now = pulled.borrow().clone();
+            was_stalled = now.stalled.is_some();
             let left =
                 (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
             let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
@@ -132,44 +135,27 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         // Once a link heals, the last data can outrun the news that the copy was cancelled.
         _ = Box::pin(word::ask(runner)).await;
     }
-    report(runner, job, |progress| {
-        (progress.stalled, progress.bytes_remaining) = (None, Some(0));
-        (progress.is_depended_on, progress.source_lacks) = (false, false);
-    })
-    .await;
-    let mut is_first = true;
+    let (stats, mut is_first) = (figures::stats(runner).await, true);
     loop {
-        let record = |tx: Txn, job| async move {
-            match hold::is_intact(&tx, transfer).await? {
-                true => Ok(commit(&tx, job, cargo, is_first).await?.then_some(true)),
-                false => Ok(Some(false)),
+        let record = |tx: Txn, job: Received| async move {
+            let (is_intact, progress) = tokio::join!(hold::is_intact(&tx, transfer), tx.get(&job.id));
+            if !is_intact? {
+                return Ok(None);
             }
+            let mut progress: Progress = progress?.unwrap_or_default();
+            figures::count(&mut progress, stats, job.logical_bytes);
+            (progress.stalled, progress.bytes_remaining) = (None, Some(0));
+            (progress.is_depended_on, progress.source_lacks) = (false, false);
+            tx.put(&job.id, &progress);
+            Ok(Some((commit(&tx, job, cargo, is_first).await?, progress)))
         };
-        if let Some(is_committed) = runner.update(record).await? {
-            return Ok(is_committed);
+        let Some((is_last, progress)) = runner.update(record).await? else { return Ok(false) };
+        runner.noted(progress).await;
+        if is_last {
+            return Ok(true);
         }
         is_first = false;
     }
-}
-
-/// Notes what the job has cost so far, along with `change`.
-pub async fn report(runner: &Runner, job: &Received, change: impl FnOnce(&mut Progress)) {
-    let stats = runner.flocks.link.stats(&runner.id);
-    let stats = tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default();
-    let note = |progress: &mut Progress| {
-        // A link node that restarts forgets its last few.
-        if stats.link_bytes >= progress.stats.link_bytes {
-            // The walk learns late of what boot sets and guests bring, so that is counted off here.
-            let landed = stats.landed_bytes.saturating_sub(progress.stats.landed_bytes);
-            let left = progress.bytes_remaining.unwrap_or(job.logical_bytes);
-            if landed > 0 && left > 0 {
-                progress.bytes_remaining = Some(left.saturating_sub(landed).max(1));
-            }
-            progress.stats = stats;
-        }
-        change(progress);
-    };
-    runner.note(note).await;
 }
 
 /// Commits the round's snapshot, or gives the job up if that has been deleted.

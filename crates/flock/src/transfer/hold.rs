@@ -11,7 +11,7 @@ use jiff::SignedDuration;
 use link::Transfer;
 use site::{Loss, Pin};
 
-use super::room::Reservation;
+use super::room;
 use crate::Result;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
@@ -46,7 +46,7 @@ pub async fn catch_up(tx: &Txn, job: &Job<Incoming>, cargo: &Cargo) -> Result<()
 /// Closes the hold, with all that lasts as long.
 pub fn close(tx: &Txn, transfer: &Transfer) {
     transfer.hold.close(tx);
-    tx.delete::<Reservation>(&transfer.id);
+    room::release(tx, &transfer.id);
     (0..2).for_each(|round| tx.delete::<Pin>(&pin_key(&transfer.id, round)));
 }
 

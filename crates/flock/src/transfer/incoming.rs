@@ -67,7 +67,7 @@ async fn receive(runner: &Runner) -> Result<()> {
             runner.take_turn().await;
             // Guests that depend on it are better off with whatever does fit.
             if !is_depended_on {
-                Box::pin(room::admit(runner, transfer, cargo)).await?;
+                Box::pin(room::admit(runner, transfer, cargo, Reached::Recorded)).await?;
             }
             fetch::pull_while_room(runner, job, transfer, cargo).await?;
         }

@@ -93,8 +93,7 @@ async fn copy_rounds(runner: &Runner, share: Duration) -> Result<()> {
     let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
     let (sent, usage) =
         tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
-    let bytes = relief::or_seek(runner, sent).await?;
-    let pass = super::forecast::Pass { bytes, bytes_per_s: 0, pause: share };
+    let pass = relief::or_seek(runner, sent).await?;
     // Only now, since a `stop` may fail while memory crosses.
     let late = flocks.hosts.lateness(&berths).await;
     if !late.is_empty() {

@@ -11,7 +11,7 @@ use link::{Class, LinkSource, Transfer};
 use tokio_util::sync::CancellationToken;
 
 use super::destination::Event;
-use super::fetch::{REPORT_PERIOD, report};
+use super::figures::{Pacer, report};
 use super::{incoming, room};
 use crate::Result;
 use crate::records::{Cargo, Incoming, Job, Reached};
@@ -37,24 +37,22 @@ pub async fn prepare(
     transfer: &Transfer,
     cargo: &Cargo,
 ) -> Result<()> {
-    Box::pin(room::admit(runner, transfer, cargo)).await?;
-    tracing::debug!(job = job.id, "there is room");
     let link = &runner.flocks.link;
-    let reach = |reached| incoming::tell(runner, Event::Reached(reached));
     let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
     blobs.retain(|_| !job.task.disks_only);
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
     blobs.dedup();
+    // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
+    let is_staged = cargo.wanted.iter().all(|it| it.profile.is_none() || it.basis.is_some())
+        && (blobs.is_empty() || cargo.wanted.iter().any(|wanted| wanted.basis.is_some()));
+    let reached = if is_staged { Reached::Staged } else { Reached::Checked };
+    Box::pin(room::admit(runner, transfer, cargo, reached)).await?;
+    tracing::debug!(job = job.id, "there is room");
     let source = &link.source(transfer, Class::Boot);
     let nearly_staged = &CancellationToken::new();
     let checked = async {
-        // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
-        let is_repeat =
-            cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
-                && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
-        reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await?;
         nearly_staged.cancelled().await;
-        reach(Reached::Staged).await
+        incoming::tell(runner, Event::Reached(Reached::Staged)).await
     };
     let staged = async {
         Ok(Box::pin(link.stage_with_notice(transfer, &cargo.wanted, stop_lead, nearly_staged))
@@ -79,8 +77,9 @@ pub async fn prepare(
         std::future::pending().await
     };
     let reporting = async {
+        let pacer = Pacer::start();
         loop {
-            tokio::time::sleep(REPORT_PERIOD).await;
+            pacer.tick().await;
             report(runner, job, |_| {}).await;
         }
     };

@@ -4,8 +4,10 @@
 //! it may still store. That starts as the flock's whole size, which costs no round trip. Only when
 //! the site seems short is anything measured: first the distinct data that the source adds to any
 //! bases, which costs one, then what this site lacks, and last how large that would be when stored.
+//!
+//! Reservations are in shards. One that is small beside the room reads only its own shard, so a whole
+//! site's transfers do not conflict. See journal/commits-of-a-move.md.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -14,8 +16,10 @@ use futures::{StreamExt, stream};
 use link::{Transfer, Wanted};
 use serde::{Deserialize, Serialize};
 
+use super::destination::Event;
+use super::incoming;
 use super::wire::{Body, Letter};
-use crate::records::{Cargo, Incoming, Job, Progress};
+use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
 
@@ -26,7 +30,9 @@ const MEASURED_AT_ONCE: usize = 8;
 /// A transfer whose source is out of reach keeps what it has reserved.
 const MEASURING_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// The most that a transfer may still store, in one copy. Keyed by the job.
+const SHARDS: u64 = 256;
+
+/// The most that a transfer may still store, in one copy. See [`keys`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reservation {
     bytes: u64,
@@ -36,25 +42,93 @@ impl Record for Reservation {
     const TABLE: &str = "reservation";
 }
 
-/// Reserves room for the job's first round, or refuses it. Later rounds bring only changes.
-pub async fn admit(runner: &Runner, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
-    let flocks = &runner.flocks;
-    let (admitted, room) =
-        tokio::join!(flocks.catalog().get::<Reservation>(&runner.id), flocks.site.room());
-    if admitted?.is_some() {
-        return Ok(());
+/// Half of the room that was free when all reservations were last added up, shared among the shards.
+#[derive(Serialize, Deserialize)]
+struct Allowance {
+    shard_bytes: u64,
+    /// It holds while the site has room for all that was reserved then, and for every shard's share.
+    room_min: u64,
+}
+
+impl Record for Allowance {
+    const TABLE: &str = "reservation_allowance";
+}
+
+const ALLOWANCE_KEY: &str = "site";
+
+fn shard(id: &str) -> String {
+    format!("{:02x}/", xxhash_rust::xxh3::xxh3_64(id.as_bytes()) % SHARDS)
+}
+
+/// The key of a job's reservation, and the one that it had before 0.8.0.
+fn keys(id: &str) -> [String; 2] {
+    [shard(id) + id, id.into()]
+}
+
+fn job_of(key: &str) -> &str {
+    key.split_once('/').map_or(key, |(_, id)| id)
+}
+
+pub async fn is_admitted(tx: &Txn, id: &str) -> Result<bool> {
+    Ok(tx.get_many::<Reservation>(&keys(id)).await?.iter().any(Option::is_some))
+}
+
+pub fn release(tx: &Txn, id: &str) {
+    keys(id).iter().for_each(|key| tx.delete::<Reservation>(key));
+}
+
+async fn allowance(tx: &Txn, room: Option<u64>) -> Result<Option<u64>> {
+    let allowance = tx.get::<Allowance>(ALLOWANCE_KEY).await?;
+    Ok(allowance.filter(|it| room >= Some(it.room_min)).map(|it| it.shard_bytes))
+}
+
+/// Whether `bytes` surely fit, without a look at any reservation.
+pub async fn is_plenty(flocks: &Flocks, bytes: u64) -> Result<bool> {
+    let left = flocks.site.room().await.and_then(|room| room.checked_sub(bytes));
+    flocks.transact(|tx| async move { Ok(allowance(&tx, left).await?.is_some()) }).await
+}
+
+/// Reserves `bytes` of the site's `room`, or else says how much others have reserved.
+async fn reserve(tx: &Txn, id: &str, bytes: u64, room: Option<u64>) -> Result<Result<(), u64>> {
+    let shard = shard(id);
+    let (allowed, near) = tokio::try_join!(allowance(tx, room), reserved(tx, &shard))?;
+    if allowed < Some(near.saturating_add(bytes)) {
+        let others = reserved(tx, "").await?;
+        match room {
+            Some(room) if bytes > room.saturating_sub(others) => return Ok(Err(others)),
+            Some(room) => {
+                let shared = room.saturating_sub(others + bytes) / 2;
+                let (shard_bytes, room_min) = (shared / SHARDS, others + bytes + shared);
+                tx.put(ALLOWANCE_KEY, &Allowance { shard_bytes, room_min });
+            }
+            None => tx.delete::<Allowance>(ALLOWANCE_KEY),
+        }
     }
+    tx.put(&(shard + id), &Reservation { bytes });
+    Ok(Ok(()))
+}
+
+/// Reserves room for the job's first round, which has then `reached` so far, or refuses it. Later
+/// rounds bring only changes.
+pub async fn admit(
+    runner: &Runner,
+    transfer: &Transfer,
+    cargo: &Cargo,
+    reached: Reached,
+) -> Result<()> {
+    let flocks = &runner.flocks;
     // Says how much is left if that is too little.
     let reserve = |room: Option<u64>, bytes| {
-        runner.update(move |tx, _: Job| async move {
-            let reserved = reserved(&tx, &runner.id).await?;
-            let short = room.filter(|room| bytes > room.saturating_sub(reserved));
-            if short.is_none() {
-                tx.put(&runner.id, &Reservation { bytes });
+        runner.update(move |tx, mut job: Job<Incoming>| async move {
+            if !is_admitted(&tx, &job.id).await?
+                && let Err(others) = reserve(&tx, &job.id, bytes, room).await?
+            {
+                return Ok(room.map(|room| too_full(flocks, bytes, room, others)));
             }
-            Ok(short.map(|room| too_full(flocks, bytes, room, reserved)))
+            incoming::record(&tx, &mut job, None, Event::Reached(reached)).await.map(|()| None)
         })
     };
+    let room = flocks.site.room().await;
     if reserve(room, cargo.description.logical_bytes()).await?.is_none() {
         return Ok(());
     }
@@ -144,27 +218,25 @@ async fn refusal_beside(flocks: &Flocks, bytes: u64, reserved: u64) -> Option<Er
     short.map(|room| too_full(flocks, bytes, room, reserved))
 }
 
-/// What all transfers but one may still store.
-async fn reserved(tx: &Txn, but: &str) -> Result<u64> {
-    let reservations = tx.list::<Reservation>("").await?.into_iter();
-    let others = reservations.filter(|(id, _)| id != but);
-    Ok(others.fold(0, |sum, (_, reservation)| reservation.bytes.saturating_add(sum)))
+/// What the transfers of one shard, or of all, may still store.
+async fn reserved(tx: &Txn, prefix: &str) -> Result<u64> {
+    let reservations = tx.list::<Reservation>(prefix).await?.into_iter();
+    Ok(reservations.fold(0, |sum, (_, reservation)| reservation.bytes.saturating_add(sum)))
 }
 
 /// Lowers every reservation to what its transfer still lacks.
 async fn measure_all(flocks: &Flocks) -> Result<()> {
-    let (reservations, progress) = flocks.catalog().snapshot2::<Reservation, Progress>().await?;
-    let progress: &HashMap<_, _> = &progress.into_iter().collect();
-    let measure = |(id, _): (String, Reservation)| async move {
-        let measured = tokio::time::timeout(MEASURING_TIME_MAX, missing_bytes(flocks, &id)).await;
-        let reported = || progress.get(&id)?.bytes_remaining;
-        let Some(bytes) = measured.ok().and_then(Result::ok).or_else(reported) else {
-            return Ok(());
-        };
-        let id = &id;
+    let reservations = flocks.catalog().list::<Reservation>("").await?;
+    let measure = |(key, _): (String, Reservation)| async move {
+        let (id, key) = (job_of(&key), &key);
+        let measured = tokio::time::timeout(MEASURING_TIME_MAX, missing_bytes(flocks, id)).await;
+        let measured = measured.ok().and_then(Result::ok);
         let lower = |tx: Txn| async move {
-            if tx.get::<Reservation>(id).await?.is_some_and(|known| known.bytes > bytes) {
-                tx.put(id, &Reservation { bytes });
+            let (known, progress) = tokio::try_join!(tx.get::<Reservation>(key), tx.get::<Progress>(id))?;
+            if let Some((known, bytes)) = known.zip(measured.or_else(|| progress?.bytes_remaining))
+                && known.bytes > bytes
+            {
+                tx.put(key, &Reservation { bytes });
             }
             Ok(())
         };
@@ -194,4 +266,30 @@ fn too_full(flocks: &Flocks, needed: u64, room: u64, reserved: u64) -> Error {
          snapshots there and run `gc` twice, or add storage nodes",
         flocks.name
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::West;
+
+    #[tokio::test]
+    async fn reservations_of_every_size_made_at_once_fill_the_room_and_no_more() {
+        const ROOM: u64 = 1 << 20;
+        let flocks = &West::start().await.flocks;
+        flocks.catalog().put("east-old", &Reservation { bytes: ROOM / 4 }).await.unwrap();
+        let ask = async |number: u64, bytes, room| {
+            let id = &format!("east-{number}");
+            let ask = |tx| async move { reserve(&tx, id, bytes, Some(room)).await };
+            (bytes, flocks.transact(ask).await.unwrap().is_ok())
+        };
+        assert!(ask(0, 0, ROOM).await.1);
+        assert!(!ask(1, 1, ROOM / 4).await.1, "the room has shrunk since the allowance was made");
+
+        let sizes = (2..300).map(|number| ask(number, if number % 30 == 0 { 90_000 } else { 1000 }, ROOM));
+        let answers: Vec<_> = stream::iter(sizes).buffer_unordered(8).collect().await;
+        let total = ROOM / 4 + answers.iter().filter(|it| it.1).map(|it| it.0).sum::<u64>();
+        assert!(total <= ROOM);
+        assert!(answers.iter().all(|(bytes, is_admitted)| *is_admitted || total + bytes > ROOM));
+    }
 }

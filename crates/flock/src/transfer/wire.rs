@@ -137,11 +137,12 @@ pub enum Want {
 }
 
 impl Want {
-    /// For long waits this is also how often progress is reported.
+    /// A source times its rounds, and notices a cut link, by these answers.
     pub fn patience(self) -> Duration {
         Duration::from_millis(match self {
             Self::Nothing => 0,
-            Self::Reached(Reached::Committed) | Self::Closed => 500,
+            Self::Reached(Reached::Committed) => 500,
+            Self::Closed => 2000,
             Self::Reached(_) | Self::Launched => 1500,
         })
     }

@@ -50,12 +50,21 @@ impl Moving {
     }
 
     async fn ends_at_west(self, lab: &Lab) -> Result<()> {
+        self.ends_at_west_without(lab, None).await
+    }
+
+    /// Only a VM on `dead_host` may be other than served.
+    async fn ends_at_west_without(self, lab: &Lab, dead_host: Option<&str>) -> Result<()> {
         finish(lab, &self.job).await?;
         assert_eq!(state(lab, &self.flock.at("east")).await?, "copy");
         // Launching again only moves a VM whose host has died since.
         let west = &self.flock.at("west");
-        let launched = state(lab, west).await?;
-        assert!(["running", "unknown"].contains(&&*launched), "it is {launched}");
+        let shown = run(lab, format!("show {west}")).await?;
+        let vms = shown["vms"].as_array().into_iter().flatten();
+        let unserved = Vec::from_iter(vms.filter(|vm| vm["state"] != "serving"));
+        assert!(unserved.iter().all(|vm| dead_host.is_some_and(|it| vm["host"] == it)), "{shown}");
+        let is_unknown = shown["state"] == "unknown" && !unserved.is_empty();
+        assert!(shown["state"] == "running" || is_unknown, "{shown}");
         let uris = served(lab, format!("launch {west} --disks-only")).await?;
         lab::wait::until("every VM to have a host", lab::harness::PATIENCE, async || {
             anyhow::ensure!(state(lab, west).await? == "running");
@@ -132,7 +141,7 @@ async fn a_move_outlives_a_killed_host_per_site_at_each_step() -> Result<()> {
     for step in STEPS {
         let moving = Moving::at(lab, step, numbers).await?;
         victims.iter().try_for_each(|node| lab.kill(node))?;
-        moving.ends_at_west(lab).await?;
+        moving.ends_at_west_without(lab, Some(&victims[1])).await?;
         try_join_all(victims.iter().map(|node| lab.start(node))).await?;
     }
     Ok(())
