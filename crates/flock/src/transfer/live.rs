@@ -156,7 +156,8 @@ pub async fn prepare(
         let network = !cargo.isolated && !job.task.disks_only;
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;
-        let hosts = flocks.hosts.choose_with_room(&specs, &flock.hosts, None, hardware).await?;
+        let path = flock.key.path();
+        let hosts = flocks.hosts.placing(&path).choose_with_room(&specs, &flock.hosts, None, hardware).await?;
         let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
         for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
             let hardware = hardware.get(&spec.name).cloned();

@@ -352,8 +352,9 @@ impl Source<'_> {
     /// Heads the job for `outcome` with the flock kept here, by way of a restart if it may be halted.
     fn give_up(&mut self, outcome: Outcome) -> Step {
         let step = self.job.task.step;
-        // A cancel waits for a halt that is under way. A failure has come out of one.
-        let waits = step == Step::Stopping && !matches!(outcome, Outcome::Failed(_));
+        // A cancel waits for a pause that is under way. A failure has come out of one.
+        let is_live = self.job.task.moving.as_ref().is_some_and(|moving| moving.live.is_some());
+        let waits = is_live && step == Step::Stopping && !matches!(outcome, Outcome::Failed(_));
         if self.job.outcome.is_some() || !self.job.give_up(outcome) {
             self.effects.push(Effect::TooLate);
             return step;
