@@ -54,7 +54,8 @@ impl Pace {
     }
 
     pub fn pass(&self) -> Pass {
-        let rates = self.rounds.iter().map(|it| (it.bytes as f64 / it.crossing.as_secs_f64()) as u64);
+        let rates =
+            self.rounds.iter().map(|it| (it.bytes as f64 / it.crossing.as_secs_f64()) as u64);
         Pass { bytes: self.sent.bytes, bytes_per_s: rates.max().unwrap_or(0), pause: self.pause }
     }
 

@@ -86,8 +86,6 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
         noted: Default::default(),
         stalled_since: Default::default(),
         awaits_site: Default::default(),
-        heard: Default::default(),
-        delivery: Default::default(),
     };
     let task = match run.runner == flocks.me {
         true => tokio::spawn(runner.run()),

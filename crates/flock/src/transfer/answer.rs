@@ -206,7 +206,10 @@ async fn open(
     is_foreign: bool,
     is_pruned: bool,
 ) -> Result<Received> {
-    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer && !asked.was_heard && asked.outcome.is_none());
+    let cargo = asked
+        .cargo
+        .as_ref()
+        .filter(|_| asked.ask == Ask::Offer && !asked.was_heard && asked.outcome.is_none());
     let refusal = match cargo {
         None => Some(Received::unrecorded_part(asked.was_heard)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),

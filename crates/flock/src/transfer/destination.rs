@@ -38,7 +38,11 @@ pub enum Stage {
 #[derive(Clone, Debug)]
 pub enum Event<'a> {
     /// Link node `me` has got a letter. `refusal` is what would rule out taking the flock.
-    Letter { asked: &'a JobLetter, me: &'a Name, refusal: Option<Error> },
+    Letter {
+        asked: &'a JobLetter,
+        me: &'a Name,
+        refusal: Option<Error>,
+    },
     Reached(Reached),
     /// The VMs and their downtime.
     Launched(Result<(Vec<VmView>, Option<f64>)>),
@@ -57,7 +61,10 @@ pub enum Event<'a> {
 #[derive(Debug, PartialEq)]
 pub enum Effect<'a> {
     /// Lists a round as arriving. If the one before `was_whole`, it is the best basis.
-    Unload { cargo: &'a Cargo, was_whole: bool },
+    Unload {
+        cargo: &'a Cargo,
+        was_whole: bool,
+    },
     /// Gives the flock writable disks from the last round.
     MakeDisks,
     Queue(Option<Lane>),
@@ -179,7 +186,8 @@ impl<'a> Destination<'_, 'a> {
 
     fn unload(&mut self, cargo: &'a Cargo) {
         let job = &mut *self.job;
-        self.effects.push(Effect::Unload { cargo, was_whole: job.task.reached == Reached::Committed });
+        self.effects
+            .push(Effect::Unload { cargo, was_whole: job.task.reached == Reached::Committed });
         job.snapshot = cargo.snapshot.as_ref().map(|label| label.name.clone());
         job.logical_bytes = cargo.description.logical_bytes();
         (job.task.round, job.task.reached) = (cargo.round, Reached::Recorded);
@@ -209,7 +217,8 @@ impl<'a> Destination<'_, 'a> {
             }
         }
         if self.job.stage() != Stage::Launching {
-            let promoted = format!("{} was promoted while it was being handed over", self.job.flock);
+            let promoted =
+                format!("{} was promoted while it was being handed over", self.job.flock);
             self.give_up(Outcome::Failed(refusal.unwrap_or(Error::Conflict(promoted))));
             return Ok(());
         }

@@ -212,20 +212,23 @@ impl<'a> Exchange<'a> {
         Ok(())
     }
 
-/// If the guests have been stopped for much longer than the destination says, either the hand-over or
-/// its answer was held up. Only the first is downtime, and the destination can tell from a repeat.
-/// It needs one only if the letter before the hand-over was held up too.
-async fn check_downtime(&self, moving: Option<&Move>, mut report: Report) -> Report {
-    let Some(Move { stopped: Some(stopped), launched: false, .. }) = moving else { return report };
-    let is_short = |seconds| between(*stopped, Timestamp::now()).as_secs_f64() - seconds > UNEXPLAINED_S;
-    if report.launched.is_some() && report.downtime_s.is_some_and(is_short) {
-        let repeat = tokio::time::timeout(REPEAT_TIME_MAX, self.ask());
-        if let Ok(Ok(again)) = repeat.await {
-            report.downtime_s = again.downtime_s.or(report.downtime_s);
+    /// If the guests have been stopped for much longer than the destination says, either the hand-over or
+    /// its answer was held up. Only the first is downtime, and the destination can tell from a repeat.
+    /// It needs one only if the letter before the hand-over was held up too.
+    async fn check_downtime(&self, moving: Option<&Move>, mut report: Report) -> Report {
+        let Some(Move { stopped: Some(stopped), launched: false, .. }) = moving else {
+            return report;
+        };
+        let is_short =
+            |seconds| between(*stopped, Timestamp::now()).as_secs_f64() - seconds > UNEXPLAINED_S;
+        if report.launched.is_some() && report.downtime_s.is_some_and(is_short) {
+            let repeat = tokio::time::timeout(REPEAT_TIME_MAX, self.ask());
+            if let Ok(Ok(again)) = repeat.await {
+                report.downtime_s = again.downtime_s.or(report.downtime_s);
+            }
         }
+        report
     }
-    report
-}
 }
 
 /// Records a report that has come some other way than to the job's runner, if it ends a copy. A move's

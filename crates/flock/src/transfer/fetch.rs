@@ -98,7 +98,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let reporting = async {
         let (pacer, mut was_stalled) = (Pacer::start(), false);
         loop {
-            let changed = async { pulled.wait_for(|now| now.stalled.is_some() != was_stalled).await.map(drop) };
+            let changed = async {
+                pulled.wait_for(|now| now.stalled.is_some() != was_stalled).await.map(drop)
+            };
             tokio::select! {
                 () = pacer.tick() => {}
                 Ok(()) = changed => {}
@@ -138,7 +140,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let (stats, mut is_first) = (figures::stats(runner).await, true);
     loop {
         let record = |tx: Txn, job: Received| async move {
-            let (is_intact, progress) = tokio::join!(hold::is_intact(&tx, transfer), tx.get(&job.id));
+            let (is_intact, progress) =
+                tokio::join!(hold::is_intact(&tx, transfer), tx.get(&job.id));
             if !is_intact? {
                 return Ok(None);
             }

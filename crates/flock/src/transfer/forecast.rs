@@ -60,8 +60,9 @@ impl Forecast {
 }
 
 fn link_rate(rounds: impl DoubleEndedIterator<Item = Round>) -> f64 {
-    let add =
-        |(bytes, seconds), it: Round| (bytes + it.bytes as f64, seconds + it.crossing.as_secs_f64());
+    let add = |(bytes, seconds), it: Round| {
+        (bytes + it.bytes as f64, seconds + it.crossing.as_secs_f64())
+    };
     let (bytes, seconds) = rounds.rev().take(SAMPLED_ROUNDS).fold((0., 0.), add);
     if seconds > 0. { bytes / seconds } else { 0. }
 }

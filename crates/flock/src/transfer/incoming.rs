@@ -125,7 +125,8 @@ pub async fn abandon(tx: &Txn, id: &str, part: Outcome) -> Result<bool> {
 /// Cancels a job if, now that the snapshots `removed` are gone, nobody wants what it brings.
 pub async fn end_if_unwanted(tx: &Txn, id: &str, removed: &[Entry]) -> Result<()> {
     let is_removed = |target: &String| removed.iter().any(|entry| entry.label.id == *target);
-    match Received::find(tx, id).await?.filter(|it| it.task.target.as_ref().is_none_or(is_removed)) {
+    match Received::find(tx, id).await?.filter(|it| it.task.target.as_ref().is_none_or(is_removed))
+    {
         Some(mut job) => apply(tx, &mut job, Event::Deleted(Outcome::Cancelled)).await,
         None => Ok(()),
     }
@@ -144,7 +145,8 @@ pub async fn record(
     mut flock: Option<&mut Flock>,
     event: Event<'_>,
 ) -> Result<()> {
-    let (before, now, id) = ((job.clone(), flock.as_deref().cloned()), Timestamp::now(), &job.id.clone());
+    let (before, now, id) =
+        ((job.clone(), flock.as_deref().cloned()), Timestamp::now(), &job.id.clone());
     let mut effects = VecDeque::from(job.apply(flock.as_deref_mut(), now, event)?);
     while let Some(effect) = effects.pop_front() {
         match (effect, flock.as_deref_mut()) {

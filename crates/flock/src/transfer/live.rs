@@ -157,7 +157,11 @@ pub async fn prepare(
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;
         let path = flock.key.path();
-        let hosts = flocks.hosts.placing(&path).choose_with_room(&specs, &flock.hosts, None, hardware).await?;
+        let hosts = flocks
+            .hosts
+            .placing(&path)
+            .choose_with_room(&specs, &flock.hosts, None, hardware)
+            .await?;
         let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
         for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
             let hardware = hardware.get(&spec.name).cloned();

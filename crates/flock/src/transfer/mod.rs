@@ -101,7 +101,8 @@ impl Flocks {
                 outgoing::load(&tx, &mut job, &flock, Some(label), description).await?;
             } else if flock.require_idle().and(flock.require_whole()).is_ok() {
                 let description = flock.live()?.describe(&tx).await?;
-                begin::load_present(&tx, &mut job, &mut flock, description, Timestamp::now()).await?;
+                begin::load_present(&tx, &mut job, &mut flock, description, Timestamp::now())
+                    .await?;
             }
             Ok(self.enqueue(&tx, &job, None))
         };

@@ -44,7 +44,8 @@ pub async fn step(runner: &Runner, whole: &Job, _: &Outgoing) -> Result<()> {
 async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
     let (runner, task, now) = (exchange.runner, &job.task, Timestamp::now());
     tracing::debug!(job = runner.id, step = ?task.step, "sending");
-    let is_winding_up = task.ending.is_some() && matches!(task.step, Step::Stopping | Step::Restarting);
+    let is_winding_up =
+        task.ending.is_some() && matches!(task.step, Step::Stopping | Step::Restarting);
     match (&job.severed, &job.outcome) {
         (Some(why), None) if !is_winding_up => return sever(runner, why).await,
         (Some(Severed::Unpaired), Some(_)) => return leave(runner).await,

@@ -116,7 +116,8 @@ pub async fn prewarm(runner: &Runner, job: &Received, transfer: &Transfer, cargo
     let specs = &cargo.description.specs().cloned().collect::<Vec<_>>();
     let choose = |tx: Txn, job: Received| async move {
         let mut flock = job.load_flock(&tx).await?;
-        let hosts = runner.flocks.hosts.placing(&flock.key.path()).choose(specs, &flock.hosts).await?;
+        let hosts =
+            runner.flocks.hosts.placing(&flock.key.path()).choose(specs, &flock.hosts).await?;
         if hosts != flock.hosts {
             flock.hosts = hosts;
             flock.save(&tx);

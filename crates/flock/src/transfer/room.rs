@@ -232,7 +232,8 @@ async fn measure_all(flocks: &Flocks) -> Result<()> {
         let measured = tokio::time::timeout(MEASURING_TIME_MAX, missing_bytes(flocks, id)).await;
         let measured = measured.ok().and_then(Result::ok);
         let lower = |tx: Txn| async move {
-            let (known, progress) = tokio::try_join!(tx.get::<Reservation>(key), tx.get::<Progress>(id))?;
+            let (known, progress) =
+                tokio::try_join!(tx.get::<Reservation>(key), tx.get::<Progress>(id))?;
             if let Some((known, bytes)) = known.zip(measured.or_else(|| progress?.bytes_remaining))
                 && known.bytes > bytes
             {
@@ -286,7 +287,8 @@ mod tests {
         assert!(ask(0, 0, ROOM).await.1);
         assert!(!ask(1, 1, ROOM / 4).await.1, "the room has shrunk since the allowance was made");
 
-        let sizes = (2..300).map(|number| ask(number, if number % 30 == 0 { 90_000 } else { 1000 }, ROOM));
+        let sizes =
+            (2..300).map(|number| ask(number, if number % 30 == 0 { 90_000 } else { 1000 }, ROOM));
         let answers: Vec<_> = stream::iter(sizes).buffer_unordered(8).collect().await;
         let total = ROOM / 4 + answers.iter().filter(|it| it.1).map(|it| it.0).sum::<u64>();
         assert!(total <= ROOM);

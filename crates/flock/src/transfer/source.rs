@@ -19,9 +19,7 @@ use jiff::Timestamp;
 use super::forecast::{Meter, Next, Pass};
 use super::wire::{Report, Want};
 use crate::handover::{Arrival, Departure};
-use crate::records::{
-    Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Slowed, Step,
-};
+use crate::records::{Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Slowed, Step};
 use crate::{Error, Result, VmView, When, memory};
 
 const OVERRUN: &str = "what the guests wrote as they stopped twice failed to cross within --max-pause, so they \
@@ -33,10 +31,21 @@ pub enum Event<'a> {
     Loaded(Timestamp),
     /// The destination has answered a letter that offers nothing.
     Reachable,
-    Reported { report: &'a Report, meter: Meter, me: &'a Name },
-    MemorySent { pass: Pass, trip: Duration },
+    Reported {
+        report: &'a Report,
+        meter: Meter,
+        me: &'a Name,
+    },
+    MemorySent {
+        pass: Pass,
+        trip: Duration,
+    },
     /// The guests are stopped and their disks fenced. Unless `is_sent`, their last state is a new round.
-    Halted { is_sent: bool, memory_bytes: u64, stopped_there: Option<Reading> },
+    Halted {
+        is_sent: bool,
+        memory_bytes: u64,
+        stopped_there: Option<Reading>,
+    },
     /// The guests are down, and the destination has not answered in time.
     Silence,
     /// The destination answers, but the last changes are overdue.
@@ -224,7 +233,11 @@ impl Source<'_> {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
             (moving.launched, moving.whole) = (true, report.reached == Reached::Committed);
             self.job.downtime_s = report.downtime_s;
-            self.effects.extend([Effect::Placed(vms.clone()), Effect::FreeHosts, Effect::LeaveQueue]);
+            self.effects.extend([
+                Effect::Placed(vms.clone()),
+                Effect::FreeHosts,
+                Effect::LeaveQueue,
+            ]);
         }
         // The VMs did not start there. The data still has to cross.
         if let (Some(Outcome::Failed(_)), None) = (&self.job.task.ending, &self.job.outcome) {

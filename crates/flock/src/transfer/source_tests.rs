@@ -194,7 +194,8 @@ fn with_no_bound_rounds_go_on_while_they_help() {
 
 #[test]
 fn rounds_that_an_earlier_release_stored_open_and_forecast_nothing() {
-    let rounds: Vec<Round> = serde_json::from_value(serde_json::json!([secs(2.5), secs(1.)])).unwrap();
+    let rounds: Vec<Round> =
+        serde_json::from_value(serde_json::json!([secs(2.5), secs(1.)])).unwrap();
     assert_eq!(rounds[0], Round { crossing: secs(2.5), ..Round::default() });
     assert!(forecast::Forecast::new(&rounds, secs(1.), 0).is_none());
     let round = Round { bytes: 5, writing: secs(3.), has_gaps: true, ..rounds[0] };
@@ -203,7 +204,9 @@ fn rounds_that_an_earlier_release_stored_open_and_forecast_nothing() {
 
 #[test]
 fn a_deadline_leaves_time_for_the_shutdown_and_the_launch() {
-    for (within_s, shutdown_s, stop_s) in [(600., 120., 450.), (60., 4., 53.), (10., 0., 8.), (1., 0., 0.)] {
+    for (within_s, shutdown_s, stop_s) in
+        [(600., 120., 450.), (60., 4., 53.), (10., 0., 8.), (1., 0., 0.)]
+    {
         let plan = super::plan(&MoveRequest { within_s: Some(within_s), ..Default::default() });
         let plan = Move { shutdown: secs(shutdown_s), ..plan.unwrap() };
         assert_eq!(plan.deadlines().unwrap().0, secs(stop_s));
@@ -243,7 +246,10 @@ fn a_cancelled_copy_stays_cancelled_though_it_got_through() {
     source.apply(Event::Loaded(time()));
     source.apply(Event::GiveUp(Outcome::Cancelled));
     source.hear(Report { part: Some(Outcome::Done), closed: true, ..source.arrived() });
-    assert_eq!((source.job.outcome, source.job.task.step), (Some(Outcome::Cancelled), Step::Parting));
+    assert_eq!(
+        (source.job.outcome, source.job.task.step),
+        (Some(Outcome::Cancelled), Step::Parting)
+    );
 }
 
 #[tokio::test]

@@ -42,7 +42,8 @@ impl Move {
 
     /// For how much longer the guests' writes are to be slowed.
     pub fn slowing_left(&self, now: Timestamp) -> Duration {
-        self.slowed.map_or(Duration::ZERO, |it| SLOWED_TIME_MAX.saturating_sub(between(it.since, now)))
+        self.slowed
+            .map_or(Duration::ZERO, |it| SLOWED_TIME_MAX.saturating_sub(between(it.since, now)))
     }
 
     /// How long the guests would take, at full speed, to write what they have since the last cut.
