@@ -123,6 +123,15 @@ pub struct Round {
 pub struct Slowed {
     pub since: Timestamp,
     pub after_rounds: usize,
+    /// Their writes take up to this many times as long.
+    #[serde(default = "Slowed::factor_min")]
+    pub factor: u32,
+}
+
+impl Slowed {
+    pub fn factor_min() -> u32 {
+        2
+    }
 }
 
 /// A move of guests with their memory.

@@ -7,7 +7,7 @@ use link::Wanted;
 
 use super::answer::{obstacle, other_lineage};
 use super::wire::{Answer, Body, Letter, TrialMove};
-use super::{outgoing, room};
+use super::{begin, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key, Lane, Run};
@@ -131,9 +131,9 @@ impl Flocks {
         if !is_folded && disks.has_journals(tx).await? {
             let label = flock.label(None, "copy");
             flock.put_snapshot(tx, &label, &description, None);
-            outgoing::load(tx, &mut job, &flock, Some(label), description).await?;
+            begin::load(tx, &mut job, &flock, Some(label), description).await?;
         } else {
-            outgoing::load_present(tx, &mut job, &mut flock, description, Timestamp::now()).await?;
+            begin::load_present(tx, &mut job, &mut flock, description, Timestamp::now()).await?;
         }
         flock.save(tx);
         self.enforce_quota(tx).await?;

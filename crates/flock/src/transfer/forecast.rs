@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::records::{Progress, Round};
+use crate::records::{Progress, Round, Slowed};
 
 /// With no bound on the pause, last changes that would take this long are worth no further round.
 const PAUSE_USUAL: Duration = Duration::from_secs(2);
@@ -19,6 +19,9 @@ pub const FUTILE_ROUNDS: usize = 3;
 const SAMPLED_ROUNDS: usize = 8;
 /// The hosts go on for up to 2 s more, which makes a minute.
 pub const SLOWED_TIME_MAX: Duration = Duration::from_secs(58);
+/// The rest of the minute is slack for cuts and for a link that gets slower.
+const SLOWED_TIME_PLANNED: Duration = Duration::from_secs(20);
+const FACTOR_MAX: u32 = 4;
 
 /// Rates are in bytes on the link a second.
 #[derive(Clone, Copy, Debug)]
@@ -83,15 +86,15 @@ pub fn needs_more_than(share: f64, rounds: &[Round], count: usize) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Brake {
     Unused,
-    On { after_rounds: usize },
+    On(Slowed),
     Spent,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum Next {
     Round,
-    /// Another round, with the guests slowed.
-    Slow,
+    /// Another round, with the guests slowed by this factor.
+    Slow(u32),
     Stop,
     /// The last changes would take this long, and more rounds would not shorten them.
     GiveUp(Duration),
@@ -102,18 +105,31 @@ pub fn next(rounds: &[Round], pause: Option<Duration>, bound: Duration, brake: B
     let Some((pause, last)) = pause.zip(rounds.last()) else { return Next::Round };
     let is_outrun = needs_more_than(LOAD_MAX, rounds, 1);
     match brake {
-        Brake::Unused if pause > bound && is_outrun => Next::Slow,
+        Brake::Unused if pause > bound && is_outrun => Next::Slow(factor(last, pause, bound)),
         // Neither ending may rest on a time that is partly reckoned.
         _ if last.has_gaps => Next::Round,
         _ if pause <= bound => Next::Stop,
         Brake::Spent if is_outrun => Next::GiveUp(pause),
-        Brake::On { after_rounds }
-            if needs_more_than(2. * SLOWED_LOAD_MAX, &rounds[after_rounds..], FUTILE_ROUNDS) =>
+        Brake::On(Slowed { after_rounds, factor, .. })
+            if needs_more_than(
+                f64::from(factor) * SLOWED_LOAD_MAX,
+                &rounds[after_rounds..],
+                FUTILE_ROUNDS,
+            ) =>
         {
             Next::GiveUp(pause)
         }
         _ => Next::Round,
     }
+}
+
+/// The least slowing that clears the backlog in good time, or else the most that is allowed.
+fn factor(last: &Round, pause: Duration, bound: Duration) -> u32 {
+    let load = last.crossing.div_duration_f64(last.writing);
+    // The next round carries what has been written already.
+    let time_s = SLOWED_TIME_PLANNED.saturating_sub(pause).as_secs_f64();
+    let clears = |it: &u32| (1. - load / f64::from(*it)) * time_s >= (pause - bound).as_secs_f64();
+    (Slowed::factor_min()..FACTOR_MAX).find(clears).unwrap_or(FACTOR_MAX)
 }
 
 /// With no bound on the pause, rounds go on while they help.

@@ -92,10 +92,12 @@ async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
 async fn slow_writes(runner: &Runner, Job { task, flock, .. }: &Sent) -> Result<()> {
     let is_running = matches!(task.step, Step::Begin | Step::Sending | Step::Copying);
     let left = task.moving.as_ref().map_or(Duration::ZERO, |it| it.slowing_left(Timestamp::now()));
-    if is_running && task.ending.is_none() && !left.is_zero() {
+    let slowed = task.moving.as_ref().and_then(|moving| moving.slowed);
+    if let Some(slowed) = slowed.filter(|_| is_running && task.ending.is_none() && !left.is_zero())
+    {
         let read = |tx: Txn| async move { Ok(host::assignments(&tx, &flock.path()).await?) };
         let vms = runner.flocks.transact(read).await?;
-        _ = timeout(left, runner.flocks.hosts.slow_writes(&vms)).await;
+        _ = timeout(left, runner.flocks.hosts.slow_writes(&vms, slowed.factor)).await;
     }
     std::future::pending().await
 }

@@ -20,7 +20,7 @@ use super::forecast::{Meter, Next, Pass};
 use super::wire::{Report, Want};
 use crate::handover::{Arrival, Departure};
 use crate::records::{Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Slowed, Step};
-use crate::{Error, Result, VmView, When, memory};
+use crate::{Error, Result, VmView, memory};
 
 const OVERRUN: &str = "what the guests wrote as they stopped twice failed to cross within --max-pause, so they \
     were started again at the source; allow a longer pause";
@@ -308,9 +308,9 @@ impl Source<'_> {
         let (now, moving) = (self.now, self.moving());
         let rounds = moving.rounds.len();
         match next {
-            Next::Round | Next::Slow => {
-                if next == Next::Slow {
-                    moving.slowed = Some(Slowed { since: now, after_rounds: rounds });
+            Next::Round | Next::Slow(_) => {
+                if let Next::Slow(factor) = next {
+                    moving.slowed = Some(Slowed { since: now, after_rounds: rounds, factor });
                 }
                 moving.round_began = Some(now);
                 Step::Begin

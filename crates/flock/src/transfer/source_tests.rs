@@ -91,7 +91,8 @@ impl Source {
 
     fn wait(&mut self, seconds: f64) {
         let slowed_s = self.plan().slowing_left(self.now).as_secs_f64().min(seconds);
-        self.backlog_s += self.load * (seconds - slowed_s / 2.);
+        let factor = f64::from(self.plan().slowed.map_or(1, |it| it.factor));
+        self.backlog_s += self.load * (seconds - slowed_s + slowed_s / factor);
         self.now += secs(seconds);
     }
 
@@ -137,9 +138,12 @@ fn guests_are_stopped_only_if_the_rest_fits_and_every_move_ends() {
 
 #[test]
 fn guests_that_outrun_the_link_are_slowed_at_once_and_for_a_minute_only() {
-    for (load, gets_through) in [(1.2, true), (1.9, false)] {
-        let mut source = Source::complete(Some(3.), 10., load);
+    for (first_s, load, factor, gets_through) in
+        [(3., 1.1, 2, true), (3., 1.5, 3, true), (5., 1.9, 4, true), (10., 5., 4, false)]
+    {
+        let mut source = Source::complete(Some(3.), first_s, load);
         (0..2).for_each(|_| source.round(0.));
+        assert_eq!(source.plan().slowed.unwrap().factor, factor);
         assert_eq!(source.plan().slowing_left(source.now), secs(58.));
         assert_eq!(source.rounds() == Step::Stopping, gets_through);
     }

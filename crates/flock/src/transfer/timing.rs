@@ -50,14 +50,15 @@ impl Move {
     pub fn unsent(&self, now: Timestamp) -> Duration {
         let Some((cut, _)) = self.cut else { return Duration::ZERO };
         let slowed = self.slowing_left(cut).saturating_sub(self.slowing_left(now));
-        between(cut, now).saturating_sub(slowed / 2)
+        let factor = self.slowed.map_or(1, |it| it.factor);
+        between(cut, now).saturating_sub(slowed) + slowed / factor
     }
 
     fn brake(&self, now: Timestamp) -> Brake {
         match self.slowed {
             None => Brake::Unused,
             Some(_) if self.slowing_left(now).is_zero() => Brake::Spent,
-            Some(Slowed { after_rounds, .. }) => Brake::On { after_rounds },
+            Some(slowed) => Brake::On(slowed),
         }
     }
 
@@ -97,8 +98,8 @@ impl Move {
         (live.missed, live.is_due) = (Some((best, futile)), false);
         match (futile, brake) {
             (0, _) => Next::Round,
-            (_, Brake::Unused) => Next::Slow,
-            (..=FUTILE_ROUNDS, Brake::On { .. }) => Next::Round,
+            (_, Brake::Unused) => Next::Slow(Slowed::factor_min()),
+            (..=FUTILE_ROUNDS, Brake::On(_)) => Next::Round,
             _ => Next::GiveUp(pause),
         }
     }

@@ -99,8 +99,8 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id, vm.is_unbegun()).await) })).await
     });
-    router.handle_with(agent, |agent, _, Slow(ids)| async move {
-        Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply()).collect())
+    router.handle_with(agent, |agent, _, Slow(ids, factor)| async move {
+        Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply(factor)).collect())
     });
     router.handle_with(agent, |agent, _, Checkpoint(ids)| async move {
         let fold = |vm: Arc<Vm>| async move {
