@@ -10,6 +10,7 @@ mod node;
 mod power;
 mod scenarios;
 mod system;
+mod transfers;
 mod world;
 
 use std::collections::BTreeMap;
@@ -43,6 +44,19 @@ fn journal() {
 fn hand_over() {
     let races = ["crashes", "moves", "early launches"];
     simulate("hand_over", &["east", "west"], scenarios::hand_over, &races);
+}
+
+#[test]
+fn rival_commands() {
+    let races = ["crashes", "cancels", "promotions", "done", "cancelled", "failed"];
+    simulate("rival_commands", &["east", "west"], transfers::rival_commands, &races);
+}
+
+#[test]
+#[ignore = "not yet seen to pass"]
+fn restores() {
+    let races = ["crashes", "restored sources", "restored destinations", "unknown"];
+    simulate("restores", &["east", "west"], transfers::restores, &races);
 }
 
 #[test]

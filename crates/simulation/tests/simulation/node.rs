@@ -95,6 +95,34 @@ impl Plan {
         Ok(Endpoint::on(Arc::new(rpc::sim::Simulated), identity)?)
     }
 
+    fn keeper(&self, node: &Node) -> catalog::Keeper {
+        let dir = self.data_dir(&node.name);
+        catalog::Keeper {
+            me: node.peer(),
+            dir: dir.join("catalog"),
+            mark: dir.with_extension("mark"),
+            has_role: node.has(Role::Catalog),
+        }
+    }
+
+    /// Does what `site restore` would on the first node, which must be down.
+    pub async fn restore(&self, backup: Dump, partner: &Name) -> Result<()> {
+        let node = &self.nodes[0];
+        let (endpoint, keeper) = (self.endpoint(&node.name)?, self.keeper(node));
+        let own_dir = self.data_dir(&node.name).with_extension("node");
+        let taken = catalog::take_epoch(&endpoint, &own_dir, &backup, Default::default()).await?;
+        let adjust = |dump: &mut Dump, floor| {
+            site::after_restore(dump, floor, &taken)?;
+            flock::after_restore(dump, &self.name, std::slice::from_ref(partner), None)?;
+            disk::after_restore(dump)?;
+            host::after_restore(dump)
+        };
+        keeper
+            .prepare_next(|dir| catalog::restore(dir, node.peer(), backup, taken.epoch, adjust))?;
+        self.seeds.replace(vec![node.peer()]);
+        Ok(keeper.take_next()?)
+    }
+
     /// What the API serves, on a machine that is never made to fail.
     pub fn client(&self) -> Result<(Site, Flocks)> {
         let name = Name::new("client")?;
@@ -119,13 +147,7 @@ impl Plan {
         std::fs::create_dir_all(&own_dir)?;
         catalog.witness(&own_dir, node.peer(), router, stop.clone())?;
         if node.can_vote() {
-            let keeper = catalog::Keeper {
-                me: node.peer(),
-                dir: dir.join("catalog"),
-                mark: dir.with_extension("mark"),
-                has_role: node.has(Role::Catalog),
-            };
-            let kept = keeper.run(catalog.clone(), router.clone(), stop.clone());
+            let kept = self.keeper(node).run(catalog.clone(), router.clone(), stop.clone());
             tokio::spawn(async { kept.await.expect("the catalog's node works") });
         }
         let site = Site::connect(catalog.clone(), endpoint);
@@ -169,10 +191,29 @@ impl Plan {
             host::start(config, &dir, me.clone(), site, link, router, stop.clone()).await?;
         }
         catalog.heartbeat(me.clone(), stop.clone());
+        tokio::spawn(report_to_restored(catalog.clone(), self.name.clone(), me.clone()));
         let mut voters = catalog.voters();
         loop {
             voters.changed().await?;
             self.seeds.replace(voters.borrow().clone());
+        }
+    }
+}
+
+/// No flock of a restored catalog is confirmed until the nodes have closed their earlier journals.
+async fn report_to_restored(catalog: Catalog, site: Name, me: Name) {
+    let mut restores = catalog.mirror::<catalog::Restored>("").await;
+    loop {
+        let last = restores.borrow_and_update().values().next().map(|last| last.number_floor);
+        if let Some(floor) = last {
+            catalog.note_restore(floor);
+            catalog.store_latest_restore().await;
+            while flock::ForgottenSite::report(&catalog, &site, &me, &[]).await.is_err() {
+                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            }
+        }
+        if restores.changed().await.is_err() {
+            return;
         }
     }
 }

@@ -118,7 +118,7 @@ pub async fn import_vms(
 }
 
 /// Reads a flock's present state from the site, and not through a host.
-async fn check_stored(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
+pub async fn check_stored(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
     let read = async || {
         let view = side.flocks.export_begin(&name("p"), &name(flock), None).await?;
         let bytes = tree::read_blob(&side.site, view.description.vms[0].disks[0].root).await;
@@ -128,7 +128,7 @@ async fn check_stored(side: &Side, flock: &str, contents: &Contents) -> Result<(
     contents.check(0, &persist("exporting", read).await?)
 }
 
-fn uri(vms: &[VmView]) -> Result<String> {
+pub fn uri(vms: &[VmView]) -> Result<String> {
     vms.first().and_then(|vm| vm.disks[0].nbd_uri.clone()).context("the disk is not served")
 }
 
