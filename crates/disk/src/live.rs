@@ -327,7 +327,7 @@ impl Attached {
         let Some((me, chain)) = self.asleep.lock().take() else { return };
         let Some(disk) = me.upgrade() else { return };
         disk.spawn(|disk| async move {
-            disk.journal.run(chain).await;
+            crate::repolling(std::pin::pin!(disk.journal.run(chain))).await;
             disk.ended.cancel();
         });
         disk.spawn(|disk| async move { disk.keep_folding().await });
