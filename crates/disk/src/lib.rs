@@ -47,7 +47,6 @@ pub use borrow::borrow_profiles;
 pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut};
 pub use disks::Disks;
 pub use error::DiskError;
-pub use repoll::repolling;
 pub use fence::{fence, is_silenced};
 pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
@@ -55,6 +54,7 @@ pub use record::{
     DiskState, after_restore, create, feed, had_journal, had_left_out, has_journal, remove, state,
 };
 pub use replace::replace_root;
+pub use repoll::repolling;
 pub use resize::resize;
 pub use stalls::STALL_AFTER;
 

@@ -41,7 +41,9 @@ pub async fn repolling<F: Future + Unpin>(mut work: F) -> F::Output {
         for _ in 0..POLLS_MAX {
             alarm.state.swap(POLLING, AcqRel);
             let polled = std::pin::Pin::new(&mut work).poll(&mut Context::from_waker(&waker));
-            if polled.is_ready() || alarm.state.compare_exchange(POLLING, IDLE, AcqRel, Acquire).is_ok() {
+            if polled.is_ready()
+                || alarm.state.compare_exchange(POLLING, IDLE, AcqRel, Acquire).is_ok()
+            {
                 return polled;
             }
         }

@@ -288,6 +288,9 @@ impl Nodes {
         };
         let mut nodes: Vec<&Node> = members.with_role(Role::Storage).collect();
         nodes.shuffle(&mut rand::rng());
+        // Leaving a node takes a commit, which takes an election first if that node leads the catalog.
+        let leader = self.catalog().leader().map(|leader| leader.name);
+        nodes.sort_by_key(|node| leader.as_ref() == Some(&node.name));
         let mut seen_in_rack = HashMap::new();
         let mut ranked = Vec::new();
         for node in nodes {

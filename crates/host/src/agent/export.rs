@@ -78,7 +78,7 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
             Ok(_) if Arc::strong_count(&stop) > CONNECTIONS_MAX => {}
             Ok((stream, clients)) => {
                 let (caller, stop) = (caller(&stream), stop.clone());
-                let serve = clients.serve(stream, caller);
+                let serve = disk::repolling(Box::pin(clients.serve(stream, caller)));
                 tokio::spawn(async move {
                     if let Some(Err(error)) = stop.run_until_cancelled(serve).await {
                         tracing::debug!(%error, "an NBD connection broke");
