@@ -12,7 +12,7 @@ from verdict import SetUpFailed, need, until
 
 
 def trial(s, control):
-    s.site("east", {"c": "catalog,link", **{name: "storage" for name in ("e1", "e2", "e3")}})
+    s.site("east", {"c": "catalog,link,host", **{name: "storage" for name in ("e1", "e2", "e3")}})
     image = bytearray(os.urandom(32 << 20))
     s.load("east", "shop", {"vm": image})
     before = s.run("verify", "east:shop@one")["chunks"]
