@@ -93,6 +93,7 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
         vms.iter_mut().filter(|vm| is_meant(vm)).for_each(|vm| vm.want_boot(runner.author()));
     };
     reconnect(runner, only).await?;
+    let mut refusers = Vec::new();
     loop {
         let flock = assign(runner, &want_boots).await?;
         let mut assigned = Vec::from_iter(flock.iter().filter(|vm| is_meant(vm)).cloned());
@@ -130,6 +131,13 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
             }
             Err(error) => return Err(error.into()),
         };
+        if let HostError::DidNotStart { host, .. } = &error
+            && !refusers.contains(host)
+            && Box::pin(withdraw_refused(runner, host, &assigned)).await?
+        {
+            refusers.push(host.clone());
+            continue;
+        }
         let is_idle = |vm: &VmStatus| {
             matches!(vm.state, VmState::Starting | VmState::Off)
                 && vm.awaits != Some(Awaited::Sectors)
@@ -146,6 +154,18 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
         }
         return Ok(Err(error.into()));
     }
+}
+
+/// Takes from a host the VMs that it has no room for, if others have. Returns whether there were any.
+async fn withdraw_refused(runner: &Runner, host: &Name, vms: &[Assignment]) -> Result<bool> {
+    let hosts = &runner.flocks.hosts;
+    let refused = hosts.refused(host, vms).await;
+    let Some(Assignment { flock, .. }) = refused.first() else { return Ok(false) };
+    let specs = Vec::from_iter(refused.iter().map(|vm| vm.spec.clone()));
+    if hosts.placing(flock).choose(&specs, &BTreeMap::new()).await.is_err() {
+        return Ok(false);
+    }
+    withdraw_to_relaunch(runner, &refused).await.map(|()| true)
 }
 
 /// Takes from their hosts the VMs that would have to boot from a kernel or initrd with holes. The

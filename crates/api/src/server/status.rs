@@ -50,7 +50,7 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     // It would call sound storage nodes down.
     require_storage(api)?;
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, setbacks, pairs, usage, lost_routes, collection, vms, imports) = tokio::join!(
+    let (health, setbacks, pairs, usage, lost_routes, collection, vms, imports, rooms) = tokio::join!(
         disk::journal::health(&api.site),
         Box::pin(api.flocks.setbacks()),
         pairs,
@@ -58,7 +58,8 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
         api.link.lost_routes(),
         collect::status(&api.site),
         host::vm_counts(api.site.catalog()),
-        api.flocks.open_imports()
+        api.flocks.open_imports(),
+        api.site.catalog().list::<host::Room>("")
     );
     let pair =
         |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
@@ -78,7 +79,14 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let (setbacks, problems) = setbacks?;
     api.flocks.add_problems(&mut health, &lost_routes, &setbacks).await?;
     health.degrade(problems);
-    health.degrade(unfit_nodes(&api.site.catalog().members().borrow()));
+    let members = api.site.catalog().members().borrow().clone();
+    health.degrade(rooms?.into_iter().filter_map(|(host, room)| {
+        let host = format::Name::new(&host).ok().filter(|host| members.is_running(host))?;
+        let shortage = room.shortage_at(vms.get(&host).copied().unwrap_or(0))?;
+        let text = format!("{host} takes no more VMs, since it {shortage}");
+        Some(Trouble::of("full host", host, text))
+    }));
+    health.degrade(unfit_nodes(&members));
     Ok(Status {
         site: api.name.to_string(),
         health,

@@ -151,7 +151,7 @@ impl Agent {
         }
         let keys = &ids.iter().map(VmId::key).collect::<Vec<_>>();
         let read = |tx: Txn| async move { tx.get_many::<Assignment>(keys).await };
-        let found = self.host.site.catalog().transact(read).await?.into_iter().zip(ids);
+        let found = self.host.site.catalog().grouped().transact(read).await?.into_iter().zip(ids);
         Ok(found
             .map(|(vm, id)| vm.filter(|vm| vm.launch == id.launch && vm.host == self.host.me))
             .collect())

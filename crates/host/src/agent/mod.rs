@@ -112,6 +112,7 @@ pub async fn start(
         admitted: Notify::new(),
     });
     requests::register(router, &agent);
+    speed::register(router, &agent.host);
     let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
         let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };

@@ -10,7 +10,7 @@ use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats, ProcResult};
 
 use super::Host;
-use crate::placement::Room;
+use crate::placement::{AskRoom, Room};
 use crate::record::Speed;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -94,6 +94,13 @@ impl Meter {
         self.last = Some(now);
         self.machine.share() * self.agent.share()
     }
+}
+
+pub fn register(router: &rpc::Router, host: &Host) {
+    let measures = host.config.measures_speed;
+    router.handle(move |_, AskRoom| async move {
+        if measures { Room::measure() } else { Room::default() }
+    });
 }
 
 /// Keeps the host's [`Speed`] and [`Room`] in the catalog. Never returns.

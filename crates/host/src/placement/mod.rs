@@ -7,23 +7,27 @@ mod rule;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Mirror, Node, NodeState, Record, Role};
+use catalog::{Catalog, Mirror, Node, NodeState, Record, Role};
 use format::Name;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ledger::{Ledger, Seat, Table, Vm};
-pub(crate) use self::room::Room;
 use self::room::Shortage;
+pub use self::room::{AskRoom, Room};
 use self::rule::{Candidate, place};
 use crate::client::{SHORT_PATIENCE, by_host};
 use crate::record::{HostFacts, Load, Speed};
-use crate::{Berth, Hardware, HostError, Hosts, Mode, VmSpec, wire};
+use crate::{Assignment, Berth, Hardware, HostError, Hosts, Mode, VmSpec, VmState, wire};
+
+/// For a host's shortage to show in the catalog.
+const REPORT_WAIT: Duration = Duration::from_secs(5);
 
 /// Each VM's host.
 type Placed = BTreeMap<Name, Name>;
@@ -95,17 +99,20 @@ impl Hosts {
         Placing { hosts: self, flock }
     }
 
-    /// A sentence for each of these hosts that is too near a limit, given how many VMs it has.
-    pub async fn shortages(
-        catalog: &Catalog,
-        vms: &BTreeMap<Name, u64>,
-    ) -> Result<Vec<String>, CatalogError> {
-        let rooms = BTreeMap::from_iter(catalog.list::<Room>("").await?);
-        let describe = |(host, vms): (&Name, &u64)| {
-            let shortage = rooms.get(host.as_str())?.shortage_at(*vms)?;
-            Some(format!("host {host} takes no more VMs, since it {shortage}"))
-        };
-        Ok(vms.iter().filter_map(describe).collect())
+    /// Those of these VMs that `host` has not started, if it says that it is near a limit. This node
+    /// then chooses it no more.
+    pub async fn refused(&self, host: &Name, vms: &[Assignment]) -> Vec<Assignment> {
+        let is_short = |room: &Room| room.shortage.is_some();
+        if !self.call(host, &AskRoom, SHORT_PATIENCE).await.as_ref().is_ok_and(is_short) {
+            return Vec::new();
+        }
+        let mut rooms = self.view().await.rooms.clone();
+        let shown = rooms.wait_for(|rooms| rooms.get(host.as_str()).is_some_and(is_short));
+        drop(timeout(REPORT_WAIT, shown).await);
+        let mut own = Vec::from_iter(vms.iter().filter(|vm| vm.host == *host).cloned());
+        let mut states = self.status(&own).await.into_iter().map(|status| status.state);
+        own.retain(|vm| states.next() == Some(VmState::Starting) && vm.guest.is_none());
+        own
     }
 
     async fn view(&self) -> &View {

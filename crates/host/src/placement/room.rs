@@ -1,11 +1,12 @@
 //! How near a host is to its limits on memory and file descriptors.
 
-use std::fmt;
 use std::path::Path;
+use std::{fmt, io};
 
 use catalog::Record;
 use procfs::process::Process;
 use procfs::{Current, Meminfo};
+use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,11 @@ pub struct Room {
     pub vms_max: Option<u64>,
     pub shortage: Option<Shortage>,
 }
+
+#[derive(Serialize, Deserialize)]
+pub struct AskRoom;
+
+rpc::method!(AskRoom, "host.room.v1" -> Room);
 
 impl Record for Room {
     const TABLE: &str = "host_room";
@@ -45,7 +51,10 @@ impl fmt::Display for Shortage {
 impl Room {
     pub fn measure() -> Self {
         let limit = getrlimit(Resource::Nofile).current;
-        let open = Process::myself().and_then(|me| me.fd_count()).ok();
+        let is_spent = |error: io::Error| Errno::from_io_error(&error) == Some(Errno::MFILE);
+        // Counting takes descriptors too.
+        let open = (Process::myself().and_then(|me| me.fd_count()).ok())
+            .or_else(|| io::pipe().is_err_and(is_spent).then_some(usize::MAX));
         let lacks_descriptors = limit
             .zip(open)
             .is_some_and(|(limit, open)| is_near(open as u64, limit, DESCRIPTORS_MARGIN));
