@@ -35,8 +35,7 @@ const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 
 const SLOW_SYNC: Duration = Duration::from_secs(1);
-/// A checkpoint's pages fit, or else each would be written, read back for its checksum and written again.
-const CACHE_BYTES: usize = 32 << 20;
+const CACHE_BYTES: usize = 4 << 20;
 /// Raft waits when this many updates are queued.
 const QUEUED_MAX: usize = 4096;
 
