@@ -30,6 +30,8 @@ use super::types::{Entry, LogId, Membership, Vote, ballot_of, position_of};
 use crate::protocol::Ballot;
 
 const FORMAT: u32 = 2;
+/// In `meta`, while the head and the entries below this index are still in format 1.
+const FORMAT_1_BELOW: &str = "format-1-below";
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
@@ -171,21 +173,25 @@ fn read_log(
     meta: &impl ReadableTable<&'static str, &'static [u8]>,
     log: &impl ReadableTable<u64, &'static [u8]>,
 ) -> Result<(Head, Vec<Entry>), DiskError> {
-    let entries = log.iter().map_err(failed)?.map(|item| item.map_err(failed));
-    match meta_value(meta, "format")?.unwrap_or(0) {
-        FORMAT => {
-            let entries = entries.map(|item| Ok(postcard::from_bytes(item?.1.value())?));
-            let entries: Result<_, DiskError> = entries.collect();
-            Ok((meta_value(meta, "head")?.unwrap_or_default(), entries?))
+    let boundary = match meta_value(meta, "format")?.unwrap_or(0) {
+        FORMAT => meta_value(meta, FORMAT_1_BELOW)?,
+        1 => Some(u64::MAX),
+        other => return Err(DiskError::Format(other)),
+    };
+    let (mut earlier, mut later) = (Vec::new(), Vec::new());
+    for item in log.iter().map_err(failed)? {
+        let (index, entry) = item.map_err(failed)?;
+        match Some(index.value()) < boundary {
+            true => earlier.push(entry.value().to_vec()),
+            false => later.push(postcard::from_bytes(entry.value())?),
         }
-        1 => {
-            let entries: Result<Vec<_>, _> =
-                entries.map(|it| it.map(|it| it.1.value().to_vec())).collect();
-            let head = meta.get("head").map_err(failed)?;
-            Ok(format1::convert(head.as_ref().map(|head| head.value()), &entries?)?)
-        }
-        other => Err(DiskError::Format(other)),
     }
+    if boundary.is_none() {
+        return Ok((meta_value(meta, "head")?.unwrap_or_default(), later));
+    }
+    let head = meta.get("head").map_err(failed)?;
+    let (head, earlier) = format1::convert(head.as_ref().map(|head| head.value()), &earlier)?;
+    Ok((head, [earlier, later].concat()))
 }
 
 fn meta_value<T: DeserializeOwned>(
@@ -209,19 +215,36 @@ pub fn write(database: &Database, updates: Vec<Update>) -> Result<(), DiskError>
     tx.commit().map_err(failed)
 }
 
-/// A file that is new, or in an earlier format, changes with its first update.
+/// What format 1 stored stays until the next checkpoint, since the disk may have no room for a copy.
 fn bring_to_format(tx: &WriteTransaction) -> Result<(), DiskError> {
-    let meta = tx.open_table(META).map_err(failed)?;
-    let earlier = match meta_value(&meta, "format")? {
+    match staged_meta(tx, "format")? {
         Some(FORMAT) => return Ok(()),
-        Some(_) => Some(read_log(&meta, &tx.open_table(LOG).map_err(failed)?)?),
-        None => None,
-    };
-    drop(meta);
-    let (head, log) = earlier.unwrap_or_default();
-    stage(tx, Update::Append(log))?;
-    stage(tx, Update::Checkpoint(head, Vec::new()))?;
+        Some(_) => put_meta(tx, FORMAT_1_BELOW, &u64::MAX)?,
+        None => {
+            tx.open_table(LOG).map_err(failed)?;
+            tx.open_table(ROWS).map_err(failed)?;
+        }
+    }
     put_meta(tx, "format", &FORMAT)
+}
+
+/// Entries in format 1 can be read only beside its head, so they go before that does.
+fn leave_format_1(tx: &WriteTransaction) -> Result<(), DiskError> {
+    if staged_meta::<u64>(tx, FORMAT_1_BELOW)?.is_none() {
+        return Ok(());
+    }
+    let mut meta = tx.open_table(META).map_err(failed)?;
+    let (_, log) = read_log(&meta, &tx.open_table(LOG).map_err(failed)?)?;
+    meta.remove(FORMAT_1_BELOW).map_err(failed)?;
+    drop(meta);
+    stage(tx, Update::Append(log))
+}
+
+fn staged_meta<T: DeserializeOwned>(
+    tx: &WriteTransaction,
+    name: &str,
+) -> Result<Option<T>, DiskError> {
+    meta_value(&tx.open_table(META).map_err(failed)?, name)
 }
 
 fn put_meta(tx: &WriteTransaction, name: &str, value: &impl Serialize) -> Result<(), DiskError> {
@@ -237,6 +260,11 @@ fn stage(tx: &WriteTransaction, update: Update) -> Result<(), DiskError> {
     match update {
         Update::Vote(vote) => put_meta(tx, "vote", &vote),
         Update::Append(entries) => {
+            if let Some(first) = entries.first().map(|entry| entry.log_id.index)
+                && Some(first) < staged_meta(tx, FORMAT_1_BELOW)?
+            {
+                put_meta(tx, FORMAT_1_BELOW, &first)?;
+            }
             let mut log = log()?;
             for entry in entries {
                 log.insert(entry.log_id.index, &*postcard::to_stdvec(&entry)?).map_err(failed)?;
@@ -249,6 +277,7 @@ fn stage(tx: &WriteTransaction, update: Update) -> Result<(), DiskError> {
             put_meta(tx, "purged", &log_id)
         }
         Update::Checkpoint(head, changes) => {
+            leave_format_1(tx)?;
             let mut rows = tx.open_table(ROWS).map_err(failed)?;
             for (key, row) in changes {
                 match row {

@@ -6,6 +6,8 @@ use format::Name;
 use rpc::{Authority, Endpoint, Peer, Router};
 use tokio_util::sync::CancellationToken;
 
+use crate::server::disk::{self, Update};
+use crate::server::folder;
 use crate::{Catalog, Dump, Node, NodeState, Restored, Role};
 
 const BACKUP: &str = include_str!("../../../fixtures/backup-1.json");
@@ -42,4 +44,23 @@ async fn a_voters_file_is_opened_and_its_log_replayed() {
     let node = tokio::time::timeout(Duration::from_secs(60), catalog.get::<Node>("east-1")).await;
     assert_eq!(node.unwrap().unwrap().unwrap().weight, 7);
     assert_eq!(catalog.list::<Restored>("").await, Ok(Vec::new()));
+}
+
+#[test]
+fn a_file_reads_the_same_at_each_step_from_one_format_to_the_next() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::write(dir.path().join("catalog.redb"), zstd::decode_all(DATABASE).unwrap()).unwrap();
+    let open = || folder::open_briefly(dir.path()).unwrap();
+    let first = open().1;
+    let last = first.log.last().unwrap().clone();
+    let steps = [
+        vec![Update::Vote(first.vote.unwrap())],
+        vec![Update::TruncateFrom(last.log_id.index), Update::Append(vec![last])],
+        vec![Update::Checkpoint(first.image.head.clone(), Vec::new())],
+    ];
+    for updates in steps {
+        disk::write(&open().0, updates).unwrap();
+        let [now, first] = [&open().1, &first].map(|it| format!("{:?}", (&it.log, &it.image)));
+        assert_eq!(now, first);
+    }
 }
