@@ -66,6 +66,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [A key-value store](catalog-as-a-key-value-store.md) | The catalog offers optimistic transactions over opaque records, and knows nothing of flocks |
 | [Transactions, failover and restore](catalog-transactions.md) | Reads are at one revision, a refused connection starts an election, and a restore raises every counter to the time |
+| [Overload](catalog-overload.md) | Windows, priorities and fates by client. At three times its peak the catalog goes on working, where it fell to nothing |
+| [What a transaction costs](catalog-speed.md) | Shared entries and checkpoints with no copy nearly halve it. It is still four times the roofline |
 | [Joined reads](joined-reads.md) | A transaction's joined reads share one request, which halves the move of a flock of 6,656 disks |
 | [A voter with an old or empty disk](voter-recovery.md) | It polls its peers before it votes, and doubts those that did not answer. Three simpler rules lose data in the model |
 | [Restored catalogs](restored-catalogs.md) | Every node keeps the paired sites' names, and a restore waits for a majority's lists |
