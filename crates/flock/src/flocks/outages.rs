@@ -18,6 +18,9 @@ const PROBE_PAUSE: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Parked jobs take turns, this far apart, to see whether they still need the site.
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
+/// The same, while more than [`FEW_PARKED`] wait.
+const LONG_LOOK_PAUSE: Duration = Duration::from_secs(1);
+const FEW_PARKED: usize = 100;
 
 #[derive(Serialize, Deserialize)]
 struct Probe;
@@ -65,7 +68,8 @@ impl Outages {
         let mut news = self.news.subscribe();
         let look = async {
             let _turn = self.looks.lock().await;
-            sleep(LOOK_PAUSE).await;
+            let are_few = self.news.receiver_count() <= FEW_PARKED;
+            sleep(if are_few { LOOK_PAUSE } else { LONG_LOOK_PAUSE }).await;
         };
         tokio::select! {
             biased;
