@@ -103,6 +103,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [What a job has left](bytes-left.md) | `bytes_remaining` falls with every chunk that becomes durable, the boot set's included |
 | [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
 | [Changing a flock in place](changing-a-flock.md) | Each change is one transaction, and a running VM's host catches up with it |
+| [Waiting jobs](waiting-jobs.md) | One prober for each site wakes the jobs that need it |
+| [Many schedules](many-schedules.md) | An idle flock's turn notes only the time |
+| [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
 | [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
 
 ## Live moves
