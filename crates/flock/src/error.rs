@@ -163,10 +163,12 @@ mod tests {
     #[test]
     fn a_full_site_is_still_that_when_a_host_reports_it() {
         let status = |cause| {
-            Error::from(HostError::Disk { vm: format::Name::new("a").unwrap(), cause })
-                .http_status()
+            let vm = format::Name::new("a").unwrap();
+            let stop = HostError::Disk { vm: vm.clone(), cause };
+            let cut = stop.clone().of_cut_at(vm);
+            [Error::from(stop).http_status(), Error::from(cut).given_up().http_status()]
         };
-        assert_eq!(status(DiskError::Full("s1".into())), 507);
-        assert_eq!(status(DiskError::Damaged(DiskError::Full("s1".into()).to_string())), 422);
+        assert_eq!(status(DiskError::Full("s1".into())), [507; 2]);
+        assert_eq!(status(DiskError::Damaged(DiskError::Full("s1".into()).to_string())), [422; 2]);
     }
 }

@@ -20,6 +20,17 @@ use crate::HostError;
 use crate::record::VmId;
 use crate::wire::{self, LANE, PATIENCE};
 
+impl HostError {
+    /// What a cut fails with after this. A full site is told as that, since the same cut would fail again.
+    pub fn of_cut_at(self, host: format::Name) -> Self {
+        match self {
+            Self::Disk { cause: DiskError::Full(_), .. } => self,
+            Self::Unreachable { cause, .. } => Self::CutVoided { host, cause },
+            _ => Self::CutVoided { host, cause: self.to_string() },
+        }
+    }
+}
+
 /// The longest that a cut can keep a guest's writes waiting.
 pub const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -177,13 +188,8 @@ impl Cut {
         }
     }
 
-    /// A full site is told as that, since the same cut would fail again.
     fn failed(&self, host: usize, error: HostError) -> Event<Share, HostError> {
-        match error {
-            HostError::Disk { cause: DiskError::Full(_), .. } => Event::Failed(error),
-            HostError::Unreachable { cause, .. } => self.voided(host, cause),
-            _ => self.voided(host, error),
-        }
+        Event::Failed(error.of_cut_at(self.hosts[host].0.name.clone()))
     }
 
     fn voided(&self, host: usize, cause: impl ToString) -> Event<Share, HostError> {
