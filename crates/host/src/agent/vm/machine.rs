@@ -122,8 +122,8 @@ impl Machine {
     pub fn await_turn_to_boot(&mut self, has_qemu: bool) {
         let must_boot = match self.state.life {
             Life::Ended | Life::Failed => false,
-            _ if self.abilities.steers => !has_qemu,
-            life => life == Life::Unbegun && self.abilities.starts,
+            Life::Unbegun => self.abilities.starts,
+            Life::Paused | Life::Begun => self.abilities.steers && !has_qemu,
         };
         if must_boot && self.want.power == Power::Run {
             self.want.power = Power::Wait;

@@ -77,7 +77,7 @@ impl State {
         } else if saved.machine_boot != fresh.machine_boot && saved.life != Life::Ended {
             fresh
         } else {
-            saved
+            Self { machine_boot: fresh.machine_boot, ..saved }
         }
     }
 
