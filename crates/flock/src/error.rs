@@ -31,6 +31,9 @@ pub enum Error {
     /// As `Unavailable`, because one site could not call another at all.
     #[error("{0}")]
     Unreachable(String),
+    /// As `Failed`, for a job that has done its work, but has had to boot a guest that it was moving live.
+    #[error("{0}")]
+    MemoryLost(String),
 }
 
 impl Error {
@@ -39,7 +42,7 @@ impl Error {
             Self::Invalid(_) => 400,
             Self::NotFound(_) => 404,
             Self::Conflict(_) => 409,
-            Self::Failed(_) => 422,
+            Self::Failed(_) | Self::MemoryLost(_) => 422,
             Self::Unavailable(_) | Self::Unreachable(_) => 503,
             Self::Full(_) => 507,
         }
@@ -62,6 +65,7 @@ impl Error {
         | Self::Full(text)
         | Self::Unavailable(text)
         | Self::Unreachable(text)
+        | Self::MemoryLost(text)
         | Self::Failed(text)) = &mut self;
         *text = format!("{text} ({more})");
         self

@@ -49,7 +49,6 @@ pub use description::{DISK_BYTES_MAX, DISKS_PER_VM_MAX, Description, Image, VMS_
 pub use error::{Error, Result};
 pub use flocks::{Flocks, start};
 pub use holes::{SalvageRequest, Salvaged, Shortfall};
-pub use host::MEMORY_LOST;
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
 pub use project::{Project, ProjectList, Quota, QuotaRequest, Usage};
 pub use protect::lateness::Exposure;

@@ -235,6 +235,9 @@ pub struct JobView {
     /// Only for a job of kind `drain`: the host that it empties.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub host: Option<String>,
+    /// Only for a job of kind `drain`: it failed because a guest lost its memory and was booted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost_memory: bool,
     pub state: JobState,
     /// What it is doing now, in words.
     pub step: String,

@@ -152,9 +152,7 @@ impl OneNode {
                     self.node
                 );
                 for job in drains.iter().filter(|job| !earlier.contains(&job.job)) {
-                    if let Some(loss) =
-                        job.error.as_ref().filter(|it| it.contains(flock::MEMORY_LOST))
-                    {
+                    if let Some(loss) = job.error.as_ref().filter(|_| job.lost_memory) {
                         anyhow::bail!(
                             "{} is drained, but job {} failed: {loss}",
                             self.node,

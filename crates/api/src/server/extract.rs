@@ -120,7 +120,7 @@ impl From<flock::Error> for Problem {
             flock::Error::Conflict(_) => Code::Conflict,
             flock::Error::Full(_) => Code::Full,
             flock::Error::Unavailable(_) | flock::Error::Unreachable(_) => Code::Unavailable,
-            flock::Error::Failed(_) => Code::Failed,
+            flock::Error::Failed(_) | flock::Error::MemoryLost(_) => Code::Failed,
         }
         .because(error)
     }

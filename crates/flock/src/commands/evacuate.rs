@@ -148,7 +148,7 @@ async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>
     let mut lost = rebooted.map(|vm| &*vm.name).chain(booted.map(|(vm, _)| &*vm.spec.name));
     Ok(lost
         .next()
-        .map_or(Ok(()), |vm| Err(Error::Failed(format!("VM {vm}: {}", host::MEMORY_LOST)))))
+        .map_or(Ok(()), |vm| Err(Error::MemoryLost(format!("VM {vm}: {}", host::MEMORY_LOST)))))
 }
 
 /// Gives other hosts those of these VMs whose guests have yet to begin, and so have no memory to carry.

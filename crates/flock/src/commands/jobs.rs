@@ -250,6 +250,7 @@ impl Flocks {
                 Task::Evacuate(evacuation) => Some(evacuation.host.to_string()),
                 _ => None,
             },
+            lost_memory: matches!(job.outcome, Some(Outcome::Failed(Error::MemoryLost(_)))),
             state,
             step,
             runner: run.map(|run| run.runner.to_string()),
