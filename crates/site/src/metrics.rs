@@ -18,6 +18,7 @@ pub(crate) struct Metrics {
     pub served_chunks: Counter,
     pub written_bytes: Counter,
     pub repaired_bytes: Counter,
+    pub compared_entries: Counter,
     pub repair_partitions: Gauge,
     pub repair_chunks: Gauge,
     pub lost_chunks: Gauge,
@@ -59,6 +60,10 @@ pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
         repaired_bytes: counter(
             "site_repaired_bytes",
             "Compressed bytes that this node has copied from its peers",
+        ),
+        compared_entries: counter(
+            "site_compared_entries",
+            "Index entries that this node has read to compare its copies with a peer's",
         ),
         repair_partitions: gauge(
             "site_repair_partitions",

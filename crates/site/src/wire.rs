@@ -1,11 +1,12 @@
 //! What clients and storage nodes say to each other.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use format::{Fingerprint, Name, Packed};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
-use store::{Digest, Entry};
+use store::Entry;
 
 use crate::layout::Partition;
 use crate::proof::hearing::Word;
@@ -135,35 +136,67 @@ pub(crate) struct Testify(pub Vec<Fingerprint>);
 
 rpc::method!(Testify, "site.testify.v1" -> Vec<Word>);
 
-/// Starts catching up: raises the peer's version, and asks which partitions differ from the caller's.
+/// Starts catching up: raises the peer's version, and asks how its partitions differ from the caller's.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Compare {
     pub version: Version,
-    pub digests: Vec<(Partition, Digest)>,
+    /// The caller's [`store::Digest::stamps`], in order.
+    pub hashes: Vec<(Partition, u64)>,
+    /// The chunks in which the caller expects a difference.
+    pub suspects: Vec<Fingerprint>,
+    /// How many of its latest changes the peer is to suspect as well. With 0 it suspects nothing.
+    pub depth: usize,
 }
 
-rpc::method!(Compare, "site.compare.v1" -> (Version, Vec<Partition>));
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Comparison {
+    pub version: Version,
+    pub differing: Vec<Differing>,
+    /// Both nodes' suspects in those partitions, by whether the peer has them.
+    pub entries: Vec<Entry>,
+    pub lacking: Vec<Fingerprint>,
+}
 
-/// Asks for up to [`ENTRIES_MAX`] entries of these partitions, in order. `after` applies to the first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Differing {
+    pub partition: Partition,
+    pub chunks: u64,
+    /// The hash of the entries that are not suspects, if the peer can tell.
+    pub rest: Option<u64>,
+}
+
+rpc::method!(Compare, "site.compare.v1" -> Result<Comparison, String>);
+
+/// Asks for the hashes of [`store::Store::slice_digests`] for each range, with its number of slices.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Slice(pub Vec<(RangeInclusive<u64>, usize)>);
+
+rpc::method!(Slice, "site.slice.v1" -> Result<Vec<u64>, String>);
+
+/// Asks for up to [`ENTRIES_MAX`] entries of these ranges, in order. `after` applies to the first.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct List {
-    pub partitions: Vec<Partition>,
+    pub ranges: Vec<RangeInclusive<u64>>,
     pub after: Option<Fingerprint>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Listing {
     pub entries: Vec<Entry>,
-    /// How many of the partitions have been listed to their end.
+    /// How many of the ranges have been listed to their end.
     pub finished: usize,
 }
 
 impl List {
+    pub fn of(partitions: impl IntoIterator<Item = Partition>) -> Self {
+        Self { ranges: partitions.into_iter().map(Partition::range).collect(), after: None }
+    }
+
     /// Turns this into the request for what follows `listing`.
     pub fn advance(&mut self, listing: &Listing) {
-        self.partitions.drain(..listing.finished.min(self.partitions.len()));
-        let last = listing.entries.last().map(|entry| entry.id);
-        self.after = last.filter(|&id| self.partitions.first() == Some(&Partition::of(id)));
+        self.ranges.drain(..listing.finished.min(self.ranges.len()));
+        let (last, next) = (listing.entries.last().map(|entry| entry.id), self.ranges.first());
+        self.after = last.filter(|id| next.is_some_and(|range| range.contains(&id.prefix())));
     }
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::edit::Slot;
+use crate::history::{Change, History};
 use crate::pack::Position;
 
 /// Digests are kept for each value of this many top bits of the prefix.
@@ -72,20 +73,23 @@ pub struct Ledger {
     /// Index entries and log bytes written since the last checkpoint.
     #[serde(skip)]
     pub unsaved: (u64, u64),
+    #[serde(skip)]
+    pub history: History,
 }
 
 impl Ledger {
     pub fn account(&mut self, id: Fingerprint, old: Option<Slot>, new: Option<Slot>) {
-        let mut change = Digest::default();
+        let [before, mut change] =
+            [old, new].map(|slot| slot.map(|slot| Digest::of(id, &slot)).unwrap_or_default());
+        self.history.note(Change { id, old: before.stamps, new: change.stamps });
+        change += before.negated();
         if let Some(slot) = new {
-            change += Digest::of(id, &slot);
             self.highest_stamp = self.highest_stamp.max(slot.stamp);
             let pack = self.packs.entry(slot.place.pack).or_default();
             pack.live_bytes += slot.place.bytes;
             pack.end = pack.end.max(slot.place.offset + slot.place.bytes);
         }
         if let Some(slot) = old {
-            change += Digest::of(id, &slot).negated();
             let pack =
                 self.packs.get_mut(&slot.place.pack).expect("a live chunk's pack is counted");
             pack.live_bytes -= slot.place.bytes;

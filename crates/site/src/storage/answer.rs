@@ -358,7 +358,7 @@ impl Service {
             (layout.cloned(), Vec::from_iter(chores.strays.iter().copied()))
         };
         let Some(layout) = layout else { return false };
-        self.offer_list(&layout, List { partitions: strays, after: None }, has_room).await.is_ok()
+        self.offer_list(&layout, List::of(strays), has_room).await.is_ok()
     }
 
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {

@@ -280,6 +280,12 @@ impl Chores {
         !self.young.is_empty() || !self.ripe.is_empty()
     }
 
+    /// The writes that this peer may lack, and maybe some that it is not due.
+    pub fn unacknowledged_by(&self, peer: &Name) -> Vec<Fingerprint> {
+        let owed = self.peers.get(peer).into_iter().flat_map(|it| &it.owed).map(|(_, entry)| entry);
+        owed.chain(&self.ripe).chain(&self.young).map(|entry| entry.id).collect()
+    }
+
     pub fn busy_peers(&self) -> impl Iterator<Item = &Name> {
         self.peers.keys()
     }

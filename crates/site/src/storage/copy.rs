@@ -13,11 +13,10 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use super::Service;
-use super::chores::Lag;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
-    Ask, Compare, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, OfferStamps, Question,
+    Ask, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, OfferStamps, Question,
     READS_MAX, Version,
 };
 
@@ -30,13 +29,6 @@ const GUEST_WINDOW: Duration = Duration::from_millis(100);
 /// While it makes way, repair rests this many times as long as it works.
 const REST_FACTOR: u32 = 3;
 const REST_MAX: Duration = Duration::from_millis(200);
-
-#[derive(PartialEq)]
-pub(super) enum Pulled {
-    Everything,
-    /// Those of the chunks that are here, and not every chunk that is not.
-    Stamps,
-}
 
 pub(super) struct Copier {
     /// Chunks being fetched, so that two peers offering one chunk cost one fetch.
@@ -69,7 +61,7 @@ impl Copier {
     }
 
     /// Runs disk work for repair. While guests are reading, one piece runs at a time and a rest follows it.
-    async fn politely<T, F: Future<Output = T>>(&self, work: impl FnOnce() -> F) -> T {
+    pub async fn politely<T, F: Future<Output = T>>(&self, work: impl FnOnce() -> F) -> T {
         if !self.has_guests() {
             return work().await;
         }
@@ -107,53 +99,9 @@ impl Drop for Claim<'_> {
 }
 
 impl Service {
-    /// Copies whatever the peer has in these partitions and this node lacks, raising the peer's version first.
-    ///
-    /// A node that lags in stamps goes on taking them when it cannot take chunks. It needs them to
-    /// sweep, and if it is full then it must sweep before it can store anything.
-    pub(super) async fn pull(
-        self: &Arc<Self>,
-        peer: &Name,
-        partitions: &[Partition],
-        lag: Lag,
-    ) -> Result<Pulled, String> {
-        let wanted = partitions.to_vec();
-        let digests = self.on_disk(move |service| {
-            wanted
-                .into_iter()
-                .map(|partition| Ok((partition, service.store.digest(partition.range())?)))
-                .collect()
-        });
-        let digests: store::Result<_> = digests.await;
-        let compare = Compare { version: self.version(), digests: digests.map_err(text)? };
-        let (version, partitions) = self.call(peer, &compare).await?;
-        self.raise(version);
-
-        let (mut list, mut pulled) = (List { partitions, after: None }, Pulled::Everything);
-        let mut unread = None;
-        while !list.partitions.is_empty() {
-            let listing = self.call(peer, &list).await??;
-            list.advance(&listing);
-            let merged = self.on_disk(move |service| service.merge(listing.entries));
-            let missing = merged.await.map_err(text)?;
-            if pulled == Pulled::Everything && !missing.is_empty() {
-                match self.absorb(peer, missing).await {
-                    Err(_) if lag == Lag::ChunksAndStamps => pulled = Pulled::Stamps,
-                    // One bad sector must not keep the peer's other chunks from being copied.
-                    absorbed => unread = absorbed?.or(unread),
-                }
-            }
-        }
-        match unread {
-            None => Ok(pulled),
-            Some(_) if lag == Lag::ChunksAndStamps => Ok(Pulled::Stamps),
-            Some(id) => Err(cannot_read(peer, id)),
-        }
-    }
-
     /// Returns once this node durably has each entry, unless the peer has since dropped it or it is
     /// garbage here. If the peer keeps any that it cannot read, this returns one of those.
-    async fn absorb(
+    pub(super) async fn absorb(
         self: &Arc<Self>,
         peer: &Name,
         mut entries: Vec<Entry>,
@@ -193,9 +141,10 @@ impl Service {
         peer: &Name,
         ids: &HashSet<Fingerprint>,
     ) -> Result<Option<Fingerprint>, String> {
-        let partitions = BTreeSet::from_iter(ids.iter().map(|&id| Partition::of(id)));
-        let mut list = List { partitions: Vec::from_iter(partitions), after: None };
-        while !list.partitions.is_empty() {
+        let prefixes = BTreeSet::from_iter(ids.iter().map(|id| id.prefix()));
+        let ranges = prefixes.into_iter().map(|prefix| prefix..=prefix).collect();
+        let mut list = List { ranges, after: None };
+        while !list.ranges.is_empty() {
             let listing = self.call(peer, &list).await??;
             list.advance(&listing);
             if let Some(entry) = listing.entries.iter().find(|entry| ids.contains(&entry.id)) {
@@ -206,7 +155,7 @@ impl Service {
     }
 
     /// Raises stamps and seals to the entries', and returns the entries whose chunks are wanted and not here.
-    fn merge(&self, entries: Vec<Entry>) -> store::Result<Vec<Entry>> {
+    pub(super) fn merge(&self, entries: Vec<Entry>) -> store::Result<Vec<Entry>> {
         let _shared = self.deleting.read();
         let present = self.store.merge(&entries)?;
         let missing: Vec<Entry> = entries
@@ -275,27 +224,6 @@ impl Service {
         if accepted { Ok(()) } else { Err(format!("{peer} has yet to learn the layout")) }
     }
 
-    pub(super) async fn compare(
-        self: Arc<Self>,
-        _: Call,
-        request: Compare,
-    ) -> (Version, Vec<Partition>) {
-        // Else an emptied peer could catch up from this one, and neither be seen to lack anything.
-        self.stop.run_until_cancelled(self.confessed.cancelled()).await;
-        // Raised before the store is read: see `Version`.
-        let version = self.raise(request.version);
-        let differing = self.on_disk(move |service| {
-            let differs = |(partition, theirs): &(Partition, store::Digest)| {
-                !service
-                    .store
-                    .digest(partition.range())
-                    .is_ok_and(|ours| ours == *theirs || ours.chunks == 0)
-            };
-            request.digests.into_iter().filter(differs).map(|(partition, _)| partition).collect()
-        });
-        (version, differing.await)
-    }
-
     pub(super) async fn list(self: Arc<Self>, _: Call, request: List) -> Result<Listing, String> {
         self.copier
             .politely(|| self.on_disk(move |service| service.listing(&request)))
@@ -306,14 +234,15 @@ impl Service {
     pub(super) fn listing(&self, request: &List) -> store::Result<Listing> {
         let (mut listing, mut after) =
             (Listing { entries: Vec::new(), finished: 0 }, request.after);
-        for partition in &request.partitions {
+        for range in &request.ranges {
             let room = ENTRIES_MAX - listing.entries.len();
-            listing.entries.extend(self.store.list(partition.range(), after.take(), room)?);
+            listing.entries.extend(self.store.list(range.clone(), after.take(), room)?);
             if listing.entries.len() == ENTRIES_MAX {
                 break;
             }
             listing.finished += 1;
         }
+        METRICS.compared_entries.inc_by(listing.entries.len() as u64);
         Ok(listing)
     }
 
@@ -359,7 +288,7 @@ impl Service {
     }
 }
 
-fn cannot_read(peer: &Name, id: Fingerprint) -> String {
+pub(super) fn cannot_read(peer: &Name, id: Fingerprint) -> String {
     format!("{peer} cannot read chunk {id}; check its disk, or `remove --force` it if that is lost")
 }
 

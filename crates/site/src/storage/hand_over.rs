@@ -24,7 +24,7 @@ const PARTITIONS_AT_ONCE: usize = 128;
 pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
 
 fn list_of(digests: &[(Partition, Digest)]) -> List {
-    List { partitions: digests.iter().map(|(partition, _)| *partition).collect(), after: None }
+    List::of(digests.iter().map(|(partition, _)| *partition))
 }
 
 fn by_holder<'a>(
@@ -191,7 +191,7 @@ impl Service {
     }
 
     async fn next_entries(self: &Arc<Self>, list: &mut List) -> Result<Option<Vec<Entry>>, String> {
-        if list.partitions.is_empty() {
+        if list.ranges.is_empty() {
             return Ok(None);
         }
         let request = list.clone();

@@ -1,6 +1,7 @@
 //! The storage role: answers clients from one node's store, and keeps that store in step with its peers'.
 
 mod answer;
+mod catch_up;
 mod chores;
 mod claims;
 mod copy;
@@ -136,6 +137,7 @@ pub fn serve_with(
     router.handle_with(&service, Service::is_in_step);
     router.handle_with(&service, Service::has_passed_on);
     router.handle_with(&service, Service::compare);
+    router.handle_with(&service, Service::slice);
     router.handle_with(&service, Service::list);
     router.handle_with(&service, Service::lend);
     router.handle_with(&service, Service::take_offer);

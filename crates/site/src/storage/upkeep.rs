@@ -13,8 +13,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Service;
+use super::catch_up::Pulled;
 use super::chores::Task;
-use super::copy::Pulled;
 use crate::layout::{Layout, Partition};
 use crate::loss::{self, Loss};
 use crate::metrics::METRICS;

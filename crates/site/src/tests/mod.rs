@@ -1,5 +1,6 @@
 //! Tests of whole sites. They look into the nodes' stores to count copies, rather than trust the site's word.
 
+mod catch_up;
 mod claims;
 mod data_path;
 mod faults;
