@@ -83,6 +83,14 @@ impl Question {
         }
     }
 
+    /// The stamp that it asks for.
+    pub fn floor(&self) -> Option<u64> {
+        match self {
+            Self::Put(floor, _) | Self::Have(floor) | Self::Seal(floor) => Some(*floor),
+            _ => None,
+        }
+    }
+
     pub fn reads_the_copy(&self) -> bool {
         matches!(self, Self::Read | Self::Check | Self::CheckLength(_))
     }
@@ -113,13 +121,20 @@ pub(crate) enum Answer {
     Unreadable,
 }
 
+/// Names one attempt of a writer to have some chunks stored or sealed. It is drawn at random.
+pub(crate) type RoundId = u64;
+
 /// The whole data path: a batch of questions from any number of callers.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Ask {
     pub version: Version,
     /// Someone is waiting on it, so repair should make way.
     pub urgent: bool,
     pub questions: Vec<(Fingerprint, Question)>,
+    /// For each question, the round that may later be among the `copied`. It may be cut short.
+    pub rounds: Vec<Option<RoundId>>,
+    /// Rounds that every holder has acknowledged in full at one version. They need no offers.
+    pub copied: Vec<RoundId>,
 }
 
 rpc::method!(Ask, "site.ask.v1" -> (Version, Vec<Answer>));

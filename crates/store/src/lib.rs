@@ -5,8 +5,9 @@
 //! index is a checkpoint of that log, so a restart replays just the tail, and a lost index is
 //! rebuilt from the packs.
 //!
-//! Every method blocks on the disk. Ranges are ranges of [`Fingerprint::prefix`].
+//! Methods block on the disk, unless they say otherwise. Ranges are ranges of [`Fingerprint::prefix`].
 
+mod cached;
 mod disks;
 mod edit;
 mod error;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use format::Fingerprint;
 use parking_lot::Mutex;
 
+use crate::cached::Places;
 use crate::edit::{Edit, Slot};
 use crate::gaps::Gaps;
 use crate::index::Index;
@@ -51,7 +52,7 @@ impl Default for Changes {
 }
 
 impl Changes {
-    fn count(&self, id: Fingerprint) -> u32 {
+    pub fn count(&self, id: Fingerprint) -> u32 {
         self.0[usize::from(id.prefix() as u16)].load(Ordering::Acquire)
     }
 
@@ -79,6 +80,7 @@ pub struct Node {
     /// Held from checking an edit's condition until the index shows its effect.
     pub writers: Mutex<()>,
     pub changes: Changes,
+    pub places: Places,
     pub ledger: Mutex<Ledger>,
     pub checkpointing: Mutex<()>,
     pub compacting: Mutex<()>,
@@ -166,6 +168,9 @@ impl Node {
         let mut ledger = self.ledger.lock();
         for (record, (old, new)) in records.iter().zip(changes) {
             self.apply(&mut ledger, record, old, Latest { slot: new, written: end });
+            if old.map(|slot| slot.place) != new.map(|slot| slot.place) {
+                self.places.set(record.entry.id, new.map(|slot| slot.place));
+            }
         }
         let due = checkpoint_is_due(&ledger);
         drop((ledger, writers));
@@ -247,11 +252,12 @@ impl Node {
 
     pub fn read(&self, id: Fingerprint) -> Result<Option<Bytes>> {
         // A further round happens only if compaction or repair has moved the chunk meanwhile.
-        while let Some(slot) = self.index.get(id)? {
-            match self.packs.read(id, slot.place)? {
+        let mut known = self.known_place(id);
+        while let Some(place) = known.take().map_or_else(|| self.locate(id), |it| Ok(Some(it)))? {
+            match self.packs.read(id, place)? {
                 Found::Sound(body) => return Ok(Some(body)),
-                Found::Unreadable => return self.set_aside(id, slot.place).map(|()| None),
-                Found::Damaged => match self.lose(id, slot.place) {
+                Found::Unreadable => return self.set_aside(id, place).map(|()| None),
+                Found::Damaged => match self.lose(id, place) {
                     Err(Error::Full) => break,
                     other => other?,
                 },

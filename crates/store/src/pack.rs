@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, IoSliceMut};
+use std::num::NonZero;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use format::Fingerprint;
 use parking_lot::RwLock;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statfs};
+use rustix::io::{ReadWriteFlags, preadv2};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -20,6 +22,7 @@ use crate::record::{BODY_BYTES_MAX, HEADER_BYTES, MAGIC, Record};
 const OPEN_FILES_MAX: usize = 256;
 const WINDOW_BYTES: usize = 2 << 20;
 const SECTOR_BYTES: u32 = 4096;
+const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
 /// A point in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +64,8 @@ pub enum Found {
 
 pub struct Packs {
     dir: PathBuf,
+    /// The file system has no disk behind it.
+    is_in_memory: bool,
     known: RwLock<BTreeMap<u32, Known>>,
     total_bytes: AtomicU64,
     files: quick_cache::sync::Cache<u32, Arc<File>>,
@@ -79,6 +84,7 @@ impl Packs {
         }
         Ok(Self {
             dir: dir.into(),
+            is_in_memory: statfs(dir).is_ok_and(|it| it.f_type == TMPFS_MAGIC),
             total_bytes: known.values().map(|pack| u64::from(pack.bytes)).sum::<u64>().into(),
             known: known.into(),
             files: quick_cache::sync::Cache::new(OPEN_FILES_MAX),
@@ -129,7 +135,12 @@ impl Packs {
         // Held while opening, so that `remove` cannot leave a deleted file open in the cache.
         let known = self.known.read();
         let Some(&pack) = known.get(&number) else { return Ok(None) };
-        let open = || File::open(self.path(number, pack.salt)).map(Arc::new);
+        let open = || {
+            let file = File::open(self.path(number, pack.salt))?;
+            // A chunk's neighbours are mostly read from their other owners, if at all.
+            _ = fadvise(&file, 0, None, Advice::Random);
+            Ok(Arc::new(file))
+        };
         let file = unless_gone(self.files.get_or_insert_with(&number, open))?;
         if file.is_none() {
             // If the whole folder is gone, its mount may only be away.
@@ -161,20 +172,35 @@ impl Packs {
         let read = || {
             let Some((file, pack)) = self.file(place.pack)? else { return Ok(Found::Damaged) };
             let mut bytes = vec![0; place.bytes as usize];
-            let sound = unless_gone(file.read_exact_at(&mut bytes, place.offset.into()))?.is_some()
-                && Record::decode(&bytes, pack.salt, place.offset)
-                    .is_some_and(|r| r.entry.id == id);
-            Ok(if sound {
-                Found::Sound(Bytes::from(bytes).slice(HEADER_BYTES..))
-            } else {
-                Found::Damaged
-            })
+            let read = unless_gone(file.read_exact_at(&mut bytes, place.offset.into()))?;
+            Ok(read.and_then(|()| body_of(bytes, id, pack, place)).map_or(Found::Damaged, Found::Sound))
         };
         Ok(unless_unreadable(read())?.unwrap_or_else(|| {
             // A descriptor may go on failing after its device has come back.
             self.files.remove(&place.pack);
             Found::Unreadable
         }))
+    }
+
+    /// As [`Self::read`], if the pack is open and the kernel has all the bytes. It waits for no read.
+    pub fn read_cached(&self, id: Fingerprint, place: Place) -> Option<Bytes> {
+        // A writer may be waiting behind someone who is opening a file.
+        let pack = *self.known.try_read()?.get(&place.pack)?;
+        let (file, mut bytes) = (self.files.get(&place.pack)?, vec![0; place.bytes as usize]);
+        let (at, flags) = (place.offset.into(), ReadWriteFlags::NOWAIT);
+        let read = match self.is_in_memory {
+            true => file.read_at(&mut bytes, at).ok(),
+            false => preadv2(&*file, &mut [IoSliceMut::new(&mut bytes)], at, flags).ok(),
+        };
+        read.filter(|&read| read == bytes.len()).and_then(|_| body_of(bytes, id, pack, place))
+    }
+
+    /// The read itself reports any error.
+    pub fn read_ahead(&self, place: Place) {
+        if let Ok(Some((file, _))) = self.file(place.pack) {
+            let bytes = NonZero::new(place.bytes.into());
+            _ = fadvise(&*file, place.offset.into(), bytes, Advice::WillNeed);
+        }
     }
 
     /// Whether the byte there gives an I/O error now.
@@ -230,6 +256,12 @@ impl Packs {
         }
         Ok(sound)
     }
+}
+
+/// None unless the bytes are this chunk's sound record.
+fn body_of(bytes: Vec<u8>, id: Fingerprint, pack: Known, place: Place) -> Option<Bytes> {
+    Record::decode(&bytes, pack.salt, place.offset).filter(|record| record.entry.id == id)?;
+    Some(Bytes::from(bytes).slice(HEADER_BYTES..))
 }
 
 fn parse_name(name: &str) -> Option<(u32, u64)> {

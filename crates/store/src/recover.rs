@@ -58,6 +58,7 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         gaps,
         index,
         writers: Default::default(),
+        places: Default::default(),
         changes: Default::default(),
         ledger: ledger.into(),
         checkpointing: Default::default(),

@@ -6,6 +6,9 @@
 //! Whoever is granted a claim must know that no earlier holder stored the chunk. A look-up that is
 //! sent together with the claim shows that, unless a holder came and went in between. The table
 //! remembers such holders, and only then is a second look-up made.
+//!
+//! Bulk has found its chunks lacking before it claims them. While no node has lately missed a claim
+//! or a write, the claim's keeper has whatever was stored since, so no other owner is asked.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -16,7 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tree::WriteError;
 
-use super::Site;
+use super::{Site, View};
 use super::ballot::{self, Goal};
 use super::lobby::WAIT_MIN;
 use super::remote::{Job, Kind, Outcome, Remote, Replied, Traffic, cost};
@@ -28,6 +31,8 @@ use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 const GUEST_WAIT_MAX: Duration = Duration::from_millis(300);
 /// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
 const RELEASE_WAIT: Duration = Duration::from_millis(300);
+/// By this time a node has been offered the chunks that it missed.
+const STEADY: Duration = Duration::from_secs(60);
 const SILENCE_CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// A chunk, and a holder that was found to be gone or stalled and may be passed over.
@@ -72,7 +77,7 @@ impl Site {
     /// those that are granted.
     pub async fn claim(&self, flight: u64, bids: Vec<Bid>) -> (Claims, Vec<Verdict>) {
         let traffic = Traffic { kind: Kind::Read, urgent: true };
-        let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX).await;
+        let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX, None).await;
         let (claims, verdicts) = bidding.answers().await;
         (claims, verdicts.into_iter().map(|(verdict, _)| verdict).collect())
     }
@@ -88,14 +93,21 @@ impl Site {
         let ids: Vec<_> = bids.iter().map(|(id, _)| *id).collect();
         let linger = self.linger().max(WAIT_MIN);
         let patience = if self.linger_per_node.is_zero() { GUEST_WAIT_MAX } else { CLAIM_WAIT_MAX };
-        let bidding = self.bid(flight, &bids, traffic, linger, patience).await;
+        let is_steady = |view: &Arc<View>| view.remotes.iter().all(|it| it.has_been_steady(STEADY));
+        let asks_keeper = !self.urgent && self.shared.views.borrow().as_ref().is_some_and(is_steady);
+        let look_up_at = asks_keeper.then_some(floor);
+        let bidding = self.bid(flight, &bids, traffic, linger, patience, look_up_at).await;
+        let glanced = if asks_keeper { &[][..] } else { &ids };
         let ((claims, answers), glances) =
-            tokio::join!(bidding.answers(), self.ask(Goal::Glance, &ids, Question::Have(floor)));
+            tokio::join!(bidding.answers(), self.ask(Goal::Glance, glanced, Question::Have(floor)));
+        let glances = glances?.into_iter().map(|glance| glance.verdict);
+        // A keeper's answer other than "no" has made its claim contested.
+        let glances = glances.chain(std::iter::repeat(Some(ballot::Verdict::No)));
 
         let (mut verdicts, mut doubted) = (Vec::new(), Vec::new());
-        for ((verdict, contested), glance) in answers.into_iter().zip(glances?) {
-            let stored = glance.verdict == Some(ballot::Verdict::Yes);
-            let absent = glance.verdict == Some(ballot::Verdict::No) && !contested;
+        for ((verdict, contested), glance) in answers.into_iter().zip(glances) {
+            let stored = glance == Some(ballot::Verdict::Yes);
+            let absent = glance == Some(ballot::Verdict::No) && !contested;
             if !stored && !absent && matches!(verdict, Verdict::Granted { .. }) {
                 doubted.push(verdicts.len());
             }
@@ -108,6 +120,7 @@ impl Site {
         Ok((claims, verdicts))
     }
 
+    /// With `look_up_at`, each keeper also looks for its chunks at that floor, after it has taken the claims.
     async fn bid(
         &self,
         flight: u64,
@@ -115,6 +128,7 @@ impl Site {
         traffic: Traffic,
         linger: Duration,
         patience: Duration,
+        look_up_at: Option<u64>,
     ) -> Bidding {
         let (deadline, mut by_home) = (Instant::now() + patience, BTreeMap::<_, Vec<_>>::new());
         let (mut homes, (sender, replies)) = (Vec::new(), mpsc::unbounded_channel());
@@ -123,7 +137,13 @@ impl Site {
             let mut known = BTreeMap::new();
             let mut answers = |&owner: &usize| {
                 let remote = &view.remotes[owner];
-                *known.entry(owner).or_insert_with(|| remote.is_up() && remote.answers(silence_max))
+                *known.entry(owner).or_insert_with(|| {
+                    let answers = remote.is_up() && remote.answers(silence_max);
+                    if !answers {
+                        remote.note_missed();
+                    }
+                    answers
+                })
             };
             for (at, (id, _)) in bids.iter().enumerate() {
                 let mut owners = view.layout.owners(Partition::of(*id)).in_order_for(*id);
@@ -137,7 +157,9 @@ impl Site {
                     let (id, passed_over) = bids[at].clone();
                     (id, Question::Claim { flight, passed_over })
                 };
-                let job = job(places.iter().map(claim).collect(), ticket, &sender);
+                let look = |&at: &usize| Some((bids[at].0, Question::Have(look_up_at?)));
+                let questions = places.iter().map(claim).chain(places.iter().filter_map(look));
+                let job = job(questions.collect(), ticket, &sender);
                 view.remotes[home].submit(traffic, linger, job);
                 homes.push((
                     Arc::clone(&view.remotes[home]),
@@ -169,15 +191,16 @@ impl Bidding {
             let Ok((_, outcomes)) = replied else { continue };
             // A process that was paused finds replies that are older than the table's memory.
             let late = Instant::now() > self.deadline;
-            for (at, outcome) in places.into_iter().zip(outcomes) {
+            for (at, outcome) in places.iter().copied().cycle().zip(outcomes) {
                 match outcome {
                     Outcome::Claimed(Answer::Held(holder)) => {
                         self.verdicts[at].0 = Verdict::Held(holder);
                     }
                     Outcome::Claimed(Answer::Granted { again, contested }) => {
-                        self.verdicts[at] = (Verdict::Granted { again }, contested || late);
+                        self.verdicts[at] = (Verdict::Granted { again }, contested || again || late);
                     }
-                    _ => {}
+                    Outcome::Voted(ballot::Vote::No) => {}
+                    _ => self.verdicts[at].1 = true,
                 }
             }
         }
@@ -251,6 +274,7 @@ fn job(
     Job {
         questions,
         verifies: true,
+        round: None,
         cost,
         queued: Instant::now(),
         ticket,

@@ -105,7 +105,7 @@ mod tests {
 
     fn job(queued: Instant, cost: usize) -> Job {
         let replies = tokio::sync::mpsc::unbounded_channel().0;
-        Job { questions: Vec::new(), verifies: true, cost, queued, ticket: 0, replies }
+        Job { questions: Vec::new(), verifies: true, round: None, cost, queued, ticket: 0, replies }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod ballot;
 mod chunks;
 mod claims;
+mod copied;
 mod lobby;
 mod remote;
 mod round;

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::ballot::Vote;
 use super::lobby::{Admitted, Beat, Bustle, Lobby};
 use crate::metrics::METRICS;
-use crate::wire::{Answer, Ask, AskClaiming, Question, Version};
+use crate::wire::{Answer, Ask, AskClaiming, Question, RoundId, Version};
 
 /// The cost (see [`cost`]) at which a batch is closed.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
@@ -28,6 +28,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const DISTRUST: Duration = Duration::from_secs(1);
 /// How long a node that has refused claims is sent none. It is starting.
 const CLAIMLESS: Duration = Duration::from_secs(10);
+/// Reports of copied rounds that wait for a call to ride in. Without one the node makes its offers.
+const COPIED_MAX: usize = 4096;
 /// Below this many bytes, handing work to another thread costs more than doing it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
@@ -87,6 +89,8 @@ pub(super) fn cost(question: &Question) -> usize {
 /// What all of a client's nodes share.
 pub(crate) struct Dialer {
     pub endpoint: Endpoint,
+    /// Chooses among equal owners. Each client keeps to one for each chunk, which then has it cached.
+    pub(super) taste: u64,
     version: Mutex<Version>,
     latency: [Mutex<Latency>; Traffic::COUNT],
     bustle: Mutex<Bustle>,
@@ -99,6 +103,7 @@ impl Dialer {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             endpoint,
+            taste: rand::random(),
             version: Mutex::default(),
             latency: Default::default(),
             bustle: Mutex::default(),
@@ -176,6 +181,7 @@ pub(super) type Replied = Result<(Version, Vec<Outcome>), String>;
 pub(super) struct Job {
     pub questions: Vec<(Fingerprint, Question)>,
     pub verifies: bool,
+    pub round: Option<RoundId>,
     pub cost: usize,
     pub queued: Instant,
     pub ticket: usize,
@@ -198,8 +204,11 @@ struct Status {
     up: bool,
     went_down: Option<Instant>,
     failed: Option<Instant>,
+    /// When it last missed a claim or a write.
+    missed: Option<Instant>,
     replied: Option<Instant>,
     refused_claims: Option<Instant>,
+    copied: Vec<RoundId>,
 }
 
 pub(crate) struct Remote {
@@ -221,6 +230,9 @@ impl Remote {
         let mut status = self.status.lock();
         if status.up && !up {
             status.went_down = Some(Instant::now());
+        }
+        if !status.up && status.went_down.is_some() {
+            status.missed = Some(Instant::now());
         }
         (status.peer, status.up) = (peer, up);
     }
@@ -271,6 +283,23 @@ impl Remote {
         status.replied > status.failed.max(status.went_down)
     }
 
+    /// Whether it has had every claim and write of this client for so long.
+    pub(super) fn has_been_steady(&self, time: Duration) -> bool {
+        let status = self.status.lock();
+        status.failed.max(status.missed).is_none_or(|last| last.elapsed() > time)
+    }
+
+    pub(super) fn note_missed(&self) {
+        self.status.lock().missed = Some(Instant::now());
+    }
+
+    pub(super) fn report_copied(&self, round: RoundId) {
+        let copied = &mut self.status.lock().copied;
+        if copied.len() < COPIED_MAX {
+            copied.push(round);
+        }
+    }
+
     /// The cost of the questions that are waiting for a call.
     pub(super) fn backlog(&self, traffic: Traffic) -> usize {
         self.queues[traffic.index()].lock().cost
@@ -311,6 +340,7 @@ impl Remote {
             let is_put = |job: &Job| matches!(job.questions[0].1, Question::Put(..));
             queue.jobs.retain(|job| !(is_put(job) && job.replies.is_closed()));
             queue.cost = queue.jobs.iter().map(|job| job.cost).sum();
+            self.note_missed();
             METRICS.shed.inc_by((before - queue.jobs.len()) as u64);
         }
         if queue.calls < traffic.calls_max() {
@@ -324,8 +354,10 @@ impl Remote {
             let counts: Vec<usize> = jobs.iter().map(|job| job.questions.len()).collect();
             let checks =
                 jobs.iter().flat_map(|job| repeat_n(job.verifies, job.questions.len())).collect();
+            let rounds =
+                jobs.iter().flat_map(|job| repeat_n(job.round, job.questions.len())).collect();
             let questions = jobs.iter_mut().flat_map(|job| job.questions.drain(..)).collect();
-            match self.call(traffic, questions, checks).await {
+            match self.call(traffic, questions, rounds, checks).await {
                 Ok((version, outcomes)) => {
                     self.dialer.latency[traffic.index()]
                         .lock()
@@ -385,6 +417,7 @@ impl Remote {
         &self,
         traffic: Traffic,
         questions: Vec<(Fingerprint, Question)>,
+        rounds: Vec<Option<RoundId>>,
         checks: Vec<bool>,
     ) -> Replied {
         let peer = self.peer().ok_or("it is not a member of the site")?;
@@ -392,6 +425,8 @@ impl Remote {
             version: self.dialer.learn(Version::default()),
             urgent: traffic.urgent,
             questions,
+            rounds,
+            copied: std::mem::take(&mut self.status.lock().copied),
         };
         self.dialer.bustle.lock().note_call(Instant::now());
         let (endpoint, lane) = (&self.dialer.endpoint, traffic.lane());
@@ -417,6 +452,9 @@ impl Remote {
             ));
         }
 
+        if answers.iter().any(|answer| matches!(answer, Answer::Full | Answer::Failed(_))) {
+            self.note_missed();
+        }
         let size = |answer: (&Answer, &bool)| match answer {
             (Answer::Bytes(packed), true) => packed.bytes().len(),
             _ => 0,
@@ -436,7 +474,7 @@ impl Remote {
         METRICS.bad_copies.inc_by(bad.len() as u64);
         self.status.lock().failed = Some(Instant::now());
         let questions = bad.into_iter().map(|id| (id, Question::Check)).collect();
-        let ask = Ask { version: Version::default(), urgent: false, questions };
+        let ask = Ask { questions, ..Ask::default() };
         let endpoint = self.dialer.endpoint.clone();
         tokio::spawn(
             async move { endpoint.call_on(traffic.lane(), &peer, &ask, CALL_TIMEOUT).await },

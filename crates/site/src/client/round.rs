@@ -1,19 +1,21 @@
 //! Puts a batch of questions to their holders and gathers a verdict on each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use format::{Chunk, Fingerprint, Name, Packed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tree::{Why, WriteError};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ballot::{Ballot, Goal, Step, Verdict, Vote};
+use super::copied::Unopposed;
 use super::remote::{BATCH_BYTES, Job, Kind, Outcome, Replied, Traffic, cost};
 use super::{Site, View};
 use crate::layout::Partition;
 use crate::metrics::METRICS;
-use crate::wire::{Question, Version};
+use crate::wire::{Question, RoundId, Version};
 
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 /// Stand-ins are called for a node that has answered nothing for this long, without waiting for the
@@ -98,6 +100,8 @@ struct Ticket {
 
 /// One attempt, at one version.
 struct Round<'a> {
+    /// Only for writes.
+    id: Option<RoundId>,
     site: &'a Site,
     view: &'a View,
     version: Version,
@@ -151,6 +155,7 @@ impl<'a> Round<'a> {
         let changed: Vec<usize> =
             (0..items.len()).filter(|&item| items[item].verdict.is_none()).collect();
         Self {
+            id: matches!(goal, Goal::Store | Goal::Seal).then(rand::random),
             ballots: ballots.collect(),
             open: changed.len(),
             changed,
@@ -177,6 +182,9 @@ impl<'a> Round<'a> {
                 self.send(member, items, &sender);
             }
             if self.open == 0 {
+                if let Some(round) = self.unopposed() {
+                    round.follow(replies);
+                }
                 return Ok(End::Settled);
             }
             if !self.changed.is_empty() {
@@ -200,6 +208,18 @@ impl<'a> Round<'a> {
                 }
             }
         }
+    }
+
+    fn unopposed(&self) -> Option<Unopposed> {
+        let id = self.id?;
+        let votes = || self.ballots.iter().flat_map(Ballot::votes);
+        let holders = BTreeSet::from_iter(votes().map(|(member, _)| member));
+        let holders = Vec::from_iter(holders.into_iter().map(|it| self.view.remotes[it].clone()));
+        let is_awaited = |ticket: &&Ticket| ticket.is_out && !ticket.items.is_empty();
+        let replies_due = self.tickets.iter().filter(is_awaited).count();
+        (votes().all(|(_, vote)| matches!(vote, Vote::Yes | Vote::Waiting | Vote::Late))
+            && holders.iter().all(|holder| holder.backlog(self.traffic) <= 4 * BATCH_BYTES))
+        .then_some(Unopposed { id, version: self.version, holders, replies_due })
     }
 
     /// Takes the next step on every changed ballot. Returns the items to ask each member about.
@@ -237,10 +257,11 @@ impl<'a> Round<'a> {
                 }
                 Step::AskAll(vote) => before.voters(vote).for_each(ask),
                 Step::AskOne(vote) => {
+                    let draw = self.site.shared.dialer.taste ^ self.items[item].id.prefix();
                     let load = |&member: &usize| {
                         (
                             self.view.remotes[member].backlog(self.traffic) / BATCH_BYTES,
-                            rand::random::<u32>(),
+                            xxh3_64_with_seed(&member.to_le_bytes(), draw),
                         )
                     };
                     ask(before
@@ -303,6 +324,7 @@ impl<'a> Round<'a> {
             let mut job = Job {
                 questions: Vec::new(),
                 verifies: self.items[0].verifies,
+                round: self.id,
                 cost: 0,
                 queued: now,
                 ticket: self.tickets.len(),

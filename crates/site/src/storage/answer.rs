@@ -1,5 +1,6 @@
 //! Answers clients.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,11 +14,9 @@ use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
     Answer, Ask, AskClaiming, ENTRIES_MAX, HasPassedOn, Holder, Inspect, IsInStep, List, Question,
-    READS_MAX, Report, Version,
+    READS_MAX, Report, RoundId, Version,
 };
 
-/// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
-const READS_PER_THREAD: usize = 16;
 /// Threads at the disk for one kind of request. Bulk reads get few, so that a guest's read finds a short
 /// queue. Writes get many, since all that wait together share one sync.
 const BULK_READ_THREADS: usize = 4;
@@ -44,7 +43,7 @@ impl Default for Turns {
 }
 
 impl Turns {
-    async fn take(&self, urgent: bool, is_reading: bool) -> OwnedSemaphorePermit {
+    pub async fn take(&self, urgent: bool, is_reading: bool) -> OwnedSemaphorePermit {
         let turns = match (urgent, is_reading) {
             (false, true) => &self.bulk_reads,
             (true, true) => &self.guest_reads,
@@ -65,12 +64,9 @@ impl Service {
     ) {
         let settled = self.settle_claims(&call, &ask.questions);
         count(&Vec::from_iter(ask.questions.extract_if(.., |(_, asked)| asked.is_about_claims())));
-        let merge = move |(version, rest): Answers| {
-            let mut rest = rest.into_iter();
-            let answers = settled.into_iter().filter_map(|answer| answer.or_else(|| rest.next()));
-            reply((version, answers.collect()))
-        };
-        self.answer(ask, merge).await
+        let mut is_left = settled.iter().map(Option::is_none);
+        ask.rounds.retain(|_| is_left.next() == Some(true));
+        self.answer(ask, move |(version, rest)| reply((version, fill_in(settled, rest)))).await
     }
 
     /// None for each question that is not about claims.
@@ -101,14 +97,16 @@ impl Service {
         questions.iter().map(settle).collect()
     }
 
-    /// Where one thread does the disk's work, it also replies. A small call costs mostly wake-ups.
     pub(super) async fn answer(
         self: Arc<Self>,
         ask: Ask,
         reply: impl FnOnce(Answers) + Send + 'static,
     ) {
-        let Ask { version, urgent, questions } = ask;
+        let Ask { version, urgent, questions, rounds, copied } = ask;
         self.raise(version);
+        if !copied.is_empty() {
+            self.chores.lock().note_copied(copied);
+        }
         count(&questions);
         let reads = questions.iter().filter(|(_, question)| question.reads_the_copy()).count();
         if !(1..=ENTRIES_MAX).contains(&questions.len())
@@ -128,31 +126,25 @@ impl Service {
         let finish = move |service: &Self, answers| {
             reply(service.judge(&ids, sure_before, had_gaps, answers))
         };
-
-        if reads > READS_PER_THREAD {
-            let read = async |part: Vec<_>| {
-                let _turn = self.turns.take(urgent, true).await;
-                self.on_disk_for(urgent, move |service| service.read(&part)).await
-            };
-            let parts = questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec).map(read);
-            let parts = futures::future::join_all(Vec::from_iter(parts)).await;
-            let answers = Vec::from_iter(parts.into_iter().flatten());
-            if self.must_sync_before(&answers) {
-                self.on_disk_for(urgent, |service| service.store.sync_read_errors()).await;
-            }
-            return finish(&self, answers);
+        if reads > 0 {
+            return self.answer_reads(urgent, questions, finish).await;
         }
-        let turn = self.turns.take(urgent, reads > 0).await;
+        let change = move |service: &Self| service.change(&questions, &rounds);
+        self.on_one_thread(urgent, false, change, finish).await
+    }
+
+    /// The thread that does the disk's work also replies. A small call costs mostly wake-ups.
+    pub(super) async fn on_one_thread(
+        self: Arc<Self>,
+        urgent: bool,
+        is_reading: bool,
+        work: impl FnOnce(&Self) -> Vec<Answer> + Send + 'static,
+        finish: impl FnOnce(&Self, Vec<Answer>) + Send + 'static,
+    ) {
+        let turn = self.turns.take(urgent, is_reading).await;
         let work = move |service: &Self| {
             let _turn = turn;
-            if reads == 0 {
-                return service.change(&questions);
-            }
-            let answers = service.read(&questions);
-            if service.must_sync_before(&answers) {
-                service.store.sync_read_errors();
-            }
-            answers
+            service.pulse.during(|| work(service))
         };
         if self.makes_way(urgent) {
             // A thread of low priority must not hold the connection's lock.
@@ -160,12 +152,6 @@ impl Service {
         } else {
             rpc::spawn_blocking(move || finish(&self, work(&self)));
         }
-    }
-
-    /// Whether a "no" may come of a read error that a power cut would make this node forget.
-    fn must_sync_before(&self, answers: &[Answer]) -> bool {
-        self.store.has_unsynced_read_errors()
-            && answers.iter().any(|answer| matches!(answer, Answer::No))
     }
 
     /// Withdraws each "no" that does not count.
@@ -216,11 +202,11 @@ impl Service {
     }
 
     /// While guests are asking, bulk gets the processor time that they leave.
-    fn makes_way(&self, urgent: bool) -> bool {
+    pub(super) fn makes_way(&self, urgent: bool) -> bool {
         !urgent && self.copier.has_guests()
     }
 
-    async fn on_disk_for<T: Send + 'static>(
+    pub(super) async fn on_disk_for<T: Send + 'static>(
         self: &Arc<Self>,
         urgent: bool,
         work: impl FnOnce(&Self) -> T + Send + 'static,
@@ -232,29 +218,8 @@ impl Service {
         rpc::joined(rpc::spawn_background(move || work(&service))).await
     }
 
-    fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
-        let one = |(id, question): &(Fingerprint, Question)| match (self.store.read(*id)?, question)
-        {
-            (None, _) => Ok(Answer::No),
-            (Some(packed), Question::Read) => {
-                METRICS.served_chunks.inc();
-                METRICS.served_bytes.inc_by(packed.bytes().len() as u64);
-                Ok(Answer::Bytes(packed))
-            }
-            (Some(packed), _) => match (packed.verify(*id), question) {
-                (Ok(has), Question::CheckLength(due)) if has as u64 != *due => Ok(Answer::No),
-                (Ok(_), _) => Ok(Answer::Yes),
-                (Err(_), _) => self.store.discard(&[*id]).map(|()| Answer::No),
-            },
-        };
-        questions
-            .iter()
-            .map(|question| one(question).unwrap_or_else(|error| refusal(&error)))
-            .collect()
-    }
-
     /// Applies a batch with one sync for each kind of question in it, however many callers and floors it came from.
-    fn change(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
+    fn change(&self, questions: &[(Fingerprint, Question)], rounds: &[Option<RoundId>]) -> Vec<Answer> {
         let (mut puts, mut raises, mut probes) =
             (Group::<(Entry, Packed)>::new(), Group::new(), Group::new());
         for (at, &(id, ref question)) in questions.iter().enumerate() {
@@ -278,8 +243,10 @@ impl Service {
         let stored = puts.apply(&mut answers, |chunks| {
             self.store.adopt(chunks).map(|()| vec![true; chunks.len()])
         });
-        let mut raised = Vec::new();
-        raises.apply(&mut answers, |entries| self.raise_stamps(entries, &mut raised));
+        let mut were_low = HashSet::new();
+        let mut raised =
+            raises.apply(&mut answers, |entries| self.raise_stamps(entries, &mut were_low));
+        raised.retain(|(_, entry)| were_low.contains(&entry.id));
         probes.apply(&mut answers, |probes| {
             let entries =
                 self.store.entries(&probes.iter().map(|&(id, _)| id).collect::<Vec<_>>())?;
@@ -296,7 +263,12 @@ impl Service {
             if !chores.has_unlisted_writes() {
                 self.chores_added.notify_one();
             }
-            chores.wrote(stored.into_iter().map(|(entry, _)| entry).chain(raised));
+            let written = stored.into_iter().map(|(at, (entry, _))| (at, entry)).chain(raised);
+            chores.wrote(written.map(|(at, entry)| {
+                // The other holders may not have been as generous with the stamp.
+                let is_as_asked = questions[at].1.floor() == Some(entry.stamp);
+                (entry, rounds.get(at).copied().flatten().filter(|_| is_as_asked))
+            }));
         }
         answers
     }
@@ -304,7 +276,7 @@ impl Service {
     /// Says which chunks are here with these stamps and seals. Only those that had to be raised are
     /// added to `raised`: the other holders were offered the rest when it was written.
     /// A copy that gave an I/O error is raised like any other, but counts only if it reads again.
-    fn raise_stamps(&self, wanted: &[Entry], raised: &mut Vec<Entry>) -> store::Result<Vec<bool>> {
+    fn raise_stamps(&self, wanted: &[Entry], raised: &mut HashSet<Fingerprint>) -> store::Result<Vec<bool>> {
         let found = self.store.entries(&Vec::from_iter(wanted.iter().map(|entry| entry.id)))?;
         let is_low = |at: usize| {
             found[at].is_some_and(|has| has.stamp < wanted[at].stamp || has.seal < wanted[at].seal)
@@ -316,7 +288,7 @@ impl Service {
             let merged = self.store.merge(&Vec::from_iter(doubts.iter().map(|&at| wanted[at])))?;
             for (at, still_here) in doubts.into_iter().zip(merged) {
                 present[at] = still_here;
-                raised.extend((still_here && is_low(at)).then_some(wanted[at]));
+                raised.extend((still_here && is_low(at)).then_some(wanted[at].id));
             }
         }
         Ok(present)
@@ -403,12 +375,12 @@ impl<T> Group<T> {
         self.items.push(item);
     }
 
-    /// Fills in the answers, and returns the items whose answer is yes.
+    /// Fills in the answers, and returns the items whose answer is yes, with their places.
     fn apply(
         self,
         answers: &mut [Answer],
         work: impl FnOnce(&[T]) -> store::Result<Vec<bool>>,
-    ) -> Vec<T> {
+    ) -> Vec<(usize, T)> {
         if self.items.is_empty() {
             return Vec::new();
         }
@@ -418,7 +390,7 @@ impl<T> Group<T> {
                     self.places.into_iter().zip(self.items).zip(results).filter(|&(_, yes)| yes);
                 let mark = |((place, item), _)| {
                     answers[place] = Answer::Yes;
-                    item
+                    (place, item)
                 };
                 granted.map(mark).collect()
             }
@@ -436,7 +408,13 @@ fn count(questions: &[(Fingerprint, Question)]) {
     }
 }
 
-fn refusal(error: &store::Error) -> Answer {
+/// Puts the `rest`, in order, in the places of the answers that are missing.
+pub(super) fn fill_in(known: Vec<Option<Answer>>, rest: Vec<Answer>) -> Vec<Answer> {
+    let mut rest = rest.into_iter();
+    known.into_iter().filter_map(|answer| answer.or_else(|| rest.next())).collect()
+}
+
+pub(super) fn refusal(error: &store::Error) -> Answer {
     match error {
         store::Error::Full => Answer::Full,
         other => Answer::Failed(other.to_string()),

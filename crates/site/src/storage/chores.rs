@@ -1,7 +1,8 @@
 //! What one storage node still has to do before its partitions have all their copies.
 //!
 //! A missing copy is always on some node's list. A node lists what it writes until each other
-//! holder acknowledges it. When it cannot (it restarted, or the list grew too long) it invites that
+//! holder acknowledges it, to this node or to the writer.
+//! When it cannot (it restarted, or the list grew too long) it invites that
 //! holder to compare whole partitions, and the chore moves to that holder's list.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -11,7 +12,7 @@ use format::{Fingerprint, Name};
 use store::Entry;
 
 use crate::layout::{Layout, Partition};
-use crate::wire::{ENTRIES_MAX, Work};
+use crate::wire::{ENTRIES_MAX, RoundId, Work};
 
 /// Entries listed for all peers together, about 15 MiB. Past it the longest list becomes an invitation.
 const OWED_MAX: usize = 1 << 18;
@@ -36,6 +37,8 @@ pub(super) enum Task {
 /// Chores carry the serial number at which they were noted, so that finishing a task cannot
 /// strike out a chore that was noted again while it ran.
 type Serial = u64;
+
+type Written = (Entry, Option<RoundId>);
 
 /// What a node may have forgotten of a partition, until it has pulled it from a peer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,8 +72,10 @@ pub(super) struct Chores {
     serial: Serial,
     peers: BTreeMap<Name, PeerChores>,
     /// Written since the last tick, and during the tick before. The wait lets the writer's own third copy land.
-    young: Vec<Entry>,
-    ripe: Vec<Entry>,
+    young: Vec<Written>,
+    ripe: Vec<Written>,
+    /// The rounds that writers have reported since the last tick.
+    copied: HashSet<RoundId>,
     /// Damaged here, and not yet asked for.
     pub damaged: HashSet<Fingerprint>,
     /// Damaged here, and every other holder lacks them too. With the bound of the last sweep before that.
@@ -91,6 +96,7 @@ impl Chores {
             peers: BTreeMap::new(),
             young: Vec::new(),
             ripe: Vec::new(),
+            copied: HashSet::new(),
             damaged: HashSet::new(),
             lost: HashMap::new(),
             strays: BTreeSet::new(),
@@ -186,17 +192,24 @@ impl Chores {
         true
     }
 
-    pub fn wrote(&mut self, entries: impl Iterator<Item = Entry>) {
-        for entry in entries {
+    pub fn wrote(&mut self, entries: impl Iterator<Item = Written>) {
+        for (entry, round) in entries {
             if !(self.damaged.is_empty() && self.lost.is_empty()) {
                 self.found(entry.id);
             }
-            self.young.push(entry);
+            self.young.push((entry, round));
         }
         // Only a node that cannot learn the layout gets here. It starts afresh once it has.
         if self.young.len() > OWED_MAX {
             self.young = Vec::new();
             self.start_over();
+        }
+    }
+
+    /// Takes a writer's word that every holder has all that these rounds wrote.
+    pub fn note_copied(&mut self, rounds: Vec<RoundId>) {
+        if self.copied.len() < self.young.len() + self.ripe.len() {
+            self.copied.extend(rounds);
         }
     }
 
@@ -247,7 +260,15 @@ impl Chores {
         let Some(layout) = self.layout.clone() else { return self.serial };
         self.serial += 1;
         let mut lists = vec![Vec::new(); layout.members.len()];
-        for entry in std::mem::replace(&mut self.ripe, std::mem::take(&mut self.young)) {
+        let [mut young, mut ripe] = [&mut self.young, &mut self.ripe].map(std::mem::take);
+        let copied = std::mem::take(&mut self.copied);
+        for list in [&mut young, &mut ripe] {
+            list.retain(|(entry, round)| {
+                round.is_none_or(|it| !copied.contains(&it)) || !self.holds(Partition::of(entry.id))
+            });
+        }
+        self.ripe = young;
+        for (entry, _) in ripe {
             let partition = Partition::of(entry.id);
             if self.holds(partition) {
                 let others = layout
@@ -283,7 +304,8 @@ impl Chores {
     /// The writes that this peer may lack, and maybe some that it is not due.
     pub fn unacknowledged_by(&self, peer: &Name) -> Vec<Fingerprint> {
         let owed = self.peers.get(peer).into_iter().flat_map(|it| &it.owed).map(|(_, entry)| entry);
-        owed.chain(&self.ripe).chain(&self.young).map(|entry| entry.id).collect()
+        let unlisted = self.ripe.iter().chain(&self.young).map(|(entry, _)| entry);
+        owed.chain(unlisted).map(|entry| entry.id).collect()
     }
 
     pub fn busy_peers(&self) -> impl Iterator<Item = &Name> {

@@ -97,7 +97,7 @@ fn a_pull_that_began_before_a_new_layout_does_not_count_for_it() {
 fn a_write_stays_listed_until_each_peer_has_it() {
     let mut chores = started(0, false);
     (1..3).for_each(|peer| do_all(&mut chores, peer));
-    chores.wrote(entries(10));
+    chores.wrote(entries(10).map(|entry| (entry, None)));
     chores.tick();
     let listed = chores.tick();
     assert_eq!(chores.work(listed, |_| true).repair_chunks, 20);
@@ -112,7 +112,7 @@ fn a_list_that_grows_too_long_becomes_an_invitation() {
     let mut chores = started(0, false);
     (1..3).for_each(|peer| do_all(&mut chores, peer));
     for _ in 0..4 {
-        chores.wrote(entries(OWED_MAX / 3));
+        chores.wrote(entries(OWED_MAX / 3).map(|entry| (entry, None)));
         chores.tick();
         chores.tick();
         do_all(&mut chores, 1);
@@ -123,3 +123,6 @@ fn a_list_that_grows_too_long_becomes_an_invitation() {
     };
     assert_eq!(partitions.len(), PARTITIONS);
 }
+
+#[path = "offers_model.rs"]
+mod offers_model;

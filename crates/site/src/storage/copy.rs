@@ -205,7 +205,7 @@ impl Service {
         }
         METRICS.bad_copies.inc_by(bad.len() as u64);
         let questions = bad.iter().map(|&id| (id, Question::Check)).collect();
-        self.call(peer, &Ask { version: self.version(), urgent: false, questions }).await?;
+        self.call(peer, &Ask { version: self.version(), questions, ..Ask::default() }).await?;
         Err(format!("{peer} sent a bad copy of chunk {}", bad[0]))
     }
 

@@ -7,6 +7,7 @@ mod claims;
 mod copy;
 mod hand_over;
 mod planner;
+mod read;
 mod testify;
 mod upkeep;
 
@@ -73,6 +74,7 @@ struct Service {
     copier: Copier,
     offered: Mutex<hand_over::Offered>,
     turns: Turns,
+    pulse: read::Pulse,
     last_error: Mutex<Option<String>>,
 }
 
@@ -122,6 +124,7 @@ pub fn serve_with(
         copier: Copier::default(),
         offered: Mutex::default(),
         turns: Turns::default(),
+        pulse: read::Pulse::default(),
         last_error: Mutex::new(None),
     });
     let answering = Arc::clone(&service);

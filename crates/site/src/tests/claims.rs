@@ -49,7 +49,7 @@ async fn a_chunk_stored_between_the_look_up_and_the_claim_is_not_granted() {
                 if call.caller.as_str() != "slow" || *open.borrow() {
                     return storage.answer(call, ask).await;
                 }
-                let look = Ask { questions: ask.questions.split_off(1), ..ask };
+                let look = Ask { questions: ask.questions.split_off(1), rounds: vec![], copied: vec![], ..ask };
                 looked.send_modify(|count| *count += look.questions.len());
                 let (_, stale) = storage.clone().answer(call.clone(), look).await;
                 open.wait_for(|&open| open).await.unwrap();
@@ -109,4 +109,22 @@ async fn claims_move_on_from_a_node_that_answers_nothing() {
     assert_eq!(verdicts, [GRANTED; 60]);
     let holder = Verdict::Held(Holder { node: "first".parse().unwrap(), flight: 2 });
     assert_eq!(second.claim(3, bids(&wanted)).await.1, vec![holder; 60]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_is_granted_no_stored_chunk_though_its_keeper_was_away_for_the_write() {
+    let mut cluster = Cluster::start(3).await;
+    let (site, all) = (cluster.site().bulk(), chunks(1, 90));
+    site.put(all[..30].to_vec(), 1).await.unwrap();
+    cluster.settled().await;
+    let (claims, verdicts) = site.claim_lacking(1, bids(&all[..60]), 2).await.unwrap();
+    assert_eq!(verdicts, [vec![Verdict::Stored; 30], vec![GRANTED; 30]].concat());
+    claims.release().await;
+    assert_fully_stored(&cluster, &ids(&all[..30]), 2).await;
+
+    cluster.stop(1).await;
+    site.put(all[60..].to_vec(), 1).await.unwrap();
+    cluster.restart(1).await;
+    let (_claims, verdicts) = site.claim_lacking(2, bids(&all[60..]), 1).await.unwrap();
+    assert_eq!(verdicts, vec![Verdict::Stored; 30]);
 }

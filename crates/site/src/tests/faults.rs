@@ -393,7 +393,7 @@ async fn a_stray_goes_once_its_owners_have_it_although_they_have_no_room_for_oth
     cluster.node(0).router.handle(|_, _: crate::wire::Offer| async { Err("full".to_owned()) });
 
     let questions = strays.iter().map(|chunk| (chunk.id(), Question::Put(1, chunk.pack())));
-    let ask = Ask { version: Default::default(), urgent: false, questions: questions.collect() };
+    let ask = Ask { questions: questions.collect(), ..Ask::default() };
     site.endpoint().call(&cluster.peer(3), &ask, Duration::from_secs(60)).await.unwrap();
     let here = |chunks| cluster.node(3).storage.store().entries(&ids(chunks)).unwrap();
     eventually("its room is back", async || here(held).iter().all(Option::is_none)).await;

@@ -175,3 +175,23 @@ fn an_oversized_chunk_is_refused() {
     let huge = (chunk(0).0, Packed::from_bytes(vec![1; 1 << 20].into()));
     assert!(matches!(open(&dir).put(&[huge], 1), Err(store::Error::Refused(_))));
 }
+
+#[test]
+fn a_read_from_memory_gives_no_copy_that_was_dropped_and_searches_no_index() {
+    let dir = tempfile::tempdir_in("/dev/shm").unwrap();
+    let open = || store::Store::open(&dir, store::Options::default()).unwrap();
+    let [kept, dropped] = [1, 2].map(|byte| format::Chunk::data(vec![byte; 4096].into()));
+    let cached = |store: &store::Store, id| Some(store.read_cached(id)?.open(id).unwrap());
+    let store = open();
+    store.put(&[&kept, &dropped].map(|chunk| (chunk.id(), chunk.pack())), 1).unwrap();
+    store.read(kept.id()).unwrap().expect("this opens the pack");
+    assert!(cached(&store, dropped.id()) == Some(dropped.clone()));
+    store.discard(&[dropped.id()]).unwrap();
+    assert!(cached(&store, dropped.id()).is_none());
+
+    drop(store);
+    let store = open();
+    assert!(cached(&store, kept.id()).is_none());
+    store.read(kept.id()).unwrap().unwrap();
+    assert!(cached(&store, kept.id()) == Some(kept));
+}
