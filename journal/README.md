@@ -48,6 +48,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A node's index](index.md) | The packs are the only log, and an LSM tree is a checkpoint of them, so a write needs one fsync |
 | [Several data folders](data-folders.md) | Each disk has a whole store, chosen by fingerprint. A node for each disk was unsafe |
 | [Placement](placement.md) | A stored table of 4,096 partitions. Rendezvous hashing would have left 15 to 39% of the disks unusable |
+| [Catching up](catch-up.md) | Digests are compared again without the chunks that either node suspects, and then in slices. No list is believed, so old disks are found out |
 | [Replication](replication.md) | One version number for the site keeps a wiped node's acknowledgement from counting. Health is the sum of the nodes' backlogs |
 | [Two of three owners down](stand-ins.md) | The client writes to one owner and one of three fixed stand-ins, with no change of layout |
 | [Nodes that are given up](given-up-nodes.md) | The layout remembers what each may have. Such a chunk is out of reach, and lost only once the node has answered or is removed |
@@ -193,6 +194,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
+| [Leaner calls](leaner-calls.md) | Writers' reports spare most offers, and a claim's keeper answers the second look-up. Letting a put release its claim gained nothing |
+| [Reads in place](reads-in-place.md) | Cached chunks are read with no index search or change of thread, and cold ones all at once with no read-ahead |
 | [Calls on a beat](calls-on-a-beat.md) | Bulk calls to each storage node are gathered and leave on that node's own timer. Small copies pay for the wait |
 | [Six hundred machines](six-hundred-machines.md) | Four runs at full size took a 3 TB flock's time to running from 35 s to 18, and showed faults that one machine had hidden |
 | [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. |

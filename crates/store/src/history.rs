@@ -144,7 +144,8 @@ impl Store {
         for node in &self.disks.all {
             node.index.scan(&range, |batch| {
                 for (id, slot) in batch {
-                    digests[((id.prefix() - range.start()) / width) as usize] += Digest::of(*id, slot);
+                    digests[((id.prefix() - range.start()) / width) as usize] +=
+                        Digest::of(*id, slot);
                 }
                 Ok(())
             })?;

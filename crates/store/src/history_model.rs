@@ -73,7 +73,8 @@ impl Without {
         w.steps += 1;
         let [mine, peers] = &mut w.sides;
         if let (false, Some(sent)) = (mine.hashes.is_empty(), peers.found) {
-            w.is_done = Some(mine.hashes.contains(&peers.hashes[0]) || self == Self::ComparingTheRest);
+            w.is_done =
+                Some(mine.hashes.contains(&peers.hashes[0]) || self == Self::ComparingTheRest);
             for chunk in suspects.into_iter().filter(|_| self != Self::TakingTheSuspects) {
                 mine.stamps[chunk] = mine.stamps[chunk].max(sent[chunk]);
             }

@@ -173,7 +173,9 @@ impl Packs {
             let Some((file, pack)) = self.file(place.pack)? else { return Ok(Found::Damaged) };
             let mut bytes = vec![0; place.bytes as usize];
             let read = unless_gone(file.read_exact_at(&mut bytes, place.offset.into()))?;
-            Ok(read.and_then(|()| body_of(bytes, id, pack, place)).map_or(Found::Damaged, Found::Sound))
+            Ok(read
+                .and_then(|()| body_of(bytes, id, pack, place))
+                .map_or(Found::Damaged, Found::Sound))
         };
         Ok(unless_unreadable(read())?.unwrap_or_else(|| {
             // A descriptor may go on failing after its device has come back.

@@ -19,11 +19,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tree::WriteError;
 
-use super::{Site, View};
 use super::ballot::{self, Goal};
 use super::lobby::WAIT_MIN;
 use super::remote::{Job, Kind, Outcome, Remote, Replied, Traffic, cost};
 use super::round::SILENT_AFTER;
+use super::{Site, View};
 use crate::layout::Partition;
 use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 
@@ -94,7 +94,8 @@ impl Site {
         let linger = self.linger().max(WAIT_MIN);
         let patience = if self.linger_per_node.is_zero() { GUEST_WAIT_MAX } else { CLAIM_WAIT_MAX };
         let is_steady = |view: &Arc<View>| view.remotes.iter().all(|it| it.has_been_steady(STEADY));
-        let asks_keeper = !self.urgent && self.shared.views.borrow().as_ref().is_some_and(is_steady);
+        let asks_keeper =
+            !self.urgent && self.shared.views.borrow().as_ref().is_some_and(is_steady);
         let look_up_at = asks_keeper.then_some(floor);
         let bidding = self.bid(flight, &bids, traffic, linger, patience, look_up_at).await;
         let glanced = if asks_keeper { &[][..] } else { &ids };
@@ -197,7 +198,8 @@ impl Bidding {
                         self.verdicts[at].0 = Verdict::Held(holder);
                     }
                     Outcome::Claimed(Answer::Granted { again, contested }) => {
-                        self.verdicts[at] = (Verdict::Granted { again }, contested || again || late);
+                        self.verdicts[at] =
+                            (Verdict::Granted { again }, contested || again || late);
                     }
                     Outcome::Voted(ballot::Vote::No) => {}
                     _ => self.verdicts[at].1 = true,

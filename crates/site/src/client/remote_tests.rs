@@ -9,7 +9,8 @@ async fn a_long_queue_drops_third_copies_and_keeps_releases() {
     let traffic = Traffic { kind: Kind::Write, urgent: false };
     let unawaited = |question, cost| Job {
         questions: vec![(Fingerprint::of_data(&[]), question)],
-        verifies: true, round: None,
+        verifies: true,
+        round: None,
         cost,
         queued: Instant::now(),
         ticket: 0,

@@ -219,7 +219,11 @@ impl Service {
     }
 
     /// Applies a batch with one sync for each kind of question in it, however many callers and floors it came from.
-    fn change(&self, questions: &[(Fingerprint, Question)], rounds: &[Option<RoundId>]) -> Vec<Answer> {
+    fn change(
+        &self,
+        questions: &[(Fingerprint, Question)],
+        rounds: &[Option<RoundId>],
+    ) -> Vec<Answer> {
         let (mut puts, mut raises, mut probes) =
             (Group::<(Entry, Packed)>::new(), Group::new(), Group::new());
         for (at, &(id, ref question)) in questions.iter().enumerate() {
@@ -276,7 +280,11 @@ impl Service {
     /// Says which chunks are here with these stamps and seals. Only those that had to be raised are
     /// added to `raised`: the other holders were offered the rest when it was written.
     /// A copy that gave an I/O error is raised like any other, but counts only if it reads again.
-    fn raise_stamps(&self, wanted: &[Entry], raised: &mut HashSet<Fingerprint>) -> store::Result<Vec<bool>> {
+    fn raise_stamps(
+        &self,
+        wanted: &[Entry],
+        raised: &mut HashSet<Fingerprint>,
+    ) -> store::Result<Vec<bool>> {
         let found = self.store.entries(&Vec::from_iter(wanted.iter().map(|entry| entry.id)))?;
         let is_low = |at: usize| {
             found[at].is_some_and(|has| has.stamp < wanted[at].stamp || has.seal < wanted[at].seal)

@@ -57,7 +57,8 @@ impl Service {
         let mut open = pull.compare(partitions.to_vec(), DEPTHS[0]).await?;
 
         let ranges = Vec::from_iter(open.iter().map(|it| it.partition.range()));
-        let mut own = self.on_disk(|service| service.store.moment(ranges)).await.digests.into_iter();
+        let mut own =
+            self.on_disk(|service| service.store.moment(ranges)).await.digests.into_iter();
         let mostly_missing =
             open.extract_if(.., |it| own.next().is_some_and(|own| own.chunks < it.chunks / 2));
         let whole = List::of(mostly_missing.map(|it| it.partition));
@@ -112,8 +113,9 @@ impl Service {
         let version = self.raise(version);
         let compare = move |service: &Self| {
             let moment = service.store.moment(hashes.iter().map(|(it, _)| it.range()).collect());
-            let differs =
-                |at: usize| moment.digests[at].chunks > 0 && moment.digests[at].stamps != hashes[at].1;
+            let differs = |at: usize| {
+                moment.digests[at].chunks > 0 && moment.digests[at].stamps != hashes[at].1
+            };
             let is_meant = |id: &Fingerprint| moment.position(*id).is_some_and(differs);
             suspects.retain(is_meant);
             suspects.extend(service.suspects(&call.caller, depth, is_meant));
@@ -136,7 +138,11 @@ impl Service {
         self.on_disk(compare).await
     }
 
-    pub(super) async fn slice(self: Arc<Self>, _: Call, request: Slice) -> Result<Vec<u64>, String> {
+    pub(super) async fn slice(
+        self: Arc<Self>,
+        _: Call,
+        request: Slice,
+    ) -> Result<Vec<u64>, String> {
         self.slice_hashes(request).await
     }
 
@@ -183,7 +189,8 @@ impl Pull<'_> {
         self.service.raise(version);
 
         suspects.extend(entries.iter().map(|entry| entry.id));
-        let own = self.service.on_disk(move |service| service.remainder(&moment, &suspects)).await?;
+        let own =
+            self.service.on_disk(move |service| service.remainder(&moment, &suspects)).await?;
         differing.retain(|Differing { partition, rest, .. }| {
             let at = request.hashes.binary_search_by_key(partition, |it| it.0).ok();
             let own = own.hashes.as_ref().zip(at).map(|(hashes, at)| &hashes[at]);

@@ -16,8 +16,8 @@ use super::Service;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
-    Ask, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, OfferStamps, Question,
-    READS_MAX, Version,
+    Ask, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, OfferStamps, Question, READS_MAX,
+    Version,
 };
 
 const FETCH_CHUNKS: usize = 64;

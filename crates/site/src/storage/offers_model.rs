@@ -109,7 +109,8 @@ impl Model for Without {
             let is_confirmed = |it: &[Option<u8>; OWNERS]| {
                 (0..2).any(|version| it.iter().filter(|it| **it == Some(version)).count() >= 2)
             };
-            !w.answers[usize::from(w.was_swept)..].iter().any(is_confirmed) || (0..OWNERS).all(is_safe)
+            !w.answers[usize::from(w.was_swept)..].iter().any(is_confirmed)
+                || (0..OWNERS).all(is_safe)
         })]
     }
 }

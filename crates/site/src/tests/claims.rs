@@ -49,7 +49,12 @@ async fn a_chunk_stored_between_the_look_up_and_the_claim_is_not_granted() {
                 if call.caller.as_str() != "slow" || *open.borrow() {
                     return storage.answer(call, ask).await;
                 }
-                let look = Ask { questions: ask.questions.split_off(1), rounds: vec![], copied: vec![], ..ask };
+                let look = Ask {
+                    questions: ask.questions.split_off(1),
+                    rounds: vec![],
+                    copied: vec![],
+                    ..ask
+                };
                 looked.send_modify(|count| *count += look.questions.len());
                 let (_, stale) = storage.clone().answer(call.clone(), look).await;
                 open.wait_for(|&open| open).await.unwrap();

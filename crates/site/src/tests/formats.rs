@@ -41,6 +41,15 @@ fn first_release_layout_opens() {
 #[test]
 fn the_data_path_message_keeps_its_bytes() {
     let questions = vec![(Fingerprint::from_bytes([7; 32]), Question::Seal(5))];
-    let ask = Ask { version: Version { layout: 2, epoch: 3 }, urgent: true, questions, rounds: vec![Some(6)], copied: vec![8] };
-    assert_eq!(postcard::to_stdvec(&ask).unwrap(), [&[2, 3, 1, 1][..], &[7; 32], &[4, 5, 1, 1, 6, 1, 8]].concat());
+    let ask = Ask {
+        version: Version { layout: 2, epoch: 3 },
+        urgent: true,
+        questions,
+        rounds: vec![Some(6)],
+        copied: vec![8],
+    };
+    assert_eq!(
+        postcard::to_stdvec(&ask).unwrap(),
+        [&[2, 3, 1, 1][..], &[7; 32], &[4, 5, 1, 1, 6, 1, 8]].concat()
+    );
 }
