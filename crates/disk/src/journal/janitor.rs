@@ -24,6 +24,7 @@ const PERIOD: Duration = Duration::from_secs(5);
 const GAP_MAX: Duration = Duration::from_secs(60);
 /// A host that counts as down may only be cut off from the catalog, and a renewal would stop its writes.
 const RENEW_AFTER: Duration = Duration::from_secs(60);
+const SEGMENTS_PER_READ: usize = 256;
 
 struct Visit {
     at: Instant,
@@ -44,6 +45,7 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
         };
         let segments = shelf.list();
         visits.retain(|id, _| segments.contains_key(id));
+        let mut due = Vec::new();
         for (id, file) in segments {
             let last = visits.get(&id);
             let is_due =
@@ -56,15 +58,35 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
                 continue;
             }
             let gap = last.filter(|_| is_due).map_or(PERIOD, |last| GAP_MAX.min(2 * last.gap));
-            match tend(&nodes, &shelf, &me, id, &file).await {
-                Ok(listed) => _ = visits.insert(id, Visit { at: Instant::now(), gap, listed }),
-                Err(error) => {
-                    visits.remove(&id);
-                    tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
+            due.push((id, file, gap));
+        }
+        for some in due.chunks(SEGMENTS_PER_READ) {
+            let disks = &Vec::from_iter(some.iter().map(|(_, file, _)| file.label.disk.clone()));
+            let read = |tx: Txn| async move { tx.get_many::<DiskRecord>(disks).await };
+            let mut records = nodes.catalog().transact(read).await.unwrap_or_default().into_iter();
+            for &(id, ref file, gap) in some {
+                let tended = match sound(&nodes, &me, id, records.next().flatten()).await {
+                    listed @ Some(_) => Ok(listed),
+                    None => tend(&nodes, &shelf, &me, id, file).await,
+                };
+                match tended {
+                    Ok(listed) => _ = visits.insert(id, Visit { at: Instant::now(), gap, listed }),
+                    Err(error) => {
+                        visits.remove(&id);
+                        tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
+                    }
                 }
             }
         }
     }
+}
+
+/// The segment, if it is listed with all its copies and its writer is up. Any other needs a fresh look.
+async fn sound(nodes: &Nodes, me: &Name, id: u64, record: Option<DiskRecord>) -> Option<Segment> {
+    let DiskRecord { holder, journal, .. } = record?;
+    let segment = journal.segments.into_iter().find(|it| it.id == id && it.nodes.contains(me))?;
+    let has_writer = nodes.members().await.is_running(&holder?);
+    (has_writer && !is_short(nodes, &segment).await).then_some(segment)
 }
 
 /// Returns the segment, if it is listed.

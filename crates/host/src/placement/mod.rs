@@ -118,39 +118,6 @@ impl Hosts {
     async fn view(&self) -> &View {
         self.placer.0.get_or_init(|| Box::pin(View::open(self.site.catalog()))).await
     }
-
-    // For callers that do not name their flock yet.
-    pub async fn choose(&self, vms: &[VmSpec], earlier: &Placed) -> Result<Placed, HostError> {
-        self.placing("").choose(vms, earlier).await
-    }
-
-    pub async fn choose_able(
-        &self,
-        vms: &[VmSpec],
-        earlier: &Placed,
-        mode: Mode,
-    ) -> Result<Result<Placed, String>, HostError> {
-        self.placing("").choose_able(vms, earlier, mode).await
-    }
-
-    pub async fn prefer_able(
-        &self,
-        vms: &[VmSpec],
-        earlier: &Placed,
-        mode: Mode,
-    ) -> Result<Placed, HostError> {
-        self.placing("").prefer_able(vms, earlier, mode).await
-    }
-
-    pub async fn choose_with_room(
-        &self,
-        vms: &[VmSpec],
-        earlier: &Placed,
-        leaving: Option<&Name>,
-        hardware: &BTreeMap<Name, Hardware>,
-    ) -> Result<Option<Placed>, HostError> {
-        self.placing("").choose_with_room(vms, earlier, leaving, hardware).await
-    }
 }
 
 impl Placing<'_> {
@@ -293,9 +260,7 @@ impl Placing<'_> {
         // Or other nodes would break ties in the same way.
         hosts.shuffle(&mut rand::rng());
         let placed = choose(hosts, members.up_with_role(Role::Link).count().max(1));
-        Ok(placed.inspect(|placed| {
-            ledger.note(self.flock, if self.flock.is_empty() { &[] } else { vms }, placed, now)
-        }))
+        Ok(placed.inspect(|placed| ledger.note(self.flock, vms, placed, now)))
     }
 }
 

@@ -16,6 +16,9 @@ const CROWDED_SHARES: f64 = 1.05;
 const CROWDED_VMS: f64 = 6.0;
 /// With fewer, a host's warm cache matters more than its share.
 const CROWD_MIN: u64 = 32;
+/// Equal hosts measure very different speeds in a burst, so these bound what speed can shift.
+const WEIGHED_VMS_MAX: f64 = 4.0;
+const SPEED_MIN: f64 = 0.25;
 
 /// A host that is up and active.
 pub struct Candidate {
@@ -77,7 +80,9 @@ pub fn place(
             let flock_share =
                 vms.len() as f64 * memory * (host.speed / site_power).max(1.0 / site_memory);
             let has_enough = given[i].vms as f64 >= FLOCK_SHARES_MAX * flock_share;
-            ((lacks_memory, has_enough), (likely(host) + own as f64 / host.speed) / memory, i)
+            let weighed = own as f64 * (WEIGHED_VMS_MAX / (given[i].vms + 1) as f64).min(1.0);
+            let penalty = weighed * (1.0 / host.speed.max(SPEED_MIN) - 1.0);
+            ((lacks_memory, has_enough), (likely(host) + own as f64 + penalty) / memory, i)
         };
         let lightest = || {
             let open = (0..hosts.len()).filter(|i| has_room(i) && fits(vm, &hosts[*i].name));

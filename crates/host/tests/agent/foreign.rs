@@ -170,6 +170,11 @@ async fn new_vms_avoid_loaded_hosts() {
     for node in [0, 2] {
         blank(&cluster, node, spec(&format!("old{node}"), SIZE)).await;
     }
-    let chosen = cluster.hosts().choose(&[spec("new", SIZE)], &BTreeMap::new()).await.unwrap();
+    let chosen = cluster
+        .hosts()
+        .placing("new")
+        .choose(&[spec("new", SIZE)], &BTreeMap::new())
+        .await
+        .unwrap();
     assert_eq!(chosen["new"], cluster.name(1));
 }
