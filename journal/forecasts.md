@@ -10,7 +10,7 @@ A live move judged disks and memory apart, each against half of the bound, thoug
 A round records its bytes, the time in which they crossed, and the time in which they were written.
 
 - The source adds up only the intervals between two reports that show no stall and no queue. Bytes that crossed unseen are reckoned at the link's rate.
-- Time in which the guests were slowed counts half, so the write rate is always that of full speed.
+- Time in which the guests were slowed is divided by the factor of slowing, so the write rate is always that of full speed.
 - The pause is the last round's crossing, plus what the backlog has beyond that round over the link's rate.
 - Guests are slowed when their writes need more than 0.9 of the link. A move fails only if the rates say that it cannot get through. That the minute is over no longer suffices.
 - A round with gaps can neither stop the guests nor fail the move.
@@ -18,7 +18,7 @@ A round records its bytes, the time in which they crossed, and the time in which
 
 ## Options
 
-Only the design above was built. `transfer/source_tests.rs` drives it with a made-up link and guest.
+None of these was built. `transfer/source_tests.rs` drives the design with a made-up link and guest.
 
 | Option | Why not |
 |---|---|
@@ -28,6 +28,14 @@ Only the design above was built. `transfer/source_tests.rs` drives it with a mad
 | Slowing by less than half | While writes outrun the link, the guests lose the least time in all with the hardest brake |
 | Lifting the brake during a cut | For the case's guest, each second of that adds three seconds of slowing |
 | Timing rounds at the destination | It would survive the source's outage, but not its own, and leaves out the cut and the round trips |
+
+## How hard to slow
+
+The first design kept 0.7.0's half speed. Three cases then passed. The fourth, whose guest needs about 1.55 of the link and meets a cut of 5 s, got through in two runs of three,
+after 46 and 47 s of its 58. Rounds shrink by only a quarter at that speed, so a better forecast could not help.
+
+The factor is now the least of 2, 3 and 4 that is forecast to clear the backlog in 20 s. That case then passed in one run of one, at a load of 300, and took 45 s with its set-up.
+The price is that a guest's writes can fall to a quarter.
 
 ## What is left
 

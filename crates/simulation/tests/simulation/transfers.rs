@@ -152,9 +152,18 @@ impl Trial<'_> {
         let cancels = async |id: &str| {
             tokio::join!(perhaps(odds, cancel(from, id)), perhaps(odds, cancel(to, id)))
         };
+        let late_cancel = async {
+            let is_early =
+                |job: JobView| !job.has_ended() && !job.launched && job.step != "handing over";
+            while from.flocks.job(None, id).await.is_ok_and(is_early) {
+                sleep(Duration::from_millis(50)).await;
+            }
+            cancel(from, id).await
+        };
         let force = StopRequest { force: true, ..Default::default() };
         let (upset, ..) = tokio::join!(
-            Box::pin(self.upset()),
+            Box::pin(self.upset(id)),
+            Box::pin(late_cancel),
             cancels(id),
             perhaps(2, async { anyhow::Ok(cancels(&self.copy().await?.job).await) }),
             perhaps(2, from.flocks.snapshot(project, flock, Default::default())),
@@ -164,7 +173,7 @@ impl Trial<'_> {
         upset
     }
 
-    async fn upset(&self) -> Result<()> {
+    async fn upset(&self, id: &str) -> Result<()> {
         let (side, partner, what) = match self.upset {
             Upset::Cancels => return Ok(()),
             Upset::RestoredSource => (self.from, self.to, "restored sources"),
@@ -181,12 +190,18 @@ impl Trial<'_> {
         };
         pause(MOVE_MILLIS).await;
         let (backup, node) = (side.site.catalog().backup().await?, &side.plan.nodes[0].name);
+        let was_open = side.flocks.job(None, id).await.is_ok_and(|job| !job.has_ended());
         some_time_into_the_move().await;
         self.stage.cause(Event::Crash(node.clone()));
         sleep(Duration::from_millis(20)).await;
         side.plan.restore(backup, &partner.plan.name).await?;
         self.stage.cause(Event::Start(node.clone()));
         self.stage.note(what, ());
+        if was_open && self.upset == Upset::RestoredSource {
+            self.settle().await?;
+            let job = persist("showing", async || Ok(side.flocks.job(None, id).await?)).await?;
+            ensure!(job.state == JobState::Unknown, "a restored source decided {job:?}");
+        }
         Ok(())
     }
 
@@ -221,14 +236,21 @@ impl Trial<'_> {
     async fn watch(&self) -> Result<Infallible> {
         loop {
             sleep(Duration::from_millis(200)).await;
-            let runs =
-                async |side| self.state(side).await.is_ok_and(|it| it == FlockState::Running);
+            // Not by its state, which a restored catalog shows as it was until the flock is confirmed.
+            let path = &format!("{}/{}", self.project, self.flock);
+            let runs = async |side: &Side| {
+                let read = |tx| async move { host::assignments(&tx, path).await };
+                side.site.catalog().transact(read).await.is_ok_and(|vms| !vms.is_empty())
+            };
             // In this order, since it may leave the source between the two.
             let runs_twice = runs(self.to).await && runs(self.from).await;
             ensure!(!runs_twice || self.is_forced.get(), "two writers of {}", self.flock);
-            for side in [self.from, self.to] {
-                if let Ok(listed) = side.flocks.jobs(None).await {
-                    self.check_outcomes(listed.jobs)?;
+            for side in [self.to, self.from] {
+                let Ok(listed) = side.flocks.jobs(None).await else { continue };
+                for job in self.check_outcomes(listed.jobs)? {
+                    let is_undecided = job.from == *side.plan.name && !job.has_ended();
+                    let is_early = is_undecided && self.shown.borrow().contains_key(&job.job);
+                    ensure!(!is_early || self.is_restored(), "its destination decided {job:?}");
                 }
             }
         }
@@ -248,6 +270,9 @@ impl Trial<'_> {
         for job in persist("waiting for every job", ended).await? {
             let what = match job.state {
                 JobState::Unknown if !self.is_restored() => bail!("with no restore: {job:?}"),
+                _ if job.kind == "fence" && self.upset == Upset::Cancels => {
+                    bail!("two homes: {job:?}")
+                }
                 _ if job.kind != "move" => continue,
                 JobState::Done => "done",
                 JobState::Cancelled => "cancelled",
@@ -275,7 +300,17 @@ impl Trial<'_> {
             [] if self.upset == Upset::RestoredDestination => None,
             _ => bail!("{} has {} homes", self.flock, homes.len()),
         };
-        if let Some(home) = home.filter(|home| std::ptr::eq(*home, self.to)) {
+        let new_home = home.filter(|home| std::ptr::eq(*home, self.to));
+        if self.upset == Upset::Cancels {
+            let listed = persist("listing", async || Ok(self.to.flocks.jobs(None).await?)).await?;
+            for job in self.check_outcomes(listed.jobs)?.iter().filter(|job| job.kind == "move") {
+                let has_moved = job.launched || job.state == JobState::Done;
+                let is_true =
+                    if new_home.is_some() { job.state != JobState::Cancelled } else { !has_moved };
+                ensure!(is_true, "the flock is not where its move says: {job:?}");
+            }
+        }
+        if let Some(home) = new_home {
             guest.follow(self.launch(home).await?).await?;
         }
         match home {
