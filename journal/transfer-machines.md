@@ -21,3 +21,19 @@ An error on the way: loading the last round and halting became two events, and t
 ## The simulation
 
 `rival_commands` and `restores` run whole sites. Each trial moves a new flock beside copies, snapshots, cancels at both sites, forced stops, cuts and failing nodes, and may promote it or restore either catalog.
+
+It found a hang. A runner that outlived a restore kept its fencing number, and ended the run of a job that had no outcome in the backup. A restore now raises every run's number.
+
+At first it caught one of the five [mutants](transfer-mutants.patch). Random cancels seldom fell just after the hand-over, and a wrong take-back was fenced before anyone looked.
+With a cancel aimed there, and checks of who ends a job first and of where the flock is, seed 0 catches four. `unsevered` has not been shown to be caught.
+
+| Mutant | Caught by |
+|---|---|
+| `stale`: the hand-over sends the round before | A block lacks its write |
+| `refuse-taken`: a taken flock is reported as refused | Two writers |
+| `late-cancel`: the source gives up after the hand-over | The flock is not where its move says |
+| `own-outcome`: the destination shows its own part | It ends before its source |
+
+## Size
+
+Without tests, the rewritten files grew from 2,827 lines to 3,424. The aim was fewer. Events and effects each need a declaration and an arm, the forecast does more, and no behaviour was dropped.

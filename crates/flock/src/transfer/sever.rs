@@ -3,7 +3,7 @@
 //! The transaction that learns of it only marks the jobs, which is enough for the [rules](super::outcome)
 //! to hold. Each job's runner then winds it up.
 
-use catalog::{CatalogError, Dump, Txn};
+use catalog::{CatalogError, Dump, Restored, Txn};
 use format::Name;
 use link::PairedSite;
 
@@ -31,7 +31,10 @@ pub async fn with_site(tx: &Txn, site: &Name, why: Severed) -> Result<()> {
 
 /// Severs every transfer in a backup that is about to become the catalog of site `me`.
 pub fn in_backup(dump: &mut Dump, me: &Name) -> Result<(), CatalogError> {
-    for (id, _) in dump.list::<Run>()? {
+    let floor = dump.get::<Restored>(Restored::KEY)?.map_or(0, |restored| restored.number_floor);
+    for (id, run) in dump.list::<Run>()? {
+        // No job's runner may go on from what it read in the lost catalog.
+        dump.put(&id, &Run { fence: run.fence.max(floor), ..run });
         if let Some(mut job) = dump.get::<Job>(&id)?.filter(|job| job.task.partner().is_some()) {
             job.severed.get_or_insert(Severed::Restored(me.clone()));
             dump.put(&id, &job);

@@ -139,6 +139,9 @@ impl Source<'_> {
             }
             (Restarting, Event::Restarted(result)) => self.restarted(result),
             (_, Event::GiveUp(outcome)) => self.give_up(outcome),
+            (_, Event::Parted) if self.job.outcome.is_none() => {
+                return Err(Error::Unavailable(format!("job {} has not ended", self.job.id)));
+            }
             (_, Event::Parted) => {
                 // Nobody is left to say whether it was salvaged.
                 if step == Following && self.job.task.was_heard() {
