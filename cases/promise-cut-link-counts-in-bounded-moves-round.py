@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`move --when complete --max-pause` of a flock that writes little goes on after the link has been cut during its rounds."""
 
 # Takes 2 minutes

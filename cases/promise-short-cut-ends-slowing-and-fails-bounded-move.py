@@ -1,4 +1,3 @@
-# Expected to fail
 """A move with `--max-pause` that slowing its guests would get through still gets through if the link is cut for 5 s meanwhile."""
 
 # Takes 3 minutes

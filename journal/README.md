@@ -16,6 +16,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
 | [Remembering pairings](remembering-pairings.md) | Storage nodes keep the names of partners, so a restore learns of those that its backup lacks |
 | [One outcome](one-outcome.md) | Only the source decides how a job ends |
+| [A transfer's machines](transfer-machines.md) | Each site has one pure function of events, whose effects are catalog writes |
+| [Forecasts](forecasts.md) | A pause is forecast from the rates of writes and of the link, and guests are slowed by as much as those call for |
+| [The commits of a move](commits-of-a-move.md) | Steps share commits, and reservations and quota checks that are far from their limits do not conflict |
 | [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
 | [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
 | [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |

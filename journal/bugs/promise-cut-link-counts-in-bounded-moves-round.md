@@ -1,6 +1,6 @@
 # A cut link during its rounds fails a move with `--max-pause`
 
-**Open.** Suspected by the model that fixed [the same for the queue](promise-queued-rounds-fail-bounded-move.md), and shown by another. The move blames guests that have written 11 MiB. They run on.
+Suspected by the model that fixed [the same for the queue](promise-queued-rounds-fail-bounded-move.md), and shown by another. The move blames guests that have written 11 MiB. They run on.
 
 **Cause.** The cut counts in the round's time. That gets the guests slowed, and uses up the minute that is allowed for slowing them.
 
@@ -10,4 +10,6 @@ With the slowing resumed at the first answer, that move still failed in 5 runs o
 
 **Not taken.** Subtracting the cut: the next round carries all that was written during it, and would seem to grow. A new minute after each cut would break the bound on slowing.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
+
+**Fixed in 0.8.0** by [forecasts from rates](../forecasts.md).
