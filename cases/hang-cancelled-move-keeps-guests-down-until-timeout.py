@@ -1,4 +1,3 @@
-# Expected to fail
 """A move that is cancelled while it waits for a guest to shut down boots the others again without waiting for `--timeout`.
 
 In the control that timeout is short."""
