@@ -193,7 +193,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Figures of releases 0.2.0 to 0.5.0](figures-0.5.0.md) | The earlier manual's measurements on one machine. [Performance](../docs/performance.md) has the present ones |
 | [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
 | [Time to the first start](time-to-start.md) | Half of it was a nearly full site measuring what it lacked. It now asks the source, in one round trip |
-| [Slow hosts](slow-hosts.md) | Placement divides a host's load by the share of its processor time that it gets |
+| [Slow hosts](slow-hosts.md) | A host measures the share of its processor time that it gets |
+| [Placing a thousand flocks](placing-an-estate.md) | Each node counts its own choices, and guesses the others'. Speed weighs only a few VMs |
+| [Disks by the thousand](disks-by-the-thousand.md) | Grouped transactions, one watch for each host, and cuts of idle disks from memory |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
