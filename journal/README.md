@@ -10,6 +10,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
 | [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
+| [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
 | [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
 | [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
 | [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
