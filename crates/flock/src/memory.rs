@@ -1,4 +1,4 @@
-//! Sending guests' memory to other hosts, for a job that has berths at both ends.
+//! Sending guests' memory to other hosts, for a job that has transits at both ends.
 
 mod pace;
 
@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use format::Name;
-use host::{Berth, HostError, Route};
+use host::{HostError, Route, Transit};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pace::{Cause, Pace, Step};
@@ -62,7 +62,12 @@ impl Purpose {
 
 /// Sends rounds until the next would fit in `aim`. A drain settles for
 /// up to [`DRAIN_PAUSE_MAX`] if its guests' writes are not what takes the time.
-pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duration) -> Result<Pass> {
+pub async fn send(
+    flocks: &Flocks,
+    transits: &[Transit],
+    route: &Route,
+    aim: Duration,
+) -> Result<Pass> {
     let (purpose, limit) = match route.site {
         Some(_) => (Purpose::Move, aim),
         None => (Purpose::Drain, DRAIN_PAUSE_MAX),
@@ -70,8 +75,8 @@ pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duratio
     let mut pace = Pace::new(aim, limit);
     loop {
         let began = Instant::now();
-        let round = flocks.hosts.send_round(berths, route, pace.is_slowed());
-        let (sent, hand_over) = tokio::join!(round, rehearse(flocks, berths));
+        let round = flocks.hosts.send_round(transits, route, pace.is_slowed());
+        let (sent, hand_over) = tokio::join!(round, rehearse(flocks, transits));
         let advised = |error| match pace.is_slowed() {
             true => lost(error).and(&purpose.advice(Cause::Writes)),
             false => lost(error),
@@ -88,9 +93,9 @@ pub async fn send(flocks: &Flocks, berths: &[Berth], route: &Route, aim: Duratio
 
 /// Forecasts the hand-over, which visits every guest at each site and so grows with their number and
 /// with the hosts' load. This times one such visit.
-async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
+async fn rehearse(flocks: &Flocks, transits: &[Transit]) -> Duration {
     let began = Instant::now();
-    let _the_round_fails_too = flocks.hosts.visit(berths).await;
+    let _the_round_fails_too = flocks.hosts.visit(transits).await;
     HAND_OVER_TIME + 2 * began.elapsed()
 }
 
@@ -98,14 +103,14 @@ async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
 /// Fails if that takes more than its [`patience`].
 pub async fn pause(
     runner: &Runner,
-    berths: &[Berth],
+    transits: &[Transit],
     ending: impl Future<Output = Result<()>>,
     max_pause: Duration,
     purpose: Purpose,
 ) -> Result<u64> {
     let overdue = tokio::time::sleep(patience(max_pause));
-    let (hosts, berths) = (runner.flocks.hosts.clone(), berths.to_vec());
-    let finishing = tokio::spawn(async move { hosts.finish_sending(&berths).await });
+    let (hosts, transits) = (runner.flocks.hosts.clone(), transits.to_vec());
+    let finishing = tokio::spawn(async move { hosts.finish_sending(&transits).await });
     let finishing = AbortOnDropHandle::new(finishing);
     // Not bounded, since the guests can go on at neither end before it.
     ending.await?;
@@ -121,9 +126,9 @@ pub fn patience(max_pause: Duration) -> Duration {
     max_pause.saturating_sub(HAND_OVER_TIME)
 }
 
-/// The host of each berth, by VM.
-pub fn hosts(berths: &[Berth]) -> BTreeMap<Name, Name> {
-    berths.iter().map(|berth| (berth.spec.name.clone(), berth.host.clone())).collect()
+/// The host of each transit, by VM.
+pub fn hosts(transits: &[Transit]) -> BTreeMap<Name, Name> {
+    transits.iter().map(|transit| (transit.spec.name.clone(), transit.host.clone())).collect()
 }
 
 pub fn interrupted() -> Error {

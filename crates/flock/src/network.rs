@@ -154,9 +154,9 @@ pub async fn lack_of_networks(
     if specs.iter().all(|vm| vm.nics.is_empty()) {
         return Ok(None);
     }
-    let berths = host::berths(tx, &job.id).await?;
+    let transits = host::transits(tx, &job.id).await?;
     let is_stale = |vm: &&VmSpec| {
-        berths.iter().any(|berth| berth.spec.name == vm.name && berth.spec.nics != vm.nics)
+        transits.iter().any(|transit| transit.spec.name == vm.name && transit.spec.nics != vm.nics)
     };
     let stale = specs.iter().find(is_stale);
     Ok(stale.and_then(|vm| here(format!("a network of VM {} has changed; try again", vm.name))))

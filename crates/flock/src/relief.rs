@@ -59,8 +59,10 @@ pub async fn or_seek<T>(runner: &Runner, result: Result<T>) -> Result<T> {
 async fn better_runner(runner: &Runner) -> Result<Option<Name>> {
     let read = |tx: Txn, job: Job| async move {
         let assigned = host::assignments(&tx, &job.flock.path()).await?.into_iter();
-        let berths = host::berths(&tx, &job.id).await?.into_iter();
-        Ok(BTreeSet::from_iter(assigned.map(|vm| vm.host).chain(berths.map(|berth| berth.host))))
+        let transits = host::transits(&tx, &job.id).await?.into_iter();
+        Ok(BTreeSet::from_iter(
+            assigned.map(|vm| vm.host).chain(transits.map(|transit| transit.host)),
+        ))
     };
     let (names, flocks) = (runner.update(read).await?, &runner.flocks);
     let members = flocks.members();

@@ -138,7 +138,7 @@ impl Runner {
                 | Task::Stop(_)
                 | Task::StopVms(..)
                 | Task::Evacuate(_) => {
-                    host::give_up_berths(&tx, &job.id).await?;
+                    host::give_up_transits(&tx, &job.id).await?;
                     job.finish(&tx, job.find_flock(&tx).await?, outcome);
                     true
                 }

@@ -278,8 +278,9 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     if disks.mode.is_none() {
         return Ok(());
     }
-    let berths = runner.update(|tx, job: Job| async move { Ok(host::berths(&tx, &job.id).await?) });
-    if assigned.len() < disks.launched().count() && berths.await?.is_empty() {
+    let transits =
+        runner.update(|tx, job: Job| async move { Ok(host::transits(&tx, &job.id).await?) });
+    if assigned.len() < disks.launched().count() && transits.await?.is_empty() {
         return launch(runner, &[]).await?.map(drop);
     }
     let flock = assign(runner, &|vms| vms.iter_mut().for_each(Assignment::want_as_before)).await?;
@@ -287,7 +288,7 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     Ok(runner.flocks.hosts.start_in_order(runner, flock, &reachable).await?.map(drop)?)
 }
 
-/// Has the guests in the job's berths go on, and starts no other VM that is off.
+/// Has the guests in the job's transits go on, and starts no other VM that is off.
 pub async fn resume_paused(runner: &Runner) -> Result<()> {
     let flock = assign(runner, &|_| {}).await?;
     let (mut paused, _) = by_liveness(runner, &flock);
@@ -302,7 +303,7 @@ fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Ve
 }
 
 /// Gives a host to each VM that has none, and makes `change` to the wants of the others. One that the
-/// job has in a berth goes on from there. Returns them all.
+/// job has in transit goes on from there. Returns them all.
 async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignment>> {
     let body = |tx: Txn, job: Job| async move {
         let (mut flock, disks, assigned) = read(&tx, &job).await?;
@@ -315,13 +316,13 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
         if homeless.is_empty() {
             return Ok(assigned);
         }
-        let berths = host::berths(&tx, &job.id).await?;
+        let transits = host::transits(&tx, &job.id).await?;
         // A paused guest has its cards already, and a refusal now would cost it its memory.
         let as_paused = |vm: &VmSpec| {
-            let berth = berths.iter().find(|berth| berth.spec.name == vm.name)?;
-            Some(VmSpec { nics: berth.spec.nics.clone(), ..vm.clone() })
+            let transit = transits.iter().find(|transit| transit.spec.name == vm.name)?;
+            Some(VmSpec { nics: transit.spec.nics.clone(), ..vm.clone() })
         };
-        let homeless = match berths.is_empty() {
+        let homeless = match transits.is_empty() {
             true => as_run(&tx, &flock, mode, homeless.into_iter()).await?,
             false => homeless.into_iter().filter_map(as_paused).collect(),
         };
@@ -332,14 +333,14 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             Task::Receive(_) => hosts.choose(&homeless, earlier).await,
             _ => hosts.prefer_able(&homeless, earlier, mode).await,
         };
-        flock.hosts.extend(match berths.is_empty() {
+        flock.hosts.extend(match transits.is_empty() {
             true => match choose(&flock.hosts).await {
                 Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
                     BTreeMap::new()
                 }
                 chosen => chosen?,
             },
-            false => memory::hosts(&berths),
+            false => memory::hosts(&transits),
         });
         let (launch, waves) = (random_id(), waves(&disks));
         let mut assigning = Vec::new();
@@ -360,14 +361,14 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
                 want: Want::default(),
                 late_for: None,
             };
-            let berth = berths.iter().find(|berth| berth.spec.name == vm.spec.name);
+            let transit = transits.iter().find(|transit| transit.spec.name == vm.spec.name);
             vm.want_boot(runner.author());
             // Guests that were paused together go on together.
-            if berth.is_some() {
+            if transit.is_some() {
                 vm.want.power = Power::Run;
             }
             assigning
-                .push(host::assign(&tx, berth.into_iter().fold(vm, |vm, b| b.launch(&tx, vm))));
+                .push(host::assign(&tx, transit.into_iter().fold(vm, |vm, b| b.launch(&tx, vm))));
         }
         try_join_all(assigning).await?;
         flock.save(&tx);

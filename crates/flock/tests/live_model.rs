@@ -21,8 +21,8 @@ enum Break {
     /// The source hands over as soon as the disks are fenced.
     GiveUnloaded,
     /// An agent that restarts lets any paused guest go on.
-    RunFromBerth,
-    /// The source gives its berths up at the hand-over, and not once it has been answered.
+    RunFromTransit,
+    /// The source gives its transits up at the hand-over, and not once it has been answered.
     KillEarly,
     /// The destination takes the flock without asking its hosts.
     TakeUnconfirmed,
@@ -72,7 +72,7 @@ struct State {
     arrival: Arrival,
     letters: Vec<Ask>,
     reports: Vec<Arrival>,
-    berths: [bool; 2],
+    transits: [bool; 2],
     assigned: [bool; 2],
     has_paused: bool,
     guests: [Guest; 2],
@@ -89,7 +89,7 @@ enum Action {
     Deliver(usize, bool),
     Hear(usize),
     Launch(usize),
-    GiveUpBerths(usize),
+    GiveUpTransits(usize),
     Agent(usize, usize, Step),
 }
 
@@ -152,9 +152,9 @@ impl Move {
             }
             Action::Launch(site) if state.standings[site].live && !state.assigned[site] => {
                 (site == WEST || state.departure == Departure::Kept).then_some(())?;
-                (state.assigned[site], state.berths[site]) = (true, false);
+                (state.assigned[site], state.transits[site]) = (true, false);
             }
-            Action::GiveUpBerths(site) => {
+            Action::GiveUpTransits(site) => {
                 let is_over = match (site, &state.departure) {
                     (WEST, _) => state.arrival == Arrival::Refused,
                     (_, Departure::Holding) => false,
@@ -162,7 +162,7 @@ impl Move {
                     (_, Departure::Taken) => true,
                     (_, Departure::Kept) => state.assigned[EAST],
                 };
-                state.berths[site] &= !is_over;
+                state.transits[site] &= !is_over;
             }
             _ => return None,
         }
@@ -170,7 +170,7 @@ impl Move {
     }
 
     fn agent(&self, state: &mut State, site: usize, guest: usize, step: Step) -> Option<()> {
-        let (is_assigned, has_berth) = (state.assigned[site], state.berths[site]);
+        let (is_assigned, has_transit) = (state.assigned[site], state.transits[site]);
         let guest = &mut state.guests[guest];
         let qemu = guest.qemus[site];
         match (step, qemu) {
@@ -223,14 +223,14 @@ impl Move {
                     }
                 };
             }
-            (Step::Reap, _) if !is_assigned && !has_berth => guest.qemus[site] = Qemu::Absent,
+            (Step::Reap, _) if !is_assigned && !has_transit => guest.qemus[site] = Qemu::Absent,
             (Step::Restart | Step::Die, _) if state.faults == 0 => {
                 state.faults += 1;
                 if guest.stream != Stream::Confirmed {
                     guest.stream = Stream::Void;
                 }
                 guest.qemus[site] = match (step, qemu) {
-                    (Step::Restart, Qemu::Paused(age)) if self.0 == Break::RunFromBerth => {
+                    (Step::Restart, Qemu::Paused(age)) if self.0 == Break::RunFromTransit => {
                         Qemu::Running(age)
                     }
                     (Step::Restart, _) => qemu,
@@ -267,7 +267,7 @@ impl Model for Move {
             arrival: Arrival::Expected,
             letters: Vec::new(),
             reports: Vec::new(),
-            berths: [true; 2],
+            transits: [true; 2],
             assigned: [true, false],
             has_paused: false,
             guests: [guest.clone(), guest],
@@ -284,7 +284,7 @@ impl Model for Move {
         }
         actions.extend((0..state.reports.len()).map(Action::Hear));
         for site in [EAST, WEST] {
-            actions.extend([Action::Launch(site), Action::GiveUpBerths(site)]);
+            actions.extend([Action::Launch(site), Action::GiveUpTransits(site)]);
             for step in [Work, Park, Latch, Resume, Fence, Load, Confirm, Start, Reap, Restart, Die]
             {
                 actions.extend([0, 1].map(|guest| Action::Agent(site, guest, step)));
@@ -334,7 +334,7 @@ fn a_guest_runs_once_and_goes_on_from_where_it_was() {
 fn each_guard_is_needed() {
     for (broken, property) in [
         (Break::GiveUnloaded, "one guest"),
-        (Break::RunFromBerth, "one guest"),
+        (Break::RunFromTransit, "one guest"),
         (Break::NoLatch, "one guest"),
         (Break::KillEarly, "only its own host loses it"),
         (Break::TakeUnconfirmed, "only its own host loses it"),

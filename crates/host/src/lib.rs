@@ -4,7 +4,6 @@
 //! any node, and [`start`] runs one.
 
 mod agent;
-mod berth;
 mod brake;
 mod checkpoint;
 mod client;
@@ -27,6 +26,7 @@ mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tickets;
+mod transit;
 mod want;
 mod wire;
 
@@ -34,7 +34,6 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub use agent::{end_guests, inherit_guests, kill_guests, start};
-pub use berth::{Berth, Landing, berths, give_up_berths};
 pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
@@ -50,6 +49,7 @@ pub use record::{
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
 pub use status::{Awaited, CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 pub use survey::{lost_hosts, stalled_disks};
+pub use transit::{Landing, Transit, give_up_transits, transits};
 pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};
 
 /// Listens at `path`, in place of whatever an earlier process left there.

@@ -1,4 +1,4 @@
-//! Driving the hosts of a live move. Every call names a job's berths, and is safe to repeat.
+//! Driving the hosts of a live move. Every call names a job's transits, and is safe to repeat.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::by_host;
 use crate::wire::PATIENCE;
-use crate::{Berth, Hardware, HostError, Hosts};
+use crate::{Hardware, HostError, Hosts, Transit};
 
 /// What a guest's memory has cost so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Route {
     pub hosts: BTreeMap<Name, Name>,
 }
 
-/// A step, for some of one host's berths.
+/// A step, for some of one host's transits.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tend<S> {
     pub job: String,
@@ -111,68 +111,71 @@ impl Method for Tend<Confirm> {
 impl Hosts {
     /// At the source: has QEMU get ready to send each guest, and fails unless all run. From now on,
     /// the end of its launch pauses a guest in place of killing it.
-    pub async fn depart(&self, berths: &[Berth]) -> Result<BTreeMap<Name, Hardware>, HostError> {
-        self.tend(berths, Depart).await
+    pub async fn depart(
+        &self,
+        transits: &[Transit],
+    ) -> Result<BTreeMap<Name, Hardware>, HostError> {
+        self.tend(transits, Depart).await
     }
 
     /// At the source: asks the catalog and QEMU about every guest, as a pause does, and changes nothing.
-    pub async fn visit(&self, berths: &[Berth]) -> Result<(), HostError> {
-        self.tend(berths, Visit).await.map(drop)
+    pub async fn visit(&self, transits: &[Transit]) -> Result<(), HostError> {
+        self.tend(transits, Visit).await.map(drop)
     }
 
     /// At the source: the guests that may yet obey a shut-down that failed, and for how long.
-    pub async fn lateness(&self, berths: &[Berth]) -> BTreeMap<Name, Duration> {
-        let each = self.tend(berths, Lateness).await.unwrap_or_default();
+    pub async fn lateness(&self, transits: &[Transit]) -> BTreeMap<Name, Duration> {
+        let each = self.tend(transits, Lateness).await.unwrap_or_default();
         each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
     }
 
     /// At the source: the disk that each guest would reboot from.
-    pub async fn boot_disks(&self, berths: &[Berth]) -> BTreeMap<Name, Option<usize>> {
-        self.tend(berths, BootDisk).await.unwrap_or_default()
+    pub async fn boot_disks(&self, transits: &[Transit]) -> BTreeMap<Name, Option<usize>> {
+        self.tend(transits, BootDisk).await.unwrap_or_default()
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.
-    pub async fn prepare(&self, berths: &[Berth]) -> Result<(), HostError> {
-        self.tend(berths, Prepare).await.map(drop)
+    pub async fn prepare(&self, transits: &[Transit]) -> Result<(), HostError> {
+        self.tend(transits, Prepare).await.map(drop)
     }
 
     /// At the source: returns once the destination has the memory as it was at this call, and the
     /// disks' writes until then are folded. Slowed guests get half of their processors' time.
     pub async fn send_round(
         &self,
-        berths: &[Berth],
+        transits: &[Transit],
         route: &Route,
         is_slowed: bool,
     ) -> Result<Sent, HostError> {
-        let Some(keeper) = berths.first().map(|berth| berth.host.clone()) else {
+        let Some(keeper) = transits.first().map(|transit| transit.host.clone()) else {
             return Ok(Sent::default());
         };
-        self.tend(berths, Round { route: route.clone(), keeper, is_slowed }).await.map(total)
+        self.tend(transits, Round { route: route.clone(), keeper, is_slowed }).await.map(total)
     }
 
     /// At the source, once the launches have been [released](Self::release): returns when the
     /// destination has loaded every guest as it was paused.
-    pub async fn finish_sending(&self, berths: &[Berth]) -> Result<Sent, HostError> {
-        self.tend(berths, Finish).await.map(total)
+    pub async fn finish_sending(&self, transits: &[Transit]) -> Result<Sent, HostError> {
+        self.tend(transits, Finish).await.map(total)
     }
 
     /// At the destination: fails unless every guest is there and ready to run.
-    pub async fn confirm_loaded(&self, berths: &[Berth]) -> Result<(), HostError> {
-        self.tend(berths, Confirm).await.map(drop)
+    pub async fn confirm_loaded(&self, transits: &[Transit]) -> Result<(), HostError> {
+        self.tend(transits, Confirm).await.map(drop)
     }
 
     async fn tend<S: Clone, T>(
         &self,
-        berths: &[Berth],
+        transits: &[Transit],
         step: S,
     ) -> Result<BTreeMap<Name, T>, HostError>
     where
         Tend<S>: Method<Reply = Result<Vec<T>, HostError>>,
     {
         let mut calls = Vec::new();
-        for (host, berths) in by_host(berths, |berth| berth.host.clone()) {
-            let vms = berths.iter().map(|berth| berth.spec.name.clone()).collect();
-            let request = Tend { job: berths[0].job.clone(), vms, step: step.clone() };
+        for (host, transits) in by_host(transits, |transit| transit.host.clone()) {
+            let vms = transits.iter().map(|transit| transit.spec.name.clone()).collect();
+            let request = Tend { job: transits[0].job.clone(), vms, step: step.clone() };
             calls.push(async move {
                 let answers = self.call(&host, &request, PATIENCE).await??;
                 Ok::<_, HostError>(request.vms.into_iter().zip(answers))

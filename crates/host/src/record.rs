@@ -216,9 +216,9 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
 
 /// How many VMs each host has been given, with those that a live move is bringing or has paused.
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
-    let (loads, berths) =
-        tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Berth>(""))?;
-    let moving = berths.iter().map(|(_, it)| (&it.host, &it.flock, &it.spec.name));
+    let (loads, transits) =
+        tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Transit>(""))?;
+    let moving = transits.iter().map(|(_, it)| (&it.host, &it.flock, &it.spec.name));
     let (mut moving, mut counts) = (std::collections::BTreeSet::from_iter(moving), BTreeMap::new());
     for load in loads.values() {
         moving.remove(&(&load.host, &load.id.flock, &load.id.vm));
@@ -235,5 +235,5 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
         dump.delete::<Load>(&vm.load_key());
         dump.delete::<Assignment>(&key);
     }
-    crate::berth::after_restore(dump)
+    crate::transit::after_restore(dump)
 }

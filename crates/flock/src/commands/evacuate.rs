@@ -1,6 +1,6 @@
 //! Moving a draining host's guests to the site's other hosts, with their memory.
 //!
-//! The disks stay where they are, so there is no hand-over. One transaction gives up the berths at one
+//! The disks stay where they are, so there is no hand-over. One transaction gives up the transits at one
 //! end, and the guests are then launched from those that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +9,7 @@ use std::time::Duration;
 use catalog::{Node, NodeState, Txn};
 use format::Name;
 use host::{
-    Assignment, Berth, Hardware, Landing, Mode, Power, Route, VmState, VmStatus, Want, Wants,
+    Assignment, Hardware, Landing, Mode, Power, Route, Transit, VmState, VmStatus, Want, Wants,
 };
 
 use crate::records::{Evacuation, Flock, Job, Outcome};
@@ -73,11 +73,13 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
             verdict => verdict,
         };
         let decide = |tx: Txn, mut job: Evacuating| async move {
-            let berths = host::berths(&tx, &job.id).await?;
-            let losers = berths.iter().filter(|berth| berth.landing.is_some() != verdict.is_ok());
-            losers.for_each(|berth| berth.give_up(&tx));
-            let landed = berths.iter().filter(|berth| berth.landing.is_some() && verdict.is_ok());
-            job.task.moved = landed.map(|berth| berth.spec.name.clone()).collect();
+            let transits = host::transits(&tx, &job.id).await?;
+            let losers =
+                transits.iter().filter(|transit| transit.landing.is_some() != verdict.is_ok());
+            losers.for_each(|transit| transit.give_up(&tx));
+            let landed =
+                transits.iter().filter(|transit| transit.landing.is_some() && verdict.is_ok());
+            job.task.moved = landed.map(|transit| transit.spec.name.clone()).collect();
             job.task.verdict = Some(verdict.clone());
             job.save(&tx);
             Ok(())
@@ -94,7 +96,7 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         failed => failed.clone(),
     };
     let finish = |tx: Txn, mut job: Evacuating| async move {
-        host::give_up_berths(&tx, &job.id).await?;
+        host::give_up_transits(&tx, &job.id).await?;
         let flock = job.locked_flock(&tx).await?;
         runner.flocks.evacuate_arrivals(&tx, &flock, &job.id).await?;
         job.finish(
@@ -111,12 +113,12 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
 async fn finish_if_gone(runner: &Runner, refusal: &Error) -> Result<()> {
     let finish = |tx: Txn, mut job: Evacuating| async move {
         // The guests of a live move lie paused here until it ends, and may yet go on.
-        let berths = match job.find_flock(&tx).await?.and_then(|flock| flock.moving) {
-            Some(id) => host::berths(&tx, &id).await?,
+        let transits = match job.find_flock(&tx).await?.and_then(|flock| flock.moving) {
+            Some(id) => host::transits(&tx, &id).await?,
             None => Vec::new(),
         };
         let assigned = host::assignments(&tx, &job.flock.path()).await?;
-        if job.locked || !assigned.is_empty() || !berths.is_empty() {
+        if job.locked || !assigned.is_empty() || !transits.is_empty() {
             return Err(refusal.clone());
         }
         job.finish(&tx, None, Outcome::Done);
@@ -278,11 +280,11 @@ async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
     let hosts = &runner.flocks.hosts;
     let read = |tx: Txn, job: Evacuating| async move {
         let assigned = host::assignments(&tx, &job.flock.path()).await?;
-        let has_begun = !host::berths(&tx, &job.id).await?.is_empty();
+        let has_begun = !host::transits(&tx, &job.id).await?.is_empty();
         Ok((Vec::from_iter(assigned.into_iter().filter(|vm| vm.host == *host)), has_begun))
     };
     let (here, has_begun) = runner.update(read).await?;
-    // Every later runner inherits the berths, and only the host knows which guests need one.
+    // Every later runner inherits the transits, and only the host knows which guests need one.
     if !has_begun {
         relief::seek(runner).await;
     }
@@ -304,11 +306,11 @@ async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
     });
     let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));
     let open = |tx: Txn, job: Evacuating| async move {
-        if host::berths(&tx, &job.id).await?.is_empty() {
-            running.iter().for_each(|vm| Berth::departing(&job.id, vm).save(&tx));
+        if host::transits(&tx, &job.id).await?.is_empty() {
+            running.iter().for_each(|vm| Transit::departing(&job.id, vm).save(&tx));
         }
-        let berths = host::berths(&tx, &job.id).await?;
-        Ok(Vec::from_iter(berths.into_iter().filter(|berth| berth.landing.is_none())))
+        let transits = host::transits(&tx, &job.id).await?;
+        Ok(Vec::from_iter(transits.into_iter().filter(|transit| transit.landing.is_none())))
     };
     let leaving = runner.update(open).await?;
     if leaving.is_empty() {
@@ -320,7 +322,7 @@ async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
     let (late, boot_disks) = &tokio::join!(hosts.lateness(&leaving), hosts.boot_disks(&leaving));
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
-        if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
+        if host::transits(&tx, &job.id).await?.iter().all(|transit| transit.landing.is_none()) {
             let chosen = choose_hosts(runner, host, running, hardware).await?;
             let disks = flock.live()?.states(&tx).await?;
             for Assignment { spec, disks: ids, mode, .. } in running.iter().cloned() {
@@ -332,11 +334,11 @@ async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
                 let landing =
                     Landing { hardware, network, roots, arriving: None, late_for, boot_disk };
                 let to = chosen[&spec.name].clone();
-                Berth::landing(&job.id, flock.key.path(), to, spec, landing).save(&tx);
+                Transit::landing(&job.id, flock.key.path(), to, spec, landing).save(&tx);
             }
         }
-        let berths = host::berths(&tx, &job.id).await?;
-        Ok(Vec::from_iter(berths.into_iter().filter(|berth| berth.landing.is_some())))
+        let transits = host::transits(&tx, &job.id).await?;
+        Ok(Vec::from_iter(transits.into_iter().filter(|transit| transit.landing.is_some())))
     };
     let landing = runner.update(reserve).await?;
     relief::or_seek(runner, hosts.prepare(&landing).await.map_err(memory::lost)).await?;

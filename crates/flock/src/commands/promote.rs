@@ -72,7 +72,7 @@ impl Flocks {
                     format!("{key} was promoted at site {} before the move was through", self.name);
                 end_move(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
                 // Guests that lie paused for a hand-over can never go on here under a later term.
-                host::give_up_berths(&tx, id).await?;
+                host::give_up_transits(&tx, id).await?;
             }
             let mut flock = Flock::load(&tx, key).await?;
             let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;

@@ -164,11 +164,11 @@ async fn fold_unlocked(runner: &Runner) -> Result<()> {
     runner.update(finish).await
 }
 
-/// Its berths would keep the guests, paused, for as long as the other site does not answer.
+/// Its transits would keep the guests, paused, for as long as the other site does not answer.
 async fn end_live_move(tx: Txn, job: Job) -> Result<()> {
     let Some(id) = &job.locked_flock(&tx).await?.moving else { return Ok(()) };
     let cause = Error::Conflict(format!("{} was stopped by force during its move", job.flock));
-    if host::berths(&tx, id).await?.iter().any(|berth| berth.landing.is_none())
+    if host::transits(&tx, id).await?.iter().any(|transit| transit.landing.is_none())
         && outgoing::abandon(&tx, id, Outcome::Failed(cause)).await?
     {
         interrupt(&tx, id).await?;

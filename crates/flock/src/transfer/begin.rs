@@ -36,7 +36,7 @@ pub async fn round(runner: &Runner, moving: Option<&Move>) -> Result<Duration> {
     }
     let (flock, began) = (runner.lock().await?, Instant::now());
     if let Some(moving) = moving.filter(|it| it.live.is_some() && it.rounds.is_empty()) {
-        // Every later runner inherits the berths, and only the hosts know which guests need one.
+        // Every later runner inherits the transits, and only the hosts know which guests need one.
         relief::seek(runner).await;
         stop_powered_off(runner, moving).await?;
     }

@@ -157,7 +157,7 @@ pub async fn record(
             (Effect::Unload { .. } | Effect::MakeDisks, None) => drop(job.load_flock(tx).await?),
             (Effect::Queue(lane), _) => job.set_lane(tx, lane).await?,
             (Effect::GiveWay, _) => hold::give_way(tx, job, &job.cargo(tx).await?).await?,
-            (Effect::FreeHosts, _) => host::give_up_berths(tx, id).await?,
+            (Effect::FreeHosts, _) => host::give_up_transits(tx, id).await?,
             (Effect::Placed(vms), _) => tx.put(id, &Placed(vms)),
             (Effect::CloseIfUnused(part), flock) => {
                 if !dependents::exist(tx, job).await? {

@@ -1,6 +1,6 @@
 //! What a move with `--live` adds: the guests' memory crosses before and during their stop.
 //!
-//! The hand-over is the same as ever. Each site keeps the paused guests in [berths](host::Berth), and
+//! The hand-over is the same as ever. Each site keeps the paused guests in [transits](host::Transit), and
 //! the site that ends up with the flock launches them in place of booting. A guest that has been paused
 //! once is not paused again by the same job, which fails instead.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
-use host::{Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
+use host::{Hardware, Landing, Mode, Route, Transit, VmState, VmStatus};
 
 use super::exchange::Exchange;
 use super::source::Event;
@@ -57,25 +57,25 @@ pub async fn copy(exchange: &Exchange<'_>, share: Duration) -> Result<()> {
     }
 }
 
-/// Gives the guests berths, and has their QEMUs get ready to send. Safe to repeat.
+/// Gives the guests transits, and has their QEMUs get ready to send. Safe to repeat.
 pub async fn depart(runner: &Runner) -> Result<Departing> {
     let open = |tx: Txn, job: Sent| async move {
         let flock = job.load_flock(&tx).await?;
         require_running(&flock)?;
         let assigned = host::assignments(&tx, &flock.key.path()).await?;
-        // A job that has been given up must get no berths, since nothing would remove them.
-        if job.task.ending.is_none() && host::berths(&tx, &job.id).await?.is_empty() {
-            assigned.iter().for_each(|vm| Berth::departing(&job.id, vm).save(&tx));
+        // A job that has been given up must get no transits, since nothing would remove them.
+        if job.task.ending.is_none() && host::transits(&tx, &job.id).await?.is_empty() {
+            assigned.iter().for_each(|vm| Transit::departing(&job.id, vm).save(&tx));
         }
-        Ok((host::berths(&tx, &job.id).await?, flock, job.task.to))
+        Ok((host::transits(&tx, &job.id).await?, flock, job.task.to))
     };
-    let (berths, flock, to) = runner.update(open).await?;
-    let hardware = runner.flocks.hosts.depart(&berths).await.map_err(memory::lost)?;
-    Ok(Departing { berths, hardware, flock, to })
+    let (transits, flock, to) = runner.update(open).await?;
+    let hardware = runner.flocks.hosts.depart(&transits).await.map_err(memory::lost)?;
+    Ok(Departing { transits, hardware, flock, to })
 }
 
 pub struct Departing {
-    berths: Vec<Berth>,
+    transits: Vec<Transit>,
     hardware: BTreeMap<Name, Hardware>,
     flock: Flock,
     to: Name,
@@ -83,19 +83,19 @@ pub struct Departing {
 
 async fn copy_rounds(runner: &Runner, share: Duration) -> Result<()> {
     let flocks = &runner.flocks;
-    let Departing { berths, hardware, flock, to } =
+    let Departing { transits, hardware, flock, to } =
         relief::or_seek(runner, depart(runner).await).await?;
     let tell = async |late| {
-        let body = Body::Berths { id: runner.id.clone(), hardware: hardware.clone(), late };
+        let body = Body::Transits { id: runner.id.clone(), hardware: hardware.clone(), late };
         let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
         letter.send(flocks, &to).await
     };
     let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
     let (sent, usage) =
-        tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
+        tokio::join!(memory::send(flocks, &transits, &route, share), flocks.link.usage());
     let pass = relief::or_seek(runner, sent).await?;
     // Only now, since a `stop` may fail while memory crosses.
-    let late = flocks.hosts.lateness(&berths).await;
+    let late = flocks.hosts.lateness(&transits).await;
     if !late.is_empty() {
         tell(late).await?;
     }
@@ -106,20 +106,21 @@ async fn copy_rounds(runner: &Runner, share: Duration) -> Result<()> {
 /// Pauses the guests and fences their disks. Returns once the destination has loaded their memory.
 pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
     let check = |tx: Txn, job: Sent| async move {
-        let (flock, berths) = (job.locked_flock(&tx).await?, host::berths(&tx, &job.id).await?);
+        let (flock, transits) = (job.locked_flock(&tx).await?, host::transits(&tx, &job.id).await?);
         require_running(&flock)?;
         let assigned = host::assignments(&tx, &flock.key.path()).await?;
-        let is_berthed = |vm| berths.contains(&Berth::departing(&job.id, vm));
-        if berths.len() != flock.live()?.launched().count() || !assigned.iter().all(is_berthed) {
+        let is_in_transit = |vm| transits.contains(&Transit::departing(&job.id, vm));
+        if transits.len() != flock.live()?.launched().count() || !assigned.iter().all(is_in_transit)
+        {
             let key = flock.key;
             return Err(Error::Conflict(format!("{key} changed during its move; move it again")));
         }
-        Ok((berths, assigned))
+        Ok((transits, assigned))
     };
-    let (berths, assigned) = runner.update(check).await?;
+    let (transits, assigned) = runner.update(check).await?;
     memory::pause(
         runner,
-        &berths,
+        &transits,
         vms::take_away(runner, &assigned),
         live.max_pause,
         memory::Purpose::Move,
@@ -141,15 +142,17 @@ pub async fn prepare(
         if job.task.from != letter.from || job.task.arrival != Some(Arrival::Expected) {
             return Err(here("the move is no longer expected"));
         }
-        let mut berths = host::berths(&tx, id).await?;
-        for berth in &mut berths {
-            if let (Some(landing), Some(left)) = (&mut berth.landing, late.get(&berth.spec.name)) {
+        let mut transits = host::transits(&tx, id).await?;
+        for transit in &mut transits {
+            if let (Some(landing), Some(left)) =
+                (&mut transit.landing, late.get(&transit.spec.name))
+            {
                 landing.late_for = Some(*left);
-                berth.save(&tx);
+                transit.save(&tx);
             }
         }
-        if !berths.is_empty() {
-            return Ok(berths);
+        if !transits.is_empty() {
+            return Ok(transits);
         }
         let (flock, mut cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
         cargo.description.vms.retain(|vm| !cargo.off.contains(&vm.spec.name));
@@ -174,25 +177,25 @@ pub async fn prepare(
                 arriving: job.task.transfer.clone(),
                 late_for: None,
             };
-            Berth::landing(id, flock.key.path(), hosts[&spec.name].clone(), spec, landing)
+            Transit::landing(id, flock.key.path(), hosts[&spec.name].clone(), spec, landing)
                 .save(&tx);
         }
-        Ok(host::berths(&tx, id).await?)
+        Ok(host::transits(&tx, id).await?)
     };
-    let berths = flocks.transact(reserve).await?;
-    let (hosts, chosen) = (flocks.hosts.clone(), memory::hosts(&berths));
+    let transits = flocks.transact(reserve).await?;
+    let (hosts, chosen) = (flocks.hosts.clone(), memory::hosts(&transits));
     // The QEMUs start while the first pages cross, whose receipts report any failure.
-    tokio::spawn(async move { hosts.prepare(&berths).await });
+    tokio::spawn(async move { hosts.prepare(&transits).await });
     Ok(chosen)
 }
 
 /// At the destination, before it takes the flock: refuses it if a host has lost its guests, since the
 /// source still has them.
 pub async fn refuse_if_lost(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
-    let berths = flocks.transact(|tx| async move { Ok(host::berths(&tx, id).await?) }).await?;
-    let confirmed = tokio::time::timeout(CONFIRM_TIME_MAX, flocks.hosts.confirm_loaded(&berths));
+    let transits = flocks.transact(|tx| async move { Ok(host::transits(&tx, id).await?) }).await?;
+    let confirmed = tokio::time::timeout(CONFIRM_TIME_MAX, flocks.hosts.confirm_loaded(&transits));
     let cause = &match confirmed.await {
-        Ok(Ok(())) if !berths.is_empty() => return Ok(()),
+        Ok(Ok(())) if !transits.is_empty() => return Ok(()),
         Ok(Err(error)) => error.to_string(),
         _ => "a host that had the guests' memory did not answer; try again".into(),
     };

@@ -232,7 +232,7 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
     match (effect, flock) {
         (Effect::LeaveQueue, _) => job.set_lane(tx, None).await?,
         (Effect::EndCut, _) => tx.delete::<HoldRecord>(&job.cut_hold()),
-        (Effect::FreeHosts, _) => host::give_up_berths(tx, id).await?,
+        (Effect::FreeHosts, _) => host::give_up_transits(tx, id).await?,
         (Effect::Unpin, _) => tx.delete::<Pin>(&job.pin_key()),
         (Effect::Placed(vms), _) => tx.put(id, &Placed(vms)),
         (Effect::DropCargo, _) => tx.delete::<Cargo>(id),

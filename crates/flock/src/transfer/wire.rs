@@ -90,7 +90,7 @@ pub enum Body {
     /// Fails as an offer of this copy would.
     Admit(Box<Cargo>),
     /// Get hosts ready for the memory of this job's guests.
-    Berths {
+    Transits {
         id: String,
         hardware: BTreeMap<Name, Hardware>,
         /// See [`host::Hosts::lateness`].
@@ -155,7 +155,7 @@ pub struct Answer {
     pub error: Option<Error>,
     pub report: Option<Report>,
     pub estimate: Option<Estimated>,
-    /// For [`Body::Berths`], by VM.
+    /// For [`Body::Transits`], by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, Name>,
     /// For [`Body::Outcome`].
@@ -237,7 +237,7 @@ impl Letter {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Admit(_) => ADMIT_TIMEOUT,
-            Body::Berths { .. } => BERTHS_TIMEOUT,
+            Body::Transits { .. } => BERTHS_TIMEOUT,
             Body::Notice | Body::Recheck { .. } | Body::Outcome { .. } | Body::Measure(_) => {
                 Duration::ZERO
             }
@@ -319,7 +319,7 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
-        Body::Berths { id, hardware, late } => {
+        Body::Transits { id, hardware, late } => {
             Box::pin(live::prepare(flocks, letter, id, hardware, late))
                 .await
                 .map(|hosts| answer.hosts = hosts)

@@ -58,13 +58,13 @@ impl Agent {
         let _set_by_an_earlier_attempt =
             host.saved_sockets.set(ended::Saved::read(catalog, &host.me).await?);
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
-        self.recover_berths().await?;
+        self.recover_transits().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
         let ids: Vec<_> = loads.borrow().values().map(|load| load.id.clone()).collect();
         let assigned: Vec<_> = self.read(&ids).await?.into_iter().flatten().collect();
 
-        self.recover_berths().await?;
-        let guests = assigned.iter().map(Assignment::guest_id).chain(host.berths.guests());
+        self.recover_transits().await?;
+        let guests = assigned.iter().map(Assignment::guest_id).chain(host.transits.guests());
         let kept = BTreeSet::from_iter(guests.map(|id| host.run_dir.launch(&id).0));
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
@@ -204,7 +204,7 @@ impl Agent {
         }
         // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
         let earlier = launches_of(&vms, &id).iter().map(|vm| vm.done.subscribe()).collect();
-        self.host.berths.void(&assignment.guest_id());
+        self.host.transits.void(&assignment.guest_id());
         let vm = Arc::new(Vm::new(self.host.clone(), assignment, earlier, is_inherited));
         vms.insert(id, vm.clone());
         self.admitted.notify_one();
@@ -254,7 +254,7 @@ impl Agent {
             let states = self.host.site.catalog().transact(read).await?;
             // Two agents of one name would otherwise take the disks from each other for ever.
             let is_free = states.iter().flatten().all(|disk| disk.holder.is_none());
-            if is_free && self.host.berths.keeping(&vm.guest_id()).is_empty() {
+            if is_free && self.host.transits.keeping(&vm.guest_id()).is_empty() {
                 self.open(&id).await?;
             }
             Ok(())

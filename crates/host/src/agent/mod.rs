@@ -38,7 +38,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
 use self::launches::launches_of;
-use self::moving::Berths;
+use self::moving::Transits;
 use self::owner::Owner;
 use self::throttle::Limiter;
 use self::vm::Vm;
@@ -94,7 +94,7 @@ pub async fn start(
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
         owner: Owner::new(&site.endpoint().identity())?,
-        berths: Berths::default(),
+        transits: Transits::default(),
         limiter: Limiter::default(),
         boot_files: BootFiles::new(data_dir.join("boot"))?,
         consoles,
@@ -179,7 +179,7 @@ struct Host {
     tickets: TicketsByLaunch,
     saved_sockets: SetOnce<ended::Saved>,
     owner: Owner,
-    berths: Berths,
+    transits: Transits,
     limiter: Limiter,
     consoles: PathBuf,
     boot_files: BootFiles,
@@ -286,7 +286,7 @@ impl Agent {
     async fn sweep_consoles(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         let Host { consoles, site, .. } = &*self.host;
         let in_use = |vms: &BTreeMap<VmId, _>| {
-            let moving = self.host.berths.guests();
+            let moving = self.host.transits.guests();
             BTreeSet::from_iter(vms.keys().chain(&moving).map(|id| paths::console(consoles, id)))
         };
         let (used, mut orphans) = (in_use(&self.vms.lock()), Vec::new());

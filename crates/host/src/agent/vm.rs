@@ -108,7 +108,7 @@ impl Vm {
         };
         Self {
             throttles: host.limiter.for_vm(&assignment.flock, ended.clone()),
-            served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
+            served: host.transits.served(&assignment.guest_id()).unwrap_or_else(blank),
             revised: Arc::new(assignment.clone()).into(),
             fitted: AtomicU32::new(0),
             was_revised: Notify::new(),
@@ -342,7 +342,7 @@ impl Vm {
         }
     }
 
-    /// Kills the guest, or pauses it if a berth keeps it, and detaches the disks. Returns whether every disk was detached cleanly.
+    /// Kills the guest, or pauses it if a transit keeps it, and detaches the disks. Returns whether every disk was detached cleanly.
     ///
     /// A launch that `is_fenced` may be served again, so what is known of its guest stays.
     pub async fn end(&self, is_fenced: bool) -> bool {
@@ -350,9 +350,9 @@ impl Vm {
         let _turn = self.serving.lock().await;
         self.hypervisor.stop_asking().await;
         let doorway = self.doorway.lock().take();
-        let berths = self.host.berths.keeping(&self.assignment.guest_id());
+        let transits = self.host.transits.keeping(&self.assignment.guest_id());
         self.gate.set_shut(true);
-        if berths.is_empty() {
+        if transits.is_empty() {
             let is_gone = self.hypervisor.kill().await || !self.is_steered;
             match is_fenced && is_gone {
                 true => self.cut_off().await,
@@ -360,11 +360,11 @@ impl Vm {
             }
         } else {
             let guest = self.guest.lock().take();
-            OptionFuture::from(guest.map(|it| moving::park(it, doorway, &berths))).await;
+            OptionFuture::from(guest.map(|it| moving::park(it, doorway, &transits))).await;
         }
         let socket = self.host.run_dir.socket(&self.assignment);
         let _never_made = std::fs::remove_file(&socket);
-        if !is_fenced && berths.is_empty() {
+        if !is_fenced && transits.is_empty() {
             ended::retire(&socket);
         }
         let Some(disks) = self.disks() else { return false };

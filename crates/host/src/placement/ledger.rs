@@ -61,7 +61,7 @@ impl<K: Eq + std::hash::Hash> Seats<K> {
 #[derive(Clone, Copy)]
 pub enum Table {
     Loads,
-    Berths,
+    Transits,
 }
 
 #[derive(Default)]
@@ -103,8 +103,8 @@ impl Ledger {
     }
 
     pub fn recorded(&self, host: &Name) -> Amount {
-        let [loads, berths] = self.recorded.each_ref().map(|seats| seats.of(host));
-        Amount { vms: loads.vms + berths.vms, bytes: loads.bytes + berths.bytes }
+        let [loads, transits] = self.recorded.each_ref().map(|seats| seats.of(host));
+        Amount { vms: loads.vms + transits.vms, bytes: loads.bytes + transits.bytes }
     }
 
     pub fn chosen(&self, host: &Name) -> Amount {

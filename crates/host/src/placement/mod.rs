@@ -24,7 +24,7 @@ pub use self::room::{AskRoom, Room};
 use self::rule::{Candidate, place};
 use crate::client::{SHORT_PATIENCE, by_host};
 use crate::record::{HostFacts, Load, Speed};
-use crate::{Assignment, Berth, Hardware, HostError, Hosts, Mode, VmSpec, VmState, wire};
+use crate::{Assignment, Hardware, HostError, Hosts, Mode, Transit, VmSpec, VmState, wire};
 
 /// For a host's shortage to show in the catalog.
 const REPORT_WAIT: Duration = Duration::from_secs(5);
@@ -50,17 +50,17 @@ impl View {
         let of_load = |Load { host, id, memory_bytes, .. }| {
             Some(((id.flock, id.vm), Seat { host, bytes: memory_bytes }))
         };
-        let of_berth = |Berth { host, flock, spec, landing, .. }| {
+        let of_transit = |Transit { host, flock, spec, landing, .. }| {
             landing.map(|_| ((flock, spec.name), Seat { host, bytes: spec.memory_bytes }))
         };
-        let (facts, speeds, rooms, loads, berths) = tokio::join!(
+        let (facts, speeds, rooms, loads, transits) = tokio::join!(
             catalog.mirror(""),
             catalog.mirror(""),
             catalog.mirror(""),
             follow(catalog, &ledger, Table::Loads, of_load),
-            follow(catalog, &ledger, Table::Berths, of_berth),
+            follow(catalog, &ledger, Table::Transits, of_transit),
         );
-        Self { facts, speeds, rooms, ledger, _following: [loads, berths] }
+        Self { facts, speeds, rooms, ledger, _following: [loads, transits] }
     }
 }
 

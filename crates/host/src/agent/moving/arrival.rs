@@ -36,11 +36,12 @@ pub struct Arrival {
 
 impl Arrival {
     pub async fn open(host: &Arc<Host>, held: &Held) -> Result<Self, HostError> {
-        let (berth, dir) = (&held.berth, &held.dir);
+        let (transit, dir) = (&held.transit, &held.dir);
         let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
         let failed = |error: std::io::Error| here(error.to_string());
-        let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
-        let spec = &berth.spec;
+        let landing =
+            transit.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
+        let spec = &transit.spec;
         host.owner.claim(dir).map_err(failed)?;
         let blanks = Behind::Blanks(spec.disks.clone());
         let doorway =
@@ -60,7 +61,7 @@ impl Arrival {
             guest,
             siblings: held.siblings.clone(),
             host: host.clone(),
-            job: berth.job.clone(),
+            job: transit.job.clone(),
             served: Arc::new(Served::new(spec.memory_bytes)),
             feed,
             landing,
@@ -70,7 +71,7 @@ impl Arrival {
     /// The last batch is answered only once QEMU has the whole guest.
     pub(super) async fn receive(&self, load: Load) -> Answer {
         let (Load { number, stage, holders, batch: coded, .. }, workers) =
-            (load, &self.host.berths.workers);
+            (load, &self.host.transits.workers);
         let siblings = self.siblings.clone();
         let decode = move || {
             let batch = Batch::decode(&coded).map_err(|error| error.to_string())?;

@@ -51,7 +51,7 @@ pub struct Landed {
 
 impl Carrier {
     pub fn new(host: &Arc<Host>, held: &Held, round: Round) -> Self {
-        let (job, vm) = (held.berth.job.clone(), held.berth.spec.name.clone());
+        let (job, vm) = (held.transit.job.clone(), held.transit.spec.name.clone());
         let Round { route: Route { site, hosts }, keeper, .. } = round;
         let to = hosts.get(&vm).unwrap_or(&host.me).clone();
         let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
@@ -84,8 +84,11 @@ impl Carrier {
         let (job, vm, holders) = (self.job.clone(), self.vm.clone(), self.holders.clone());
         let load = postcard::to_stdvec(&Load { job, vm, number, stage, holders, batch });
         let load = Bytes::from(load.map_err(|error| error.to_string())?);
-        let turn =
-            self.host.berths.posting.0.acquire_many(if is_urgent { 0 } else { load.len() as u32 });
+        let turn = self.host.transits.posting.0.acquire_many(if is_urgent {
+            0
+        } else {
+            load.len() as u32
+        });
         let _turn = turn.await;
         let began = Instant::now();
         loop {
@@ -122,7 +125,7 @@ impl Carrier {
         work: impl FnOnce(&Likeness) -> T + Send + 'static,
     ) -> T {
         let siblings = self.siblings.clone();
-        self.host.berths.workers.run(stage, move || work(&siblings.sent)).await
+        self.host.transits.workers.run(stage, move || work(&siblings.sent)).await
     }
 
     /// A keeper that does not answer only costs bytes.

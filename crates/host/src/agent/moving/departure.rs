@@ -57,7 +57,7 @@ struct State {
 impl Departure {
     /// QEMU gets ready to send while the destination is still being asked.
     ///
-    /// It goes on until the berth is void. QEMU then finds its stream closed, and gives it up.
+    /// It goes on until the transit is void. QEMU then finds its stream closed, and gives it up.
     pub fn begin(
         host: &Arc<Host>,
         held: &Held,
@@ -71,7 +71,7 @@ impl Departure {
         let _will_be_in_the_stream = flash.take_programmed();
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
-        tokio::spawn(note_boot_files(host.clone(), held.berth.spec.clone(), served));
+        tokio::spawn(note_boot_files(host.clone(), held.transit.spec.clone(), served));
         tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
             let _turn = turn;
             let sending = async {

@@ -1,4 +1,4 @@
-//! This host's [berths](crate::Berth): guests whose memory is leaving or arriving.
+//! This host's [transits](crate::Transit): guests whose memory is leaving or arriving.
 
 mod arrival;
 mod carrier;
@@ -32,7 +32,7 @@ use crate::paths::{LaunchDir, Mark};
 use crate::qemu::{self, Guest};
 use crate::record::VmId;
 use crate::wire::{LANE, PATIENCE};
-use crate::{Assignment, Berth, HostError};
+use crate::{Assignment, HostError, Transit};
 
 const PAGES_LANE: u8 = LANE + 1;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -66,15 +66,15 @@ enum Stage {
 type Answer = Result<memory::Receipt, String>;
 
 #[derive(Default)]
-pub struct Berths {
+pub struct Transits {
     held: Mutex<BTreeMap<String, Arc<Held>>>,
     posting: carrier::Posting,
     workers: Workers,
 }
 
-/// A berth, and what this agent has under way in it.
+/// A transit, and what this agent has under way in it.
 pub struct Held {
-    berth: Berth,
+    transit: Transit,
     dir: LaunchDir,
     /// While no launch has the guest.
     guest: Mutex<Option<Arc<Guest>>>,
@@ -89,14 +89,19 @@ pub struct Held {
     hindrance: OnceLock<&'static str>,
 }
 
-impl Berths {
-    /// The berths that keep this QEMU. An earlier move's may linger beside the present one's.
+impl Transits {
+    /// The transits that keep this QEMU. An earlier move's may linger beside the present one's.
     pub fn keeping(&self, guest: &VmId) -> Vec<Arc<Held>> {
-        self.held.lock().values().filter(|held| held.berth.guest_id() == *guest).cloned().collect()
+        self.held
+            .lock()
+            .values()
+            .filter(|held| held.transit.guest_id() == *guest)
+            .cloned()
+            .collect()
     }
 
     pub fn guests(&self) -> Vec<VmId> {
-        self.held.lock().values().map(|held| held.berth.guest_id()).collect()
+        self.held.lock().values().map(|held| held.transit.guest_id()).collect()
     }
 
     /// Call it before a new launch can run the guest.
@@ -120,21 +125,21 @@ impl Berths {
     }
 }
 
-fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Siblings>> {
-    berths.values().find(|held| held.berth.job == job).map(|held| held.siblings.clone())
+fn siblings_of(transits: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Siblings>> {
+    transits.values().find(|held| held.transit.job == job).map(|held| held.siblings.clone())
 }
 
 /// Pauses the guest of a launch that is ending, and has its last pages sent unless it must stay.
-pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
-    let departures = berths.iter().filter_map(|held| held.departure.get());
+pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, transits: &[Arc<Held>]) {
+    let departures = transits.iter().filter_map(|held| held.departure.get());
     let read_on = || departures.clone().for_each(Departure::finish);
     let pause = async {
         // One that sleeps or that its hypervisor has paused is left as it is, and so stays so.
         if let Some(cause) = guest.hindrance().await? {
-            berths.iter().for_each(|held| held.keep_here(cause));
+            transits.iter().for_each(|held| held.keep_here(cause));
             return Ok(false);
         }
-        let frozen = berths.iter().filter(|held| held.dir.has(Mark::Frozen));
+        let frozen = transits.iter().filter(|held| held.dir.has(Mark::Frozen));
         frozen.for_each(|held| held.keep_here(FROZEN));
         guest.pause_for_good(read_on).await
     };
@@ -145,7 +150,7 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Ar
         Err(_) => tracing::warn!("a guest did not pause in time; its disks may be stalled"),
     }
     tracing::debug!("parked");
-    for held in berths {
+    for held in transits {
         *held.guest.lock() = Some(guest.clone());
         held.doorway.lock().clone_from(&doorway);
         if !held.departure.initialized() || !matches!(paused, Ok(Ok(true))) {
@@ -156,7 +161,7 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Ar
 
 impl Held {
     fn fault(&self, cause: impl ToString) -> HostError {
-        HostError::Immovable { vm: self.berth.spec.name.clone(), cause: cause.to_string() }
+        HostError::Immovable { vm: self.transit.spec.name.clone(), cause: cause.to_string() }
     }
 
     fn keep_here(&self, cause: &'static str) {
@@ -169,7 +174,7 @@ impl Held {
         work: impl Future<Output = Result<T, HostError>>,
     ) -> Result<T, HostError> {
         let done = self.void.run_until_cancelled(work).await.filter(|_| !self.void.is_cancelled());
-        let interrupted = format!("it was interrupted on host {}; try again", self.berth.host);
+        let interrupted = format!("it was interrupted on host {}; try again", self.transit.host);
         done.unwrap_or_else(|| Err(self.fault(self.hindrance.get().unwrap_or(&&*interrupted))))
     }
 }
@@ -183,34 +188,34 @@ impl Host {
 }
 
 impl Agent {
-    /// Takes on the berths that an earlier agent left. What it had under way in them is lost.
-    pub(super) async fn recover_berths(self: &Arc<Self>) -> Result<(), CatalogError> {
-        let all = self.host.site.catalog().list::<Berth>("").await?.into_iter();
-        for (_, berth) in all.filter(|(_, berth)| berth.host == self.host.me) {
-            self.hold(berth).void.cancel();
+    /// Takes on the transits that an earlier agent left. What it had under way in them is lost.
+    pub(super) async fn recover_transits(self: &Arc<Self>) -> Result<(), CatalogError> {
+        let all = self.host.site.catalog().list::<Transit>("").await?.into_iter();
+        for (_, transit) in all.filter(|(_, transit)| transit.host == self.host.me) {
+            self.hold(transit).void.cancel();
         }
         Ok(())
     }
 
-    /// A berth, taken on from the catalog if it is new here.
-    async fn berth(self: &Arc<Self>, job: &str, vm: &Name) -> Result<Arc<Held>, HostError> {
+    /// A transit, taken on from the catalog if it is new here.
+    async fn transit(self: &Arc<Self>, job: &str, vm: &Name) -> Result<Arc<Held>, HostError> {
         self.recovered().await?;
-        let key = crate::berth::key(job, vm, &self.host.me);
-        if let Some(held) = self.host.berths.held.lock().get(&key) {
+        let key = crate::transit::key(job, vm, &self.host.me);
+        if let Some(held) = self.host.transits.held.lock().get(&key) {
             return Ok(held.clone());
         }
-        let berth = self.host.site.catalog().get::<Berth>(&key).await?;
+        let transit = self.host.site.catalog().get::<Transit>(&key).await?;
         let ended = || HostError::Immovable { vm: vm.clone(), cause: "its move has ended".into() };
-        Ok(self.hold(berth.ok_or_else(ended)?))
+        Ok(self.hold(transit.ok_or_else(ended)?))
     }
 
-    fn hold(self: &Arc<Self>, berth: Berth) -> Arc<Held> {
-        let mut berths = self.host.berths.held.lock();
-        let siblings = siblings_of(&berths, &berth.job);
-        let held = berths.entry(berth.key()).or_insert_with(|| {
+    fn hold(self: &Arc<Self>, transit: Transit) -> Arc<Held> {
+        let mut transits = self.host.transits.held.lock();
+        let siblings = siblings_of(&transits, &transit.job);
+        let held = transits.entry(transit.key()).or_insert_with(|| {
             let held = Arc::new(Held {
-                dir: self.host.run_dir.launch(&berth.guest_id()),
-                berth,
+                dir: self.host.run_dir.launch(&transit.guest_id()),
+                transit,
                 guest: Mutex::default(),
                 doorway: Mutex::default(),
                 departure: OnceCell::new(),
@@ -226,14 +231,16 @@ impl Agent {
         held.clone()
     }
 
-    /// Returns once the berth has been given up, and its QEMU is killed or in a launch's care.
+    /// Returns once the transit has been given up, and its QEMU is killed or in a launch's care.
     async fn keep(self: Arc<Self>, held: Arc<Held>) {
-        let (key, id, berths) = (&held.berth.key(), &held.berth.guest_id(), &self.host.berths);
+        let (key, id, transits) =
+            (&held.transit.key(), &held.transit.guest_id(), &self.host.transits);
         let me = &self.host.me;
         let claims = |tx: Txn| async move {
-            let (berth, vm) = (tx.get::<Berth>(key).await?, tx.get::<Assignment>(&id.key()).await?);
+            let (transit, vm) =
+                (tx.get::<Transit>(key).await?, tx.get::<Assignment>(&id.key()).await?);
             let vm = vm.filter(|vm| vm.guest_id() == *id && vm.host == *me);
-            Ok::<_, CatalogError>((berth, vm))
+            Ok::<_, CatalogError>((transit, vm))
         };
         loop {
             tokio::time::sleep(CHECK_EVERY).await;
@@ -244,9 +251,9 @@ impl Agent {
             let launch = assigned.as_ref().and_then(|vm| self.find(&vm.id()));
             {
                 // Held, since a launch that ends looks here to learn whether to kill its guest.
-                let mut all = berths.held.lock();
-                let has_heir = all.values().filter(|other| other.dir == held.dir).count() > 1;
-                if has_heir
+                let mut all = transits.held.lock();
+                let has_successor = all.values().filter(|other| other.dir == held.dir).count() > 1;
+                if has_successor
                     || launch.is_some_and(|vm| vm.disks().is_some() && !vm.ended.is_cancelled())
                 {
                     all.remove(key);
@@ -261,6 +268,6 @@ impl Agent {
         _ = held.arrival.get_or_try_init(|| async { Err(()) }).await;
         held.guest.lock().take();
         qemu::clear_away(&held.dir, qemu::kill(&held.dir).await, &self.host.stop);
-        berths.held.lock().remove(key);
+        transits.held.lock().remove(key);
     }
 }

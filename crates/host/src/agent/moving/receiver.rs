@@ -11,13 +11,13 @@ use crate::qemu::{Guest, Machine};
 use crate::{Hardware, HostError, Landing, paths};
 
 pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest, HostError> {
-    let (berth, dir, takes_over) = (&held.berth, &held.dir, Some(&landing.hardware));
+    let (transit, dir, takes_over) = (&held.transit, &held.dir, Some(&landing.hardware));
     let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
-    let (spec, arriving) = (&berth.spec, landing.arriving.as_ref());
+    let (spec, arriving) = (&transit.spec, landing.arriving.as_ref());
     if landing.hardware.is_hooked {
         let program = host.config.qemu_hook.as_ref();
         let program = program.ok_or_else(|| here("there is no QEMU hook; give it one".into()))?;
-        let spawned = Guest::spawn_by_hook(program, &berth.flock, spec, takes_over, dir).await;
+        let spawned = Guest::spawn_by_hook(program, &transit.flock, spec, takes_over, dir).await;
         return spawned.map_err(|error| here(error.to_string()));
     }
     let obstacles = ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
@@ -50,7 +50,7 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
         kernel: kernel.as_ref().map(|file| file.to_path_buf()),
         initrd: initrd.as_ref().map(|file| file.to_path_buf()),
         firmware: &host.config.firmware,
-        console: &paths::console(&host.consoles, &berth.guest_id()),
+        console: &paths::console(&host.consoles, &transit.guest_id()),
         dir,
     };
     console::begin_afresh(machine.console, "");

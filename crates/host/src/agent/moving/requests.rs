@@ -22,7 +22,7 @@ use crate::moving::{
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
 
-/// For the berth of a job that has just ended to be found void.
+/// For the transit of a job that has just ended to be found void.
 const TURN_WAIT: Duration = Duration::from_secs(2);
 /// A fold of less takes as long as the catalog does, which neither more rounds nor a slower guest
 /// would shorten. A move must count that against its `--max-pause`, but a drain need not fail for it.
@@ -59,15 +59,15 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let guest = held.guest.lock().clone().filter(|_| !held.void.is_cancelled());
         match guest.map(|guest| guest.phase.borrow().clone()) {
             Some(Phase::Waiting) => Ok(()),
-            _ => Err(held.fault(format!("host {} lost it; try again", held.berth.host))),
+            _ => Err(held.fault(format!("host {} lost it; try again", held.transit.host))),
         }
     });
     router.handle_with(agent, |agent, _, Claim { job, holder, keys }| async move {
-        let siblings = siblings_of(&agent.host.berths.held.lock(), &job);
+        let siblings = siblings_of(&agent.host.transits.held.lock(), &job);
         siblings.map(|siblings| siblings.claim(holder, &keys)).unwrap_or_default()
     });
     router.handle_with(agent, |agent, _, Share { job, keys }| async move {
-        let Some(siblings) = siblings_of(&agent.host.berths.held.lock(), &job) else {
+        let Some(siblings) = siblings_of(&agent.host.transits.held.lock(), &job) else {
             return Vec::new();
         };
         siblings.share(&keys).await
@@ -78,7 +78,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     });
 }
 
-/// Answers a step by taking it for all of the request's berths at once.
+/// Answers a step by taking it for all of the request's transits at once.
 fn tend<S, T, F>(router: &Router, agent: &Arc<Agent>, take: fn(Arc<Agent>, Arc<Held>, S) -> F)
 where
     S: Clone + Send + Sync + 'static,
@@ -89,13 +89,13 @@ where
     router.handle_with(agent, move |agent, _, Tend::<S> { job, vms, step }| {
         all(vms.into_iter().map(move |vm| {
             let (agent, job, step) = (agent.clone(), job.clone(), step.clone());
-            async move { take(agent.clone(), agent.berth(&job, &vm).await?, step).await }
+            async move { take(agent.clone(), agent.transit(&job, &vm).await?, step).await }
         }))
     });
 }
 
 fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostError> {
-    let id = held.berth.guest_id();
+    let id = held.transit.guest_id();
     let vms = launches_of(&agent.vms.lock(), &id);
     let mut launches = vms.iter().filter(|vm| vm.assignment.guest_id() == id);
     let found = launches.find_map(|vm| Some((vm.clone(), vm.guest()?)));
@@ -168,8 +168,8 @@ async fn open<'a>(agent: &Agent, held: &'a Held) -> Result<&'a Arrival, HostErro
 async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
     let load: Load = postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
     let lost = || format!("host {} is not expecting it; try again", agent.host.me);
-    let held = agent.berth(&load.job, &load.vm).await.map_err(|_| lost())?;
-    let landing = held.berth.landing.as_ref().ok_or_else(lost)?;
+    let held = agent.transit(&load.job, &load.vm).await.map_err(|_| lost())?;
+    let landing = held.transit.landing.as_ref().ok_or_else(lost)?;
     if landing.arriving.as_ref().map(|transfer| &transfer.from) != from.as_ref() {
         return Err(lost());
     }

@@ -29,11 +29,12 @@ pub struct Loaded {
 }
 
 impl Vm {
-    /// A guest that waits in a berth is connected already.
+    /// A guest that waits in transit is connected already.
     pub(super) fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
         let behind = Behind::Disks(disks.clone(), self.served.clone(), self.throttles.clone());
         let own = self.doorway.lock().clone();
-        let doorway = match own.or_else(|| self.host.berths.doorway(&self.assignment.guest_id())) {
+        let doorway = match own.or_else(|| self.host.transits.doorway(&self.assignment.guest_id()))
+        {
             Some(doorway) => {
                 doorway.lead_to(behind);
                 doorway
@@ -70,7 +71,7 @@ impl Vm {
         if self.assignment.guest.is_some() {
             console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
         }
-        let guest = match self.host.berths.take_guest(&id) {
+        let guest = match self.host.transits.take_guest(&id) {
             None => Guest::adopt(&self.dir).await.map(Arc::new),
             paused => paused,
         };

@@ -1,10 +1,10 @@
 //! The catalog's account of guests that are moving with their memory.
 //!
-//! A QEMU lives while a [`Berth`] or an [`Assignment`] names it, but runs only under an assignment,
+//! A QEMU lives while a [`Transit`] or an [`Assignment`] names it, but runs only under an assignment,
 //! with its disks attached. Disks have one writer, so a guest runs in at most one place.
 //!
-//! A move has a berth at each end. Whichever end then has the flock's disks [launches](Berth::launch)
-//! the guest that lies paused in its berth, and the other end gives its berth up.
+//! A move has a transit at each end. Whichever end then has the flock's disks [launches](Transit::launch)
+//! the guest that lies paused in its transit, and the other end gives its transit up.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::{Assignment, Hardware, VmSpec};
 
 /// Keeps one VM's QEMU on a host, for one job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Berth {
+pub struct Transit {
     pub job: String,
     pub flock: String,
     pub host: Name,
@@ -46,12 +46,12 @@ pub struct Landing {
     pub boot_disk: Option<usize>,
 }
 
-impl Record for Berth {
+impl Record for Transit {
     const TABLE: &str = "host_berth";
 }
 
-impl Berth {
-    /// The berth that keeps a running guest once its launch has ended.
+impl Transit {
+    /// The transit that keeps a running guest once its launch has ended.
     pub fn departing(job: &str, vm: &Assignment) -> Self {
         Self {
             job: job.into(),
@@ -96,17 +96,17 @@ pub(crate) fn key(job: &str, vm: &Name, host: &Name) -> String {
     format!("{job}/{vm}/{host}")
 }
 
-/// A job's berths at this site, by VM name.
-pub async fn berths(tx: &Txn, job: &str) -> Result<Vec<Berth>, CatalogError> {
-    Ok(tx.list(&format!("{job}/")).await?.into_iter().map(|(_, berth)| berth).collect())
+/// A job's transits at this site, by VM name.
+pub async fn transits(tx: &Txn, job: &str) -> Result<Vec<Transit>, CatalogError> {
+    Ok(tx.list(&format!("{job}/")).await?.into_iter().map(|(_, transit)| transit).collect())
 }
 
-pub async fn give_up_berths(tx: &Txn, job: &str) -> Result<(), CatalogError> {
-    berths(tx, job).await?.iter().for_each(|berth| berth.give_up(tx));
+pub async fn give_up_transits(tx: &Txn, job: &str) -> Result<(), CatalogError> {
+    transits(tx, job).await?.iter().for_each(|transit| transit.give_up(tx));
     Ok(())
 }
 
 pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
-    dump.list::<Berth>()?.iter().for_each(|(key, _)| dump.delete::<Berth>(key));
+    dump.list::<Transit>()?.iter().for_each(|(key, _)| dump.delete::<Transit>(key));
     Ok(())
 }
