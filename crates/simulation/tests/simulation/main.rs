@@ -53,7 +53,6 @@ fn rival_commands() {
 }
 
 #[test]
-#[ignore = "not yet seen to pass"]
 fn restores() {
     let races = ["crashes", "restored sources", "restored destinations", "unknown"];
     simulate("restores", &["east", "west"], transfers::restores, &races);
