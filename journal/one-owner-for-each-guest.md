@@ -56,6 +56,9 @@ Its hypervisor is of the hooks' kind. The QEMU's half of the machine has a model
 Across an upgrade from 0.7.0, three guests kept their processes, one that had powered itself off stayed off, and one that obeyed
 0.7.0's failed stop afterwards was booted again.
 
+Ten live moves of four idle guests paused them for a median of 224 ms (at worst 315), and 228 ms (296) under 0.7.0. Both were development
+builds, run once side by side on a busy machine, and other changes are in that figure too.
+
 ## Wrong guesses
 
 - **That naming the boot disk would end delayed boots.** A flock that names none must boot as before, and that takes its first

@@ -32,7 +32,7 @@ const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A site that is short of room has to measure the copy, which goes ahead if that takes longer.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Kernels may have to cross first. The work goes on if it takes longer.
-const BERTHS_TIMEOUT: Duration = Duration::from_secs(20);
+const TRANSITS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A long letter gets the time that it would take at this rate.
 const BYTES_PER_S_MIN: f64 = 50e3;
 
@@ -237,7 +237,7 @@ impl Letter {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Admit(_) => ADMIT_TIMEOUT,
-            Body::Transits { .. } => BERTHS_TIMEOUT,
+            Body::Transits { .. } => TRANSITS_TIMEOUT,
             Body::Notice | Body::Recheck { .. } | Body::Outcome { .. } | Body::Measure(_) => {
                 Duration::ZERO
             }
