@@ -105,6 +105,8 @@ pub struct InStream {
     pub scope: Option<u32>,
     /// Whether the link is the limit, so that the reply should borrow what it can.
     pub borrows: bool,
+    /// Whether a cap or a queue on the link holds the transfer back, which the gate may not show.
+    pub is_scarce: bool,
     /// The source leaves off the last items rather than send much more than this.
     pub budget_bytes: u32,
     /// Left out when it is the same as in the stream's last request.

@@ -162,6 +162,7 @@ fn in_stream(
         leads: errand.tier.leads(),
         is_fast: outlook.is_fast && errand.job.is_first.load(Relaxed),
         scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),
+        is_scarce: outlook.is_scarce,
         borrows: outlook.is_link_the_limit,
         budget_bytes: (outlook.link_bytes * 3 / 2) as u32,
         disk,

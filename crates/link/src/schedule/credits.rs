@@ -7,6 +7,8 @@ use crate::Class;
 pub const PROBE_EVERY_S: f64 = 0.02;
 /// Pieces that turn out larger than their grants are made up for, up to this much.
 const CAP_DEBT_S_MAX: f64 = 2.0;
+/// This much of a cap may be saved up, which lets refunds for short pieces be spent.
+const CAP_SAVING_S: f64 = 0.1;
 /// A shorter spell with nothing at the gate is only a gap between tasks.
 const STARVED_S_MIN: f64 = 0.15;
 /// Guests' reads crowd the link while they take this share of it, and for this long after.
@@ -141,9 +143,8 @@ impl Credits {
         *lent = *lent + bytes - grant.bytes;
         if let Some(cap) = self.cap() {
             let seconds = (bytes as f64 - grant.bytes as f64) / cap;
-            // A tenth of a second may be saved up, which lets refunds for short pieces be spent.
             self.capped_until =
-                (self.capped_until.max(now - 0.1) + seconds).min(now + CAP_DEBT_S_MAX);
+                (self.capped_until.max(now - CAP_SAVING_S) + seconds).min(now + CAP_DEBT_S_MAX);
         }
         grant.bytes = bytes;
     }
@@ -171,6 +172,12 @@ impl Credits {
     /// Under a lower cap the link never fills, and would pass for a fast one.
     pub fn is_fast(&self, bytes_per_s: f64) -> bool {
         self.cap_bytes_per_s.is_none_or(|cap| cap >= bytes_per_s) && self.rate.is_fast(bytes_per_s)
+    }
+
+    /// Whether the cap holds requests back, or someone fills the link.
+    pub fn is_scarce(&self, now: f64) -> bool {
+        (self.cap().is_some() && now < self.capped_until + CAP_SAVING_S / 2.0)
+            || self.rate.is_full()
     }
 
     /// If not, it is the source's processors or disks.

@@ -90,6 +90,7 @@ pub struct Outlook {
     /// Whether the link is so fast that coding may not keep up with it.
     pub is_fast: bool,
     pub is_link_the_limit: bool,
+    pub is_scarce: bool,
     /// Guests' reads keep a queue on the link, behind which a piece on TCP would only trickle in.
     pub is_crowded: bool,
 }
@@ -257,6 +258,7 @@ impl Schedule {
             link_bytes: self.expect(now, trip, total_bytes(wants) as usize),
             is_fast: self.credits.is_fast(self.tuning.fast_bytes_per_s),
             is_link_the_limit: self.credits.is_link_the_limit(),
+            is_scarce: self.credits.is_scarce(now),
             is_crowded: self.credits.is_crowded(now),
         }
     }

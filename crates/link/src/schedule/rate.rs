@@ -22,6 +22,10 @@ const RATE_MAX: f64 = 12.5e9;
 const GAIN: f64 = 2.5;
 /// A piece takes the same time on a link of any speed.
 const PIECE_S: f64 = 0.004;
+/// While the source has nothing ready, pieces grow up to this many times. Each costs both sites
+/// dozens of calls, and a link with room does not mind the bursts.
+const STARVED_PIECE_TIMES: f64 = 8.0;
+const STARVED_MEMORY_S: f64 = 0.5;
 const PIECE_BYTES: (f64, f64) = (6.0 * 1024.0, 2.0 * 1024.0 * 1024.0);
 /// About one coded chunk, which is never divided.
 const CHUNK_BYTES: f64 = 16.0 * 1024.0;
@@ -134,6 +138,8 @@ pub struct Rate {
     slack: f64,
     /// For how long the source has had nothing ready when the link had room.
     pub starved_s: f64,
+    /// The share of the latest time in which it had not.
+    starved_share: f64,
     pub linger_s: f64,
     /// What has been asked for and has not come.
     pub lent_bytes: u64,
@@ -176,6 +182,7 @@ impl Default for Rate {
             carried: 0.0,
             slack: SLACK_START_S,
             starved_s: 0.0,
+            starved_share: 0.0,
             linger_s: 0.0,
             lent_bytes: 0,
             samples: VecDeque::new(),
@@ -222,7 +229,8 @@ impl Rate {
 
     /// Gates are not in step, so the queue that their pieces make grows as the root of their number.
     pub fn piece_bytes(&self) -> u64 {
-        (self.share * self.part.sqrt() * PIECE_S).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
+        let piece_s = PIECE_S * (1.0 + (STARVED_PIECE_TIMES - 1.0) * self.starved_share.powi(2));
+        (self.share * self.part.sqrt() * piece_s).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
     }
 
     /// A link that has never been full may be fast too, and coding would keep it from showing that.
@@ -263,6 +271,11 @@ impl Rate {
         self.queue
     }
 
+    /// Whether the link has a queue that would not be there if it had room.
+    pub fn is_full(&self) -> bool {
+        self.queue > 3.0 * self.target()
+    }
+
     pub fn note_window_full(&mut self) {
         self.window_was_full = true;
     }
@@ -274,7 +287,7 @@ impl Rate {
     /// Call when work begins after a pause.
     pub fn resume(&mut self, Lease { part, estimate, .. }: Lease) {
         self.samples.clear();
-        self.starved_s = 0.0;
+        (self.starved_s, self.starved_share) = (0.0, 0.0);
         self.has_filled = estimate.has_filled;
         (self.share, self.sending, self.starting) =
             (estimate.share, estimate.share, estimate.starting);
@@ -306,6 +319,8 @@ impl Rate {
         let step_s = self.samples.back().map_or(0.0, |last| (now - last.at).min(0.1));
         let sample = self.sample(now, reading, step_s);
         self.starved_s = if sample.limited { 0.0 } else { self.starved_s + step_s };
+        let is_starved = f64::from(!sample.limited);
+        self.starved_share += (is_starved - self.starved_share) * step_s / STARVED_MEMORY_S;
         self.samples.push_back(sample);
         self.queues.rotate_right(1);
         self.queues[0] = sample.queue;
@@ -376,7 +391,7 @@ impl Rate {
         let (turns, target) = (step_s / loop_s, self.target());
         let excess = (self.queue - target) / loop_s;
         let error = ((standing - target) / loop_s).min(1.0);
-        let is_full = self.queue > 3.0 * target;
+        let is_full = self.is_full();
         let fading_s = if always_limited && !is_full && !self.starting { step_s } else { 0.0 };
         self.peak = carried.max(self.peak * 0.5f64.powf(fading_s / PEAK_HALF_LIFE_S));
         // A queue that goes before our answer to it can have reached the link was not a full link's.

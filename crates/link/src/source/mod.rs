@@ -27,7 +27,7 @@ pub use self::gate::Gates;
 use self::moved::Moved;
 use self::read::Reading;
 use self::stream::{Coder, Stream, Streams};
-use crate::code::effort::{Effort, Means, Step};
+use crate::code::effort::{self, Effort, Haste, Step};
 use crate::code::{Encoder, Input, Reach};
 use crate::crew::Crew;
 use crate::maps::Pages;
@@ -120,13 +120,15 @@ impl Source {
     async fn answer(&self, Ask { class, gate, items, stream }: Ask) -> Result<Piece, Refusal> {
         let reading = Reading::alone(class, &items);
         let stream = stream.map(|ask| (self.streams.of(ask.turn), ask));
-        let piece = match &stream {
+        let (piece, raw_bytes) = match &stream {
             Some((stream, ask)) => self.next_piece(stream, reading, ask).await?,
             None => {
                 let (inputs, _room) = self.read(reading).await?;
-                let reach = Reach::Piece(raw_bytes(&inputs));
-                blocking(class, move || Encoder::new(Step::QUICK, reach).piece(&inputs, usize::MAX))
-                    .await
+                let bytes = raw_bytes(&inputs);
+                let code = move || {
+                    Encoder::new(Step::QUICK, Reach::Piece(bytes)).piece(&inputs, usize::MAX)
+                };
+                (blocking(class, code).await, bytes)
             }
         };
         let bytes = piece.len() as u64 + CALL_OVERHEAD_BYTES;
@@ -136,31 +138,49 @@ impl Source {
         if let Some((stream, ask)) = stream {
             let began = self.gates.now();
             tokio::select! {
-                // How long turns take tells the coder whether the link has room.
-                _ = timed(class, "gate", turn) => self.effort.lock().record_turn(self.gates.now() - began),
+                _ = timed(class, "gate", turn) => self.note_turn(&ask, raw_bytes, began),
                 () = stream.awaited(ask.turn.number) => {}
             }
         }
         Ok(piece)
     }
 
+    /// How long turns take tells the coder whether the link has room.
+    fn note_turn(&self, ask: &InStream, raw_bytes: usize, began: f64) {
+        let (now, is_scarce, cores) = (self.gates.now(), ask.is_scarce, self.cores);
+        let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
+        let turn = effort::Turn { raw_bytes, waited_s: now - began, is_scarce, link_nodes, cores };
+        self.effort.lock().record_turn(now, turn);
+    }
+
+    fn haste(&self, ask: &InStream) -> Haste {
+        let (now, effort) = (self.gates.now(), self.effort.lock());
+        match ask.is_fast {
+            true => effort.haste_on_fast_link(now, self.coding.available_permits(), self.cores),
+            false => effort.haste(now),
+        }
+    }
+
+    /// Also returns the length of its chunks.
     async fn next_piece(
         &self,
         stream: &Stream,
         reading: Reading<'_>,
         ask: &InStream,
-    ) -> Result<Piece, Refusal> {
+    ) -> Result<(Piece, usize), Refusal> {
         let place = stream.place(ask.turn.number, ask.disk).await.ok_or(Refusal::StreamBroke)?;
-        let hurries =
-            ask.is_fast && self.effort.lock().forwards(self.coding.available_permits(), self.cores);
+        let haste = self.haste(ask);
         // A disk with a basis has its chunks opened anyway, and gains more from a stream.
-        let forwards = hurries && place.disk.is_some_and(|disk| disk.basis.is_none());
+        let forwards =
+            haste == Haste::Forward && place.disk.is_some_and(|disk| disk.basis.is_none());
         let (class, items, line) = (reading.class, reading.items, Some(place.line));
         let (mut inputs, _room) = self
             .read(Reading { disk: place.disk, held: &ask.held, line, forwards, ..reading })
             .await?;
         let mut blocks = OptionFuture::from(
-            ask.scope.map(|scope| Blocks::of(&self.crew, scope, items, &inputs)),
+            ask.scope
+                .filter(|_| !forwards)
+                .map(|scope| Blocks::of(&self.crew, scope, items, &inputs)),
         )
         .await;
         let borrow = blocks.as_mut().map(async |blocks| {
@@ -176,9 +196,9 @@ impl Source {
             timed(class, "borrow", OptionFuture::from(borrow)).await.unwrap_or_default();
         let before =
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
+        let lengths = Vec::from_iter(inputs.iter().map(Input::len));
         let withdrawn = || stream.begin_coding(ask.turn.number);
-        let coding =
-            self.code(class, ask.budget_bytes as usize, before, inputs, ask.is_fast, withdrawn);
+        let coding = self.code(class, ask.budget_bytes as usize, before, inputs, haste, withdrawn);
         let (coder, piece) = timed(class, "code", coding).await;
         _ = place.after.send(coder);
         blocks.into_iter().for_each(|blocks| blocks.enter(piece.count as usize));
@@ -186,7 +206,8 @@ impl Source {
         if borrowed.iter().all(Vec::is_empty) {
             borrowed.clear();
         }
-        Ok(Piece { borrowed, ..piece })
+        let raw_bytes = lengths[..piece.count as usize].iter().sum();
+        Ok((Piece { borrowed, ..piece }, raw_bytes))
     }
 
     /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
@@ -196,22 +217,15 @@ impl Source {
         budget_bytes: usize,
         coder: Option<Coder>,
         mut inputs: Vec<Input>,
-        is_fast: bool,
+        haste: Haste,
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Coder, Piece) {
         let now = || self.gates.now();
-        let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
-        let step_max = match class {
-            _ if is_fast => Step::QUICK,
-            Class::Bulk => Step::MOST,
-            Class::Boot | Class::Demand => Step::USUAL,
-        };
-        let step =
-            self.effort.lock().choose(now(), Means { cores: self.cores, link_nodes }).min(step_max);
+        let step = self.effort.lock().choose(now(), haste);
+        let step = if class == Class::Bulk { step } else { step.min(Step::USUAL) };
         let (mut encoder, mut long) = coder.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
-            old.step != step
-                && (old.history_bytes >= FRAME_BYTES_MIN || is_fast || old.step.must_become(step))
+            old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
         });
         if long.is_none() {
             long = self.long_streams.clone().try_acquire_owned().ok();
