@@ -32,14 +32,18 @@ same build. They ran side by side on 32 cores with a load of over 100, so trust 
 | Slices alone | 1.0 to 1.7 | 2.6 to 2.8 | 7.8 to 8.4 | 3.2 million |
 | **Suspects, then slices** | 0.6 to 0.9 | 0.8 to 1.0 | 7.8 to 8.1 | 124,000 to 128,000 |
 | The same on six cores that only one other run shared, nine times | 0.37 to 0.61 | 0.75 to 1.06 | 7.7 to 7.9 | 121,000 to 129,000 |
+| The same design at 30 million entries, on the crowded machine | 0.4 to 0.7 | 1.6 to 1.8 | 8.6 to 9.4 | 144,000 to 160,000 |
 
 | 20,000 missed of 3 million, and both peers have restarted since | Seconds | Processor seconds | MB | Entries read |
 |---|--:|--:|--:|--:|
 | Listing | 28 | 63 | 459 | 25 million |
 | Slices alone | 14 | 25 | 79 | 28 million |
 | Suspects, then slices | 15 | 27 | 95 | 29 million |
+| The same at 30 million entries, in a quieter minute | 30 | 158 | 154 | 244 million |
 
-So a wrong guess costs 5%. The index is still read, once for each peer and direction, when nobody remembers the difference: after a rollback, a large
+Listing was not measured at 30 million: its run was stopped after five minutes, before its first result.
+
+A wrong guess costs 5%. The index is still read, once for each peer and direction, when nobody remembers the difference: after a rollback, a large
 sweep that the node missed, a restart of the peers, or over 131,072 writes that one peer owes it in 512 partitions. Finer digests on the disk would be the next step.
 
 ## The model
