@@ -136,6 +136,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [When the zstd level falls](link-level.md) | It falls from 9 only after a node has coded 1.6 GB for a link with room. Revised by the next entry |
 | [Level 1 comes back](level-one.md) | Levels are 1, 3, 9, 16 and 19. Level 1 sends 16% more of real disks, and is used when processors are the limit |
 | [Forwarding stored chunks](forwarding.md) | On a fast link, a disk that the destination has nothing of crosses as it is stored. That saves processor time, and costs about a quarter more bytes |
+| [Coding for a link with room](effort.md) | The level falls with the bytes sent to a link with room, and a starved source sends larger pieces |
 
 ## Filling and sharing the link
 
