@@ -27,8 +27,9 @@ use crate::wire::{Borrowed, Disk, Item};
 const KEEPERS_MAX: usize = 4;
 /// At each: 2 GB of data, in about 35 MB.
 const BLOCKS_MAX: usize = 1 << 19;
-/// A piece waits this long for the reading of its basis, and then takes what has been found.
-const SEARCH_TIME_MAX: Duration = Duration::from_secs(2);
+/// A piece waits this long for the reading of its basis, and then takes what has been found. A guest
+/// does not wait with it, since its chunk overtakes a piece that has not been coded.
+const SEARCH_TIME_MAX: Duration = Duration::from_secs(10);
 /// A chunk with fewer new blocks is a scattered change.
 const DENSE_BLOCKS_MIN: usize = 5;
 

@@ -26,8 +26,9 @@ const SEARCHES_MAX: usize = 1024;
 /// For so many new blocks, one of the basis's leaves is read, and one of its chunks.
 const BLOCKS_PER_LEAF: u64 = 16;
 const BLOCKS_PER_CHUNK: u64 = 512;
-/// The first few leaves each have a chunk read.
-const EAGER_CHUNKS: u64 = 16;
+/// The first chunks are read sooner, since all that passes before the first find crosses whole.
+const EAGER_CHUNKS: u64 = 128;
+const BLOCKS_PER_EAGER_CHUNK: u64 = 2;
 /// One fingerprint in this many is an anchor, by which a leaf shows where data has come from.
 const ANCHOR_ONE_IN: u64 = 4;
 /// Spans that may be read before any has paid, and the blocks that pay for one more.
@@ -58,6 +59,8 @@ struct Search {
     sources: HashSet<u64>,
     leads: Vec<u64>,
     read: HashSet<u64>,
+    /// Those of them that are not in the table yet. A piece that gives up leaves them to the next.
+    due: Vec<u64>,
 }
 
 /// One piece's question.
@@ -109,9 +112,14 @@ impl Moved {
     pub async fn search(&self, sought: &Sought) {
         let new = || (sought.dense_blocks > 0).then(Arc::default).ok_or(());
         let Ok(search) = self.searches.get_or_insert_with(&sought.key(), new) else { return };
-        let (spans, chunks) = search.lock().await.next_sample(sought);
+        let mut turn = search.lock().await;
+        let is_eager = turn.chunks_sampled < EAGER_CHUNKS;
+        let (spans, chunks) = turn.next_sample(sought);
+        // Or a whole window of pieces would pass while the first samples were being read.
+        let turn = is_eager.then_some(turn);
         let (anchors, ()) =
-            tokio::join!(self.new_anchors(sought), self.sample(sought, &spans, chunks));
+            tokio::join!(self.new_anchors(sought), self.sample(sought, spans, chunks));
+        drop(turn);
         let find = |key: &u64| self.table.get(&(key ^ sought.key()));
         let sources = || anchors.iter().chain(&sought.hashes).filter_map(find).map(|it| it.0);
         // Other pieces wait for these spans, since they probably need them too.
@@ -120,13 +128,15 @@ impl Moved {
             let found = sought.hashes.iter().filter_map(find).count().max(counted);
             search.found_blocks += (found - std::mem::replace(&mut counted, found)) as u64;
             let spans = search.next_spans(sources(), sought.basis.spans());
-            if spans.is_empty() {
+            search.due.extend(spans);
+            if search.due.is_empty() {
                 return;
             }
-            let leaves = self.leaves(sought.basis, &spans).await;
+            let leaves = self.leaves(sought.basis, &search.due).await;
             let each =
                 leaves.iter().flat_map(|(span, it)| it.extents.iter().map(|it| (*span, *it)));
             self.enter_blocks(sought, each.collect()).await;
+            search.due.clear();
         }
     }
 
@@ -139,18 +149,18 @@ impl Moved {
         new.iter().flat_map(|(_, leaf)| anchors(leaf)).filter(|it| !old.contains(it)).collect()
     }
 
-    /// Enters the anchors of these spans, and the blocks of one chunk in each of the first few.
-    async fn sample(&self, sought: &Sought, spans: &[u64], chunks: usize) {
-        let leaves = self.leaves(sought.basis, spans).await;
+    /// Enters the anchors of all these spans, and the blocks of one chunk for each of `chunks`.
+    async fn sample(&self, sought: &Sought, mut spans: Vec<u64>, chunks: Vec<u64>) {
+        spans.extend(&chunks);
+        let leaves = HashMap::<_, _>::from_iter(self.leaves(sought.basis, &spans).await);
         for (span, leaf) in &leaves {
             anchors(leaf).for_each(|it| self.table.insert(it ^ sought.key(), (*span, None)));
         }
-        let any = |(span, leaf): &(u64, Leaf)| {
-            (*span, leaf.extents[rand::random_range(0..leaf.extents.len())])
+        let any = |span: u64| {
+            let extents = &leaves.get(&span)?.extents;
+            Some((span, extents[rand::random_range(0..extents.len())]))
         };
-        let spread = leaves.iter().cycle().step_by((leaves.len() / chunks.max(1)).max(1));
-        let extents = spread.skip(rand::random_range(0..=leaves.len())).take(chunks).map(any);
-        self.enter_blocks(sought, extents.collect()).await;
+        self.enter_blocks(sought, chunks.into_iter().filter_map(any).collect()).await;
     }
 
     /// None is empty. A search only saves bytes, so no failure is an error.
@@ -182,19 +192,16 @@ impl Moved {
 }
 
 impl Search {
-    /// The spans whose leaves are now due to be read, and how many chunks.
-    fn next_sample(&mut self, sought: &Sought) -> (Vec<u64>, usize) {
+    /// The spans whose leaves are now due to be read, and those of which a chunk is.
+    fn next_sample(&mut self, sought: &Sought) -> (Vec<u64>, Vec<u64>) {
         self.new_blocks += sought.dense_blocks;
-        let (leaves, spans) = (self.new_blocks / BLOCKS_PER_LEAF, sought.basis.spans());
-        let chunks = leaves.min(EAGER_CHUNKS) + self.new_blocks / BLOCKS_PER_CHUNK;
-        let chunks = chunks - std::mem::replace(&mut self.chunks_sampled, chunks);
+        let (blocks, spans) = (self.new_blocks, sought.basis.spans());
+        let leaves = spans.next_power_of_two().min(blocks / BLOCKS_PER_LEAF);
+        let chunks = EAGER_CHUNKS.min(blocks / BLOCKS_PER_EAGER_CHUNK) + blocks / BLOCKS_PER_CHUNK;
         // Counting with the bits reversed spreads any number of them evenly.
-        let places = spans.next_power_of_two().max(2);
-        let first = self.leaves_sampled;
-        self.leaves_sampled = leaves.min(places).max(first + 2 * chunks);
-        let spread =
-            (first..self.leaves_sampled).map(|it| it.reverse_bits() >> (64 - places.ilog2()));
-        (spread.filter(|span| *span < spans).collect(), chunks as usize)
+        let spread = |it: u64| ((u128::from(it.reverse_bits()) * u128::from(spans)) >> 64) as u64;
+        let next = |done: &mut u64, due| (std::mem::replace(done, due)..due).map(spread).collect();
+        (next(&mut self.leaves_sampled, leaves), next(&mut self.chunks_sampled, chunks))
     }
 
     /// Takes note of some sources, and returns the spans to read now. They count as read.
