@@ -233,7 +233,9 @@ def rows(system: System, args: argparse.Namespace) -> Iterator[tuple[str, Callab
 
     disks = system.create("files", 1, FILES_MIB)
     yield "Sequential write, 1 MiB, depth 1", row(f"{fill} --iodepth=1 --size=512m")
-    if isinstance(system, Flockshift) or " rbd " in run("qemu-img", "--help"):
+    # Debian's QEMU has no RBD driver without qemu-block-extra.
+    opened = subprocess.run(["qemu-img", "info", disks[0].qemu], capture_output=True, check=False)
+    if isinstance(system, Flockshift) or opened.returncode == 0:
         yield "QEMU: real files, MiB", partial(copy_files, disks[0])
         yield "QEMU: scattered write, depth 64", partial(qemu_writes, disks[0], 30000, "-d64")
         flushing = "-d1", "--flush-interval=1"
