@@ -87,6 +87,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [Where a guest's writes wait](disk-journal.md) | A write is answered once all of its journal's storage nodes have it, so a host keeps nothing |
+| [One sync for a flush](flush-log.md) | Small flushes share a ring of checksummed sectors on each node |
+| [Large writes](large-writes.md) | A stream goes straight to chunks, under a hold that anyone can move forward |
+| [Guests' disks beside Ceph](guest-io.md) | Pauses, wake-ups and failed nodes, and the targets that are not shown to be met |
 | [Damaged journals](journal-damage.md) | Recovery takes each entry from any sound copy, and a mark of the last sync tells damage from a torn tail |
 | [One cut across hosts](cut.md) | All hosts hold writes before any releases them. No clock is used |
 | [The NBD server](nbd-server.md) | A request gets its own task only if it must wait: 1.5 times as fast at QEMU's queue depth |
