@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn a_large_crew_of_slow_nodes_speeds_up_within_seconds_and_stays_fast() {
         let mut source = Source { link_nodes: 32, ..Source::new(4.0) };
-        assert_eq!(source.send(0.1e9, 120e6).0, 1);
+        assert_eq!(source.send(0.1e9, 120e6).1, 1);
         let (_, last, fill) = source.send(10e9, 120e6);
         assert!(last == 1 && fill > 0.99, "level {last}, {fill}");
     }
@@ -264,7 +264,7 @@ mod tests {
     #[test]
     fn the_level_comes_back_when_the_link_slows() {
         let mut source = Source::new(1.0);
-        assert_eq!(source.send(10e9, 2e9).1, 1);
+        assert_eq!(source.send(10e9, 1e9).1, 1);
         assert_eq!(source.send(2e9, 100e6).1, 9);
     }
 
