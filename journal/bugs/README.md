@@ -648,6 +648,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
+- [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)

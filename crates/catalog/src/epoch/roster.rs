@@ -115,7 +115,9 @@ impl Roster {
     pub fn without(&self, lost: &BTreeSet<Name>, epoch: u64) -> Self {
         let mut members = self.members.clone();
         members.retain(|name, _| !lost.contains(name));
-        let keepers = &self.keepers - lost;
+        let mut keepers = &self.keepers - lost;
+        // A stored roster may be from before there were keepers.
+        keepers.extend(members.keys().cloned());
         Self { version: Version { epoch, number: 0 }, members, keepers, ..self.clone() }
     }
 
