@@ -294,6 +294,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
+- [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)

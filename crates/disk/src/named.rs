@@ -18,6 +18,7 @@ use bytes::Bytes;
 use catalog::Txn;
 use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Chunk, Fingerprint, Leaf, SPAN_BYTES};
 use futures::{StreamExt, stream};
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use site::{Generation, Hold, HoldRecord, Site};
 use tree::{ChunkSource, ReadError};
@@ -116,6 +117,8 @@ fn malformed() -> DiskError {
 
 /// The entries with their bytes in place of names, at the positions that this gives them. None is
 /// before its old one, so a fold of all of them passes the whole of the old journal.
+///
+/// A lost chunk does not matter if later entries overwrite all of the entry that names it.
 pub(crate) async fn resolve(
     site: &Site,
     disk: &str,
@@ -131,20 +134,32 @@ pub(crate) async fn resolve(
     };
     let mut reads = stream::iter(Vec::from_iter(entries.iter().map(read))).buffered(READS_AT_ONCE);
     let (mut resolved, mut position) = (Vec::new(), record.journal.folded);
+    // The bytes whose last write so far is lost, and the length of the longest journal without any.
+    let (mut unknown, mut known_entries, mut loss) = (RangeSet::new(), 0, None);
     while let Some(read) = reads.next().await {
+        let range = entries[resolved.len()].range.clone();
+        unknown.remove(range.clone());
         let data = match read {
             Ok(data) => data,
             Err(error) => match explain(site, disk, record, error).await? {
-                // It was newer than the backup, and has been collected.
-                DiskError::Damaged(_) if record.journal.from_backup => break,
+                lost @ DiskError::Damaged(_) => {
+                    loss = Some(lost);
+                    unknown.insert(range.clone());
+                    Some(vec![0; (range.end - range.start) as usize].into())
+                }
                 error => return Err(error),
             },
         };
-        let entry = Entry::new(position, entries[resolved.len()].range.clone(), data);
+        let entry = Entry::new(position, range, data);
         position = entry.end();
         resolved.push(Arc::new(entry));
+        if unknown.is_empty() {
+            (known_entries, loss) = (resolved.len(), None);
+        }
     }
-    Ok(resolved)
+    // A backup's journal ends where collection has since broken it.
+    resolved.truncate(known_entries);
+    loss.filter(|_| !record.journal.from_backup).map_or(Ok(resolved), Err)
 }
 
 async fn explain(

@@ -1,0 +1,9 @@
+# Expected to fail
+"""A catalog restore keeps a journal's flushed writes, although a large one among them was partly overwritten, and `gc` has run since."""
+
+from functools import partial
+
+from collected_large_write import MIB, trial
+from sites_by_hand import main
+
+main(partial(trial, MIB // 2))
