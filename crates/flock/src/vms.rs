@@ -139,7 +139,7 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
             continue;
         }
         let is_idle = |vm: &VmStatus| {
-            matches!(vm.state, VmState::Starting | VmState::Off)
+            (vm.state == VmState::Off || vm.state == VmState::Starting && vm.is_unbegun)
                 && vm.awaits != Some(Awaited::Sectors)
         };
         if hosts.status(&current(runner).await?.2).await.iter().all(is_idle) {
@@ -219,13 +219,23 @@ async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
 }
 
 /// Chooses hosts that can start a flock which is about to move here, or fails the move while its
-/// guests still run at the source.
+/// guests still run at the source. It waits there too while the hosts have no room.
 pub async fn reserve_hosts(runner: &Runner, task: &Incoming) -> Result<()> {
-    if task.arrival != Some(Arrival::Expected) || task.disks_only {
+    if task.arrival != Some(Arrival::Expected) {
         return Ok(());
     }
     let reserve = |tx: Txn, job: Job| async move {
         let (mut flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
+        if task.disks_only {
+            let (path, specs) =
+                (flock.key.path(), Vec::from_iter(cargo.description.specs().cloned()));
+            return Ok(runner
+                .flocks
+                .hosts
+                .placing(&path)
+                .require_room(&specs, &flock.hosts)
+                .await?);
+        }
         let hosts = able_hosts(&runner.flocks, &tx, &flock, &cargo).await?;
         if hosts != flock.hosts {
             flock.hosts = hosts;

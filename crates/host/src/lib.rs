@@ -63,3 +63,12 @@ fn bind_for_group(path: &Path) -> std::io::Result<tokio::net::UnixListener> {
     let listener = bind(path)?;
     std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
 }
+
+/// Whether the agent lacked descriptors or memory, which says nothing of what it asked for.
+fn is_shortage(error: &std::io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(
+        Errno::from_io_error(error),
+        Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::NOBUFS)
+    )
+}

@@ -25,6 +25,8 @@ pub struct VmStatus {
     pub awaits: Option<Awaited>,
     /// It was moved live, but could not go on.
     pub has_lost_memory: bool,
+    /// Its host knows that it has no guest yet. One that is `Starting` may have a guest that waits for its disks.
+    pub is_unbegun: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

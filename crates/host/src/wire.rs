@@ -119,6 +119,7 @@ pub struct Report {
     pub is_served: bool,
     pub awaits: Option<Awaited>,
     pub has_lost_memory: bool,
+    pub is_unbegun: bool,
     pub error: Option<String>,
     /// Of the shut-down that is wanted.
     pub time_left: Option<Duration>,

@@ -24,7 +24,9 @@ pub use self::room::{AskRoom, Room};
 use self::rule::{Candidate, place};
 use crate::client::{SHORT_PATIENCE, by_host};
 use crate::record::{HostFacts, Load, Speed};
-use crate::{Assignment, Hardware, HostError, Hosts, Mode, Transit, VmSpec, VmState, wire};
+use crate::{
+    Assignment, Hardware, HostError, Hosts, Mode, Transit, VmSpec, VmState, VmStatus, wire,
+};
 
 /// For a host's shortage to show in the catalog.
 const REPORT_WAIT: Duration = Duration::from_secs(5);
@@ -110,8 +112,10 @@ impl Hosts {
         let shown = rooms.wait_for(|rooms| rooms.get(host.as_str()).is_some_and(is_short));
         drop(timeout(REPORT_WAIT, shown).await);
         let mut own = Vec::from_iter(vms.iter().filter(|vm| vm.host == *host).cloned());
-        let mut states = self.status(&own).await.into_iter().map(|status| status.state);
-        own.retain(|vm| states.next() == Some(VmState::Starting) && vm.guest.is_none());
+        let mut statuses = self.status(&own).await.into_iter();
+        let has_no_guest =
+            |it: VmStatus| it.is_unbegun && matches!(it.state, VmState::Starting | VmState::Off);
+        own.retain(|vm| statuses.next().is_some_and(has_no_guest) && vm.guest.is_none());
         own
     }
 
@@ -132,6 +136,20 @@ impl Placing<'_> {
             place(vms, earlier, &hosts, placers, |_, _| true).ok_or_else(|| no_room(&hosts))
         };
         self.decide(vms, choose).await?
+    }
+
+    /// Fails if there are hosts, and they have no room for these VMs. It reserves none.
+    pub async fn require_room(
+        &self,
+        vms: &[VmSpec],
+        earlier: &BTreeMap<Name, Name>,
+    ) -> Result<(), HostError> {
+        let look = |hosts: Vec<Candidate>, placers| {
+            let is_full =
+                !hosts.is_empty() && place(vms, earlier, &hosts, placers, |_, _| true).is_none();
+            Err(is_full.then(|| no_room(&hosts)))
+        };
+        self.decide(vms, look).await?.err().flatten().map_or(Ok(()), Err)
     }
 
     /// As [`choose`](Self::choose), among the hosts that know of no obstacle to starting the VM.

@@ -9,7 +9,6 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use command_fds::{CommandFdExt, FdMapping};
-use rustix::io::Errno;
 use serde_json::Value;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
@@ -163,11 +162,10 @@ impl Guest {
 
 /// None if QEMU is there but held up, with its backlog full of earlier agents' connections.
 async fn dial(dir: &LaunchDir) -> io::Result<Option<UnixStream>> {
-    let says_nothing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS].map(Some);
     loop {
         match UnixStream::connect(dir.qmp_socket()).await {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
-            Err(error) if says_nothing.contains(&Errno::from_io_error(&error)) => {
+            Err(error) if crate::is_shortage(&error) => {
                 sleep(REPEAT_EVERY).await;
             }
             connected => return connected.map(Some),

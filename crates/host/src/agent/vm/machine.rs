@@ -69,6 +69,8 @@ pub struct Machine {
     pub doing: Option<Action>,
     /// Why the guest does not run.
     pub fault: Option<String>,
+    /// Why its disks are not served.
+    pub disk_fault: Option<String>,
     /// Its boot disk is not known yet.
     pub is_delayed: bool,
     seen: Option<Seen>,
@@ -108,6 +110,7 @@ impl Machine {
             state,
             doing: None,
             fault: None,
+            disk_fault: None,
             is_delayed: false,
             seen: None,
             is_served: false,
@@ -210,9 +213,7 @@ impl Machine {
                     false => self.fail_to_stop(),
                 }
             }
-            (Action::Serve, _) => {
-                (self.is_served, self.fault) = (true, self.fault.take().filter(|_| self.is_over()))
-            }
+            (Action::Serve, _) => (self.is_served, self.disk_fault) = (true, None),
             (Action::Load { .. }, _) => (self.is_loaded, self.is_delayed) = (true, false),
             (Action::Spawn, _) => (self.seen, self.fault) = (None, None),
             (Action::Start, _) => {
@@ -268,9 +269,8 @@ impl Machine {
         self.seen = None;
         match &error {
             HostError::HookFailed { .. } => return self.attempt.outcome = Some(Err(error)),
-            HostError::DidNotStart { cause, .. }
-                if self.abilities.steers && action != Action::Serve =>
-            {
+            _ if action == Action::Serve => self.disk_fault = Some(error.to_string()),
+            HostError::DidNotStart { cause, .. } if self.abilities.steers => {
                 return (self.state.life, self.fault) = (Life::Failed, Some(cause.clone()));
             }
             _ => self.fault = Some(error.to_string()),

@@ -146,3 +146,18 @@ fn a_guest_runs_when_it_is_owed_that_and_only_then() {
     }
     assert!(retirements > 100);
 }
+
+#[test]
+fn a_guest_that_is_off_keeps_no_error_of_disks_that_are_served() {
+    let mut world = World::new();
+    world.machine.state.life = Life::Ended;
+    world.send(Event::Tick);
+    world.finish_action();
+    assert_eq!(world.machine.doing, Some(Action::Serve));
+    world.send(Event::Failed(HostError::Unavailable("no storage node answers".into())));
+    assert!(world.machine.disk_fault.is_some());
+    world.pass(Duration::from_secs(60));
+    (0..3).for_each(|_| world.finish_action());
+    assert_eq!(world.machine.outcome(), Some(&Ok(Stage::Begun)));
+    assert_eq!((world.machine.fault, world.machine.disk_fault), (None, None));
+}

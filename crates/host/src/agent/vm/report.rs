@@ -103,7 +103,7 @@ impl Vm {
             _ => None,
         };
         let last_words = if let Some(Phase::Gone(fault)) = self.phase() { fault } else { None };
-        let error = (last_words.or(machine.fault.clone()))
+        let error = (last_words.or(machine.disk_fault.clone()).or(machine.fault.clone()))
             .or(awaits.map(|it| it.to_string()))
             .or(self.warning.lock().clone())
             .or(known.has_lost_memory.then(|| MEMORY_LOST.into()))
@@ -111,7 +111,19 @@ impl Vm {
         let stop = known.stop.filter(|(serial, _)| *serial == want.serial);
         let time_left = stop.map(|(_, end)| end.saturating_sub(self.host.now()));
         let has_lost_memory = known.has_lost_memory;
-        Report { state, is_served, awaits, has_lost_memory, error, time_left, outcome: None }
+        // A fence leaves someone else's guest owed a start, though it may live on.
+        let is_unbegun = matches!(known.life, Life::Unbegun | Life::Failed)
+            && (self.is_steered || !self.gate.tickets.has_cut_off());
+        Report {
+            state,
+            is_served,
+            awaits,
+            has_lost_memory,
+            is_unbegun,
+            error,
+            time_left,
+            outcome: None,
+        }
     }
 
     /// What the operator should know of someone else's guest.

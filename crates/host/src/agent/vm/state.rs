@@ -57,7 +57,20 @@ pub enum Life {
 }
 
 impl State {
-    pub fn load(dir: &LaunchDir, vm: &Assignment, now: Time) -> Self {
+    /// `None` while the file cannot be read for now.
+    pub fn load(dir: &LaunchDir, vm: &Assignment, now: Time) -> Option<Self> {
+        Self::of_file(std::fs::read(dir.state_file()), dir, vm, now)
+    }
+
+    fn of_file(
+        file: io::Result<Vec<u8>>,
+        dir: &LaunchDir,
+        vm: &Assignment,
+        now: Time,
+    ) -> Option<Self> {
+        if file.as_ref().is_err_and(crate::is_shortage) && dir.0.exists() {
+            return None;
+        }
         let fresh = Self {
             launch: vm.launch.clone(),
             machine_boot: paths::boot(),
@@ -67,18 +80,17 @@ impl State {
             is_unannounced: vm.guest.is_some(),
             ..Self::default()
         };
-        let saved = std::fs::read(dir.state_file()).ok();
-        let Some(saved) = saved.and_then(|saved| serde_json::from_slice::<Self>(&saved).ok())
+        let Some(saved) = file.ok().and_then(|saved| serde_json::from_slice::<Self>(&saved).ok())
         else {
-            return fresh.with_marks(dir);
+            return Some(fresh.with_marks(dir));
         };
-        if saved.launch != fresh.launch {
+        Some(if saved.launch != fresh.launch {
             Self { obeys_until: saved.obeys_until, is_unannounced: saved.is_unannounced, ..fresh }
         } else if saved.machine_boot != fresh.machine_boot && saved.life != Life::Ended {
             fresh
         } else {
             Self { machine_boot: fresh.machine_boot, ..saved }
-        }
+        })
     }
 
     /// Agents up to 0.7.0 kept a file for each fact.
@@ -109,5 +121,53 @@ impl State {
 
     pub fn may_obey(&self, now: Time) -> bool {
         self.obeys_until.is_some_and(|until| now < until)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn launch() -> (tempfile::TempDir, LaunchDir, Assignment) {
+        let folder = tempfile::tempdir().unwrap();
+        let vm = serde_json::from_str(include_str!("../../../tests/agent/assignment.v1.json"));
+        let dir = LaunchDir(folder.path().into());
+        (folder, dir, vm.unwrap())
+    }
+
+    #[test]
+    fn only_a_guests_end_outlives_a_reboot() {
+        let (_folder, dir, vm) = launch();
+        let load = || State::load(&dir, &vm, Time::ZERO).unwrap();
+        let fresh = load();
+        let rebooted = |life| if life == Life::Ended { life } else { Life::Unbegun };
+        for (mark, life) in [("off", Life::Ended), ("started", Life::Begun), ("ran", Life::Begun)] {
+            for (boot, life) in [("", life), ("an earlier boot", rebooted(life))] {
+                std::fs::write(dir.0.join(mark), boot).unwrap();
+                assert_eq!(load().life, life);
+            }
+            std::fs::remove_file(dir.0.join(mark)).unwrap();
+        }
+        for life in [Life::Begun, Life::Failed, Life::Ended] {
+            State { life, ..fresh.clone() }.save(&dir).unwrap();
+            assert_eq!(load().life, life);
+            State { life, machine_boot: "an earlier boot".into(), ..fresh.clone() }
+                .save(&dir)
+                .unwrap();
+            assert_eq!(load().life, rebooted(life));
+        }
+        dir.set(paths::Mark::Writable, true);
+        assert!(dir.has(paths::Mark::Writable));
+        std::fs::write(dir.0.join("connected"), "an earlier boot").unwrap();
+        assert!(!dir.has(paths::Mark::Writable));
+    }
+
+    #[test]
+    fn a_file_that_cannot_be_opened_is_not_taken_for_none() {
+        let (folder, dir, vm) = launch();
+        let load = || State::of_file(Err(rustix::io::Errno::MFILE.into()), &dir, &vm, Time::ZERO);
+        assert_eq!(load(), None);
+        drop(folder);
+        assert_eq!(load().unwrap().life, Life::Unbegun);
     }
 }

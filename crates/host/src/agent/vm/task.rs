@@ -16,7 +16,7 @@ use crate::hook::HookError;
 use crate::hypervisor::{Doubt, Seen};
 use crate::qemu::Phase;
 
-const SAVE_RETRY_PAUSE: Duration = Duration::from_secs(1);
+const FILE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// For QEMU to say that its guest runs. It goes on being told to.
 const START_TIME_MAX: Duration = Duration::from_secs(30);
 
@@ -25,8 +25,14 @@ impl Vm {
     pub async fn reconcile(self: &Arc<Self>) {
         self.await_earlier().await;
         self.find_guest().await;
-        let (vm, now) = (&self.assignment, self.host.now());
-        let mut saved = State::load(&self.dir, vm, now);
+        let vm = &self.assignment;
+        let mut saved = loop {
+            match State::load(&self.dir, vm, self.host.now()) {
+                Some(saved) => break saved,
+                None => sleep(FILE_RETRY_PAUSE).await,
+            }
+        };
+        let now = self.host.now();
         let mut machine = Machine::new(vm, self.hypervisor.abilities(), saved.clone(), now);
         if self.is_inherited && vm.has_leaders() {
             machine.await_turn_to_boot(self.guest().is_some());
@@ -54,7 +60,7 @@ impl Vm {
             if action == Some(Action::Look) {
                 phase = self.phase();
             }
-            let unsaved = (machine.state != saved).then_some(SAVE_RETRY_PAUSE);
+            let unsaved = (machine.state != saved).then_some(FILE_RETRY_PAUSE);
             let rest = machine.alarm().map(|at| at.saturating_sub(now)).into_iter().chain(unsaved);
             self.shown.send_replace(Some(machine.clone()));
             event = tokio::select! {
