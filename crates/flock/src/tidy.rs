@@ -17,8 +17,8 @@ use crate::records::{
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(60);
-/// Schedules' jobs are pruned in every period, and the rest in one of this many.
-const PERIODS_PER_TIDY: u64 = 15;
+/// Schedules' jobs are pruned in every period, and the rest this often.
+const TIDY_EVERY: Duration = Duration::from_secs(15 * 60);
 const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
 /// For a schedule's jobs that went well. A week of them would be most of the catalog.
 const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
@@ -31,16 +31,18 @@ const DELETIONS_PER_COMMIT: usize = 256;
 pub type Sightings = BTreeMap<(String, Timestamp), Instant>;
 
 pub async fn run(flocks: Flocks) {
-    for period in 1u64.. {
+    let mut tidied = Instant::now();
+    loop {
         tokio::time::sleep(PERIOD).await;
         if heir(&flocks.members(), "tidy").is_none_or(|node| node.name != flocks.me) {
             continue;
         }
         let tidy = async {
-            match period % PERIODS_PER_TIDY {
-                0 => flocks.tidy(Timestamp::now()).await,
-                _ => flocks.prune_jobs(Timestamp::now(), SignedDuration::MAX).await,
+            if tidied.elapsed() < TIDY_EVERY {
+                return flocks.prune_jobs(Timestamp::now(), SignedDuration::MAX).await;
             }
+            tidied = Instant::now();
+            flocks.tidy(Timestamp::now()).await
         };
         if let Err(error) = Priority::Background.run(tidy).await {
             tracing::warn!(%error, "could not prune old jobs; trying again later");

@@ -207,23 +207,34 @@ proptest! {
         [between, during] in [writes(), writes()],
         [first, second] in [loss(), loss()],
     ) {
-        block_on(async {
-            let mut disk = Disk::new().await;
-            let first = disk.lose_source(Vec::new(), first).await;
-            for write in between {
-                disk.write(write).await;
-            }
-            let second = disk.lose_source(during.clone(), second).await;
-            for (which, start, _, seed) in during {
-                disk.write((which, start.saturating_sub(9), 20, seed + 1)).await;
-            }
-            let all = Vec::from_iter(first.into_iter().chain(second));
-            let is_early = |id: &Fingerprint| id.is_page() || id.as_bytes()[1] > 60;
-            disk.fill_from(all.iter().filter(|(id, _)| is_early(id)).cloned()).await;
-            disk.fill_from(all).await;
-            assert_eq!(disk.root.holes, None);
-        });
+        block_on(write_around_a_second_salvage([between, during], [first, second]));
     }
+}
+
+async fn write_around_a_second_salvage(
+    [between, during]: [Vec<Write>; 2],
+    [first, second]: [(u8, u8); 2],
+) {
+    let mut disk = Disk::new().await;
+    let first = disk.lose_source(Vec::new(), first).await;
+    for write in between {
+        disk.write(write).await;
+    }
+    let second = disk.lose_source(during.clone(), second).await;
+    for (which, start, _, seed) in during {
+        disk.write((which, start.saturating_sub(9), 20, seed + 1)).await;
+    }
+    let all = Vec::from_iter(first.into_iter().chain(second));
+    let is_early = |id: &Fingerprint| id.is_page() || id.as_bytes()[1] > 60;
+    disk.fill_from(all.iter().filter(|(id, _)| is_early(id)).cloned()).await;
+    disk.fill_from(all).await;
+    assert_eq!(disk.root.holes, None);
+}
+
+#[test]
+fn a_write_under_a_mask_that_never_came_outlasts_another_to_its_block() {
+    let writes = [vec![(0, 40963, 7300, 2)], vec![(0, 40963, 1, 0)]];
+    block_on(write_around_a_second_salvage(writes, [(9, 85), (17, 14)]));
 }
 
 #[test]
@@ -269,7 +280,7 @@ fn holes_stay_where_they_are_when_a_disk_is_resized() {
 
 #[test]
 fn an_origin_is_stored_as_it_always_was() {
-    let origin = Origin { root: Root::zeros(300), pages: Vec::new() };
+    let origin = Origin { root: Root::zeros(300), pages: Vec::new(), kept: Vec::new() };
     assert_eq!(origin.encode()[..], [1, 0xac, 2, 0, 0, 0]);
     assert_eq!(Origin::decode(&origin.encode()), Some(origin));
 }

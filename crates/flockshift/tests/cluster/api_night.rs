@@ -87,7 +87,8 @@ async fn the_page_shows_the_night_to_those_with_a_token() -> Result<()> {
 #[tokio::test]
 async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     let (lab, west, _) = troubled_night().await?;
-    lab.json(&["import", &flock_of(lab.dir(), "mail", &noise(2, 4096))?, "west"]).await?;
+    // With this many chunks, some are owed to the dead node.
+    lab.json(&["import", &flock_of(lab.dir(), "mail", &noise(3, MIB))?, "west"]).await?;
     lab.json(&["protect", "west:mail", "east", "--every", "15m"]).await?;
     until("the schedule's copy to stall too", PATIENCE, async || {
         let listed = lab.json(&["job", "ls", "west"]).await?;

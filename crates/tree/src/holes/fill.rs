@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::slice;
 
 use async_trait::async_trait;
-use format::{Change, Chunk, Fingerprint, Origin, Patch, PatchRef, Root, SPAN_BLOCKS};
+use format::{BLOCK_BYTES, Change, Chunk, Fingerprint, Origin, Patch, PatchRef, Root, SPAN_BLOCKS};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -139,14 +139,26 @@ impl Pages<'_> {
             let Some(bytes) = unless_missing(crate::read_blob(self, blob).await)? else {
                 return Ok(());
             };
-            let Origin { root, pages } =
+            let Origin { root, pages, kept } =
                 Origin::decode(&bytes).ok_or(ReadError::Malformed(top.page))?;
             self.known.lock().extend(pages.into_iter().map(|page| (page.id(), Some(page))));
             let mut under = self.read(root, &Vec::from_iter(own.keys().copied())).await?;
+            take_kept(own, &RangeSet::from_iter(kept), &mut under);
             self.fill(root, &mut under).await?;
             lay_over(self.stock, own, &under).await
         }
         .boxed()
+    }
+}
+
+/// Gives `under` the blocks that `own` has kept of it. See [`Origin::kept`].
+fn take_kept(own: &Spans, kept: &RangeSet<u64>, under: &mut Spans) {
+    for (span, Span { data, .. }) in under {
+        for (block, at) in bytes_of(*span).step_by(BLOCK_BYTES).enumerate() {
+            if kept.contains(&at) {
+                data.0[block] = own[span].data.0[block];
+            }
+        }
     }
 }
 

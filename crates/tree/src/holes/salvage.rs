@@ -66,14 +66,14 @@ impl<'a> Salvage<'a> {
     pub async fn root(&self, root: Root) -> Result<Root, UpdateError> {
         let (stock, (kept, mut mask)) = (self.stock, self.map(root.map()).await?);
         let (mut is_whole, mut under) = (kept == root.map(), root);
+        let mut hidden = RangeSet::new();
         // It was salvaged once before. Where that mask is missing, any byte may be.
         if let Some(origin) = root.origin() {
             let (old, unknown) = self.map(root.mask()).await?;
             is_whole &= old == root.mask() && self.map(origin).await?.0 == origin;
-            let mut opened = RangeSet::new();
-            for other in [mask, unknown] {
-                opened.extend(mask::missing(stock, root.with_mask(other), 0..root.size).await?);
-            }
+            let lacking = mask::missing(stock, root.with_mask(mask), 0..root.size).await?;
+            let mut opened = mask::missing(stock, root.with_mask(unknown), 0..root.size).await?;
+            opened.extend(lacking.iter().cloned());
             let none = &RangeSet::new();
             mask = mask::edit(stock, stock, old, &opened, none).await?;
             // What was written in these blocks is kept above. Its chunks may be at no other site, and
@@ -81,6 +81,9 @@ impl<'a> Salvage<'a> {
             let holes = mask::missing(stock, root.with_mask(old), 0..root.size).await?;
             let kept_parts = partial_blocks(&holes).filter(|it| !opened.overlaps(it)).collect();
             under = root.with_mask(mask::edit(stock, stock, root.mask(), &kept_parts, none).await?);
+            hidden = &opened | &holes;
+            hidden.extend(kept_parts);
+            lacking.into_iter().for_each(|range| hidden.remove(range));
         }
         if is_whole {
             return Ok(root);
@@ -92,7 +95,8 @@ impl<'a> Salvage<'a> {
             own.extend(self.present(self.unsent_pages(map).await?).await?);
         }
         let pages = crate::read::get(stock, &Vec::from_iter(own)).await?;
-        let origin = crate::write_blob(stock, Origin { root: under, pages }.encode()).await?;
+        let origin = Origin { root: under, pages, kept: Vec::from_iter(hidden) };
+        let origin = crate::write_blob(stock, origin.encode()).await?;
         Ok(kept.with_holes(mask, origin))
     }
 
