@@ -2,7 +2,8 @@
 //!
 //! A site that is rebuilt under a lost one's name knows nothing of that one's flocks, and so cannot
 //! answer for it in a [census](crate::census). The records are never deleted, and a restore gets back
-//! those that its backup lacks from the [`partners`] in the roster.
+//! those that its backup lacks from the [`partners`] in the roster. A site may also hear of a home
+//! that it has never met, and then gets that one's authority as [`PastHomes`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
 use crate::census::Gap;
-use crate::{ForgottenSite, Withdrawal};
+use crate::{Flocks, ForgottenSite, Withdrawal};
 
 type Result<T> = std::result::Result<T, CatalogError>;
 
@@ -87,6 +88,64 @@ pub async fn all(tx: &Txn) -> Result<Vec<Acquaintance>> {
 
 async fn named(tx: &Txn, site: &Name) -> Result<Vec<Acquaintance>> {
     Ok(all(tx).await?.into_iter().filter(|it| it.site == *site).collect())
+}
+
+/// A flock's homes, as known to the sites that told this one of their terms. Keyed by its lineage.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct PastHomes {
+    /// By [`Acquaintance::key`].
+    sites: BTreeMap<String, Acquaintance>,
+}
+
+impl Record for PastHomes {
+    const TABLE: &str = "flock_past_homes";
+}
+
+/// [`all`], with those of a flock's homes that this site was never paired with.
+pub async fn with_homes(tx: &Txn, lineage: &str) -> Result<Vec<Acquaintance>> {
+    let (met, homes) = tokio::try_join!(all(tx), tx.get::<PastHomes>(lineage))?;
+    let mut homes = homes.unwrap_or_default().sites;
+    homes.retain(|key, _| met.iter().all(|it| it.key() != *key));
+    for home in homes.values_mut() {
+        home.is_given_up |= met.iter().any(|it| it.site == home.site);
+    }
+    Ok(met.into_iter().chain(homes.into_values()).collect())
+}
+
+/// The sites that a term may mean by `home`, for whoever is told of that term to [`note_homes`].
+pub async fn homes_named(flocks: &Flocks, lineage: &str, home: &Name) -> Result<Vec<Acquaintance>> {
+    let read = |tx: Txn| async move {
+        let known = match *home == flocks.name {
+            true => tx
+                .get::<PastHomes>(lineage)
+                .await?
+                .unwrap_or_default()
+                .sites
+                .into_values()
+                .collect(),
+            false => Box::pin(with_homes(&tx, lineage)).await?,
+        };
+        let named = known.into_iter().filter(|it| it.site == *home);
+        Ok(named.map(|it| Acquaintance { pairing: 0, gap: Gap::None, ..it }).collect())
+    };
+    Box::pin(flocks.catalog().transact(read)).await
+}
+
+/// Call it before storing the term that `homes` came with.
+pub async fn note_homes(flocks: &Flocks, lineage: &str, homes: &[Acquaintance]) -> Result<()> {
+    let note = |tx: Txn| async move {
+        let before: PastHomes = tx.get(lineage).await?.unwrap_or_default();
+        let mut after = before.clone();
+        for home in homes {
+            let known = after.sites.entry(home.key()).or_insert_with(|| home.clone());
+            known.is_given_up |= home.is_given_up;
+        }
+        if after != before {
+            tx.put(lineage, &after);
+        }
+        Ok(())
+    };
+    if homes.is_empty() { Ok(()) } else { Box::pin(flocks.catalog().transact(note)).await }
 }
 
 /// Records a pairing, which gives up every other site of that name. Returns false, and records

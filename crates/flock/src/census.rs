@@ -252,6 +252,11 @@ impl Census {
         if *claim != Claim::Restored && !self.speaks_for(&latest.home) {
             return Err(Obstacle::HomeLost(latest.home.clone()));
         }
+        // Only a restore makes a home forget its flock, so this is another site of that name.
+        let is_new = |home: &Reply| home.term.is_none() && home.epoch == Epoch::default();
+        if *claim == Claim::Operator && self.replies.get(&latest.home).is_some_and(is_new) {
+            return Err(Obstacle::HomeLost(latest.home.clone()));
+        }
         if let Some(site) = self.lost_holder(claim) {
             return Err(Obstacle::PartnerLost(site.clone()));
         }

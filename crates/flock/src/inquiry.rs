@@ -87,7 +87,7 @@ impl View {
             tx.get::<Trace>(lineage),
             tx.get::<Succession>(lineage),
             tx.list::<PairedSite>(""),
-            acquaintance::all(tx),
+            acquaintance::with_homes(tx, lineage),
         )?;
         let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
         let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));

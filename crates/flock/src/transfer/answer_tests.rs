@@ -18,6 +18,7 @@ impl West {
             epochs: None,
             plan: None,
             holds: None,
+            homes: Vec::new(),
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,

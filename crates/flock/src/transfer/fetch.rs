@@ -20,6 +20,8 @@ use crate::{Error, Result, mend};
 
 /// The walk begins this long before the boot set ends. Any sooner it would only compete for CPUs.
 const WALK_LEAD: Duration = Duration::from_millis(300);
+/// How often a transfer that nothing depends on looks for clones, however seldom its figures are stored.
+const CLONE_PERIOD: Duration = Duration::from_secs(1);
 
 type Received = Job<Incoming>;
 
@@ -96,21 +98,31 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };
     let reporting = async {
-        let (pacer, mut was_stalled) = (Pacer::start(), false);
+        let (pacer, mut was_stalled, mut is_needed) = (Pacer::start(), false, is_in_use);
+        let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
         loop {
             let changed = async {
                 pulled.wait_for(|now| now.stalled.is_some() != was_stalled).await.map(drop)
             };
+            let cloned = async {
+                loop {
+                    tokio::time::sleep(CLONE_PERIOD).await;
+                    if Box::pin(runner.update(read)).await == Ok(true) {
+                        break;
+                    }
+                }
+            };
             tokio::select! {
                 () = pacer.tick() => {}
+                () = cloned, if !is_needed => {}
                 Ok(()) = changed => {}
             }
             let now = pulled.borrow().clone();
             was_stalled = now.stalled.is_some();
             let left =
                 (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
-            let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
             let is_depended_on = runner.update(read).await;
+            is_needed = is_in_use || is_depended_on == Ok(true);
             report(runner, job, |progress| {
                 progress.is_depended_on = is_depended_on.unwrap_or(progress.is_depended_on);
                 progress.source_lacks = matches!(now.stalled, Some(LinkError::SourceLacks(_)));

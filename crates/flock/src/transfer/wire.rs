@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate, live, recheck, room, word};
+use crate::acquaintance::{self, Acquaintance};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
@@ -61,6 +62,9 @@ pub struct Letter {
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
+    /// See [`acquaintance::homes_named`]. Filled in as the letter is posted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<Acquaintance>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,6 +156,9 @@ impl Want {
 pub struct Answer {
     /// `None` if the site does not have the flock.
     pub term: Option<Term>,
+    /// As in a letter, if that term is later than the letter's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub homes: Vec<Acquaintance>,
     pub error: Option<Error>,
     pub report: Option<Report>,
     pub estimate: Option<Estimated>,
@@ -211,6 +218,7 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
+            homes: Vec::new(),
         }
     }
 
@@ -231,8 +239,21 @@ impl Letter {
         self.post(flocks, to).await
     }
 
+    /// Whether the term's home may be a site that `to` has never met. A copy can go to or from a
+    /// site that only has that home's name.
+    fn may_name_stranger(&self, to: &Name) -> bool {
+        let offers_copy =
+            matches!(&self.body, Body::Job(job) if !job.is_move && job.cargo.is_some());
+        self.term != Term::none() && (offers_copy || ![&self.from, to].contains(&&self.term.home))
+    }
+
     async fn post(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
-        let bytes = encode(self);
+        let bytes = if self.may_name_stranger(to) {
+            let homes = acquaintance::homes_named(flocks, &self.lineage, &self.term.home).await?;
+            encode(&Self { homes, ..self.clone() })
+        } else {
+            encode(self)
+        };
         let waiting = match &self.body {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
@@ -261,6 +282,7 @@ impl Letter {
             Box::pin(notice.post(flocks, to)).await?;
         }
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
+            acquaintance::note_homes(flocks, &self.lineage, &answer.homes).await?;
             flocks.learn(&self.flock, &self.lineage, term).await?;
         }
         if let (Some(term), Some(plan)) = (&answer.term, &answer.plan) {
@@ -313,6 +335,7 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
 }
 
 async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
+    acquaintance::note_homes(flocks, &letter.lineage, &letter.homes).await?;
     let mut answer = Answer::default();
     let handled = match &letter.body {
         Body::Notice => notice::hear(flocks, letter).await.map(|plan| answer.plan = plan),
@@ -354,7 +377,11 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         }
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
-        answer.term = stand_in.or(Some(term.clone()));
+        let term = stand_in.unwrap_or_else(|| term.clone());
+        if term > letter.term && ![&flocks.name, &letter.from].contains(&&term.home) {
+            answer.homes = acquaintance::homes_named(flocks, lineage, &term.home).await?;
+        }
+        answer.term = Some(term);
     }
     Ok(answer)
 }
