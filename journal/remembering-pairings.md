@@ -51,4 +51,4 @@ Each reply to a census carries that list, and the asking site works out which of
 
 It errs towards `--force`: once a restored site has lost a partner of its forgotten time, no plain `promote` that must ask it goes through, even for a flock that is newer than the loss.
 
-What is left needs two sites lost: if every site that was ever paired with a lost home is lost too, nobody knows that the one rebuilt under its name is another.
+I thought that what was left needed two sites lost. [It needed one](bugs/loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md), so authorities now travel with terms.

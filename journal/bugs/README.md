@@ -215,6 +215,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
+- [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
@@ -560,6 +561,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
+- [Among many transfers, a copy did not say that a clone depended on its source](wrong-clone-among-many-copies-seems-not-to-need-its-source.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
