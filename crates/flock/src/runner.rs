@@ -44,6 +44,8 @@ pub struct Runner {
     is_due: watch::Receiver<bool>,
     /// See [`is_patient`].
     is_patient: AtomicBool,
+    /// When a transfer's last report came, if it said that the flock is expected.
+    pub expected: parking_lot::Mutex<Option<std::time::Instant>>,
     /// Its last attempt failed because another site could not be called.
     awaits_site: AtomicBool,
     /// The job's progress as stored, once it has been read.

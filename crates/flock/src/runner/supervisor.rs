@@ -83,6 +83,7 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
         fence: run.fence,
         is_due: is_due.subscribe(),
         is_patient: Default::default(),
+        expected: Default::default(),
         noted: Default::default(),
         stalled_since: Default::default(),
         awaits_site: Default::default(),

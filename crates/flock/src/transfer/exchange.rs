@@ -98,8 +98,6 @@ pub struct Exchange<'a> {
 
 #[derive(Default)]
 struct Heard {
-    /// When the last report came, if it said that the flock is expected.
-    expected: Option<Instant>,
     /// When the last letter that was answered left, and when it arrived by its destination's clock.
     delivery: Option<(Instant, Reading)>,
     meter: Meter,
@@ -125,7 +123,7 @@ impl<'a> Exchange<'a> {
 
     /// Whether the destination has just said that it expects the flock, or says so now.
     pub async fn is_expected(&self) -> bool {
-        let has_said = self.heard.lock().expected.is_some_and(|at| at.elapsed() <= HEARD_AGE_MAX);
+        let has_said = self.runner.expected.lock().is_some_and(|at| at.elapsed() <= HEARD_AGE_MAX);
         has_said || self.ask().await.is_ok_and(|it| it.arrival == Some(Arrival::Expected))
     }
 
@@ -142,7 +140,7 @@ impl<'a> Exchange<'a> {
         let report = send(&self.runner.flocks, letter, to).await?;
         let (heard, now) = (&mut *self.heard.lock(), Instant::now());
         heard.delivery = report.received.clone().map(|received| (sent, received));
-        heard.expected = (report.arrival == Some(Arrival::Expected)).then_some(now);
+        *self.runner.expected.lock() = (report.arrival == Some(Arrival::Expected)).then_some(now);
         heard.meter.sample(now - heard.sampled.replace(now).unwrap_or(now), &report.progress);
         Ok(report)
     }
