@@ -227,6 +227,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [A failed `launch` fenced a running guest](loss-failed-launch-fences-guest-that-waits-for-its-disks.md)
 - [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
@@ -254,6 +255,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
+- [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
 - [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
@@ -313,6 +315,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A schedule pruned the snapshot that would have filled a salvaged clone](loss-schedule-prunes-what-fills-salvaged-holes.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
+- [A disk that was salvaged twice could keep a hole for good](loss-second-salvage-strands-a-rewritten-block.md)
 - [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
@@ -569,6 +572,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
+- [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
@@ -579,7 +583,6 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
 - [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
-- [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
 - [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
@@ -620,6 +623,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
+- [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
 - [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
 - [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
@@ -648,10 +652,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
+- [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
-- [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
