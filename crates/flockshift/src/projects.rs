@@ -1,9 +1,9 @@
-//! Projects' usage and quotas.
+//! Projects' usage, quotas and settings.
 
 use api::Empty;
-use flock::{Project, ProjectList, Quota, QuotaRequest};
+use flock::{Project, ProjectList, ProjectRequest, Quota, SettingsChange};
 use format::Name;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 use crate::args;
 use crate::session::Session;
@@ -16,14 +16,14 @@ pub enum Command {
         #[arg(value_parser = args::site)]
         site: Name,
     },
-    /// Change a project's quota at one site. `none` lifts a limit
+    /// Change a project's quota and settings at one site. `none` lifts a limit
     Set {
         #[arg(value_parser = args::site)]
         site: Name,
         #[arg(value_name = "PROJECT")]
         name: Name,
         #[command(flatten)]
-        limits: Limits,
+        options: Options,
     },
 }
 
@@ -33,7 +33,7 @@ struct Limit(Option<u64>);
 
 #[derive(clap::Args)]
 #[group(required = true)]
-pub struct Limits {
+pub struct Options {
     /// The sizes of all its disks, such as 2TiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
     disk: Option<Limit>,
@@ -76,9 +76,9 @@ impl Command {
                 let list: ProjectList = session.client(&site)?.get("/v1/projects").await?;
                 session.print(&list, describe(&list.projects))
             }
-            Self::Set { site, name, limits } => {
+            Self::Set { site, name, options } => {
                 let client = session.client(&site)?.in_project(Some(name.to_string()));
-                client.change::<Empty>(&format!("/v1/projects/{name}"), &limits.request()).await?;
+                client.change::<Empty>(&format!("/v1/projects/{name}"), &options.request()).await?;
                 let ProjectList { projects } = client.get("/v1/projects").await?;
                 session.print(&projects.first(), describe(&projects))
             }
@@ -86,8 +86,14 @@ impl Command {
     }
 }
 
-impl Limits {
-    fn request(self) -> QuotaRequest {
+impl Options {
+    fn request(self) -> ProjectRequest {
+        let quota = self.quota();
+        let settings = SettingsChange {};
+        ProjectRequest { quota, settings, request_id: None }
+    }
+
+    fn quota(&self) -> Map<String, Value> {
         let all = [
             ("disk_bytes", self.disk),
             ("snapshots", self.snapshots),
@@ -99,7 +105,7 @@ impl Limits {
         ];
         let given =
             all.into_iter().filter_map(|(name, limit)| Some((name.into(), json!(limit?.0))));
-        QuotaRequest { quota: given.collect(), request_id: None }
+        given.collect()
     }
 }
 
@@ -109,7 +115,7 @@ fn describe(projects: &[Project]) -> String {
         None => show(used),
     };
     let number = |count: u64| count.to_string();
-    let row = |Project { name, flocks, usage, quota }: &Project| {
+    let row = |Project { name, flocks, usage, quota, .. }: &Project| {
         let Quota { disk_iops, disk_bytes_per_s, .. } = quota;
         [
             name.clone(),
