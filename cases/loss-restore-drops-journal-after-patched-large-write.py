@@ -1,4 +1,3 @@
-# Expected to fail
 """A catalog restore keeps a journal's flushed writes, although a large one among them was partly overwritten, and `gc` has run since."""
 
 from functools import partial

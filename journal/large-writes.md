@@ -43,6 +43,19 @@ Single runs of 1 MiB writes at depth 8, on a busy machine. Trust the bytes and t
 ## Costs
 
 - Until its fold, such a write is as safe as any chunk: two synced copies when it is answered, and the third soon after.
-- After a catalog restore, a `gc` that runs before the disk is settled can collect large writes that are newer than the backup. The disk then ends before the first of them.
 - A host that is cut off from the catalog, has the hold and is idle for a minute has its segment fenced. Its next write waits for the catalog.
 - The janitor's decision to renew, and recovery with a lost named chunk, have no test.
+
+## A loss that this caused
+
+I assumed that a fold ends an entry's life. A backup of the catalog does not know of later folds, and reads the same segment from further back.
+After a fold, `gc` and a restore, the journal ended silently at a chunk that had been overwritten and collected, and later flushed writes were gone.
+
+| Fix | Result |
+|---|---|
+| Pass over a lost entry that later ones overwrite | Built first. It misses an entry that is only partly overwritten |
+| Pin a map of every named chunk | Not built. It is exact, but adds pages to each fold, and the loss of a stale chunk would be reported as damage |
+| **Keep the floor while the segment is listed** | A slow writer keeps a segment for days, which would stop collection. So one with names is replaced after a minute |
+
+A renewal stamps the folded names too. It also records where the journal ended, since another copy may be longer by an entry that was never acknowledged.
+Recovery stops before such a name, where it would have called the disk damaged. No test makes that longer copy.

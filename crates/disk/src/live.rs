@@ -151,7 +151,7 @@ impl LiveDisk {
             drafted_stretches: 0,
             folded_in_haste: 0,
             carried: Carried::default(),
-            naming: Naming::new(record.journal.floor),
+            naming: Naming::new(&record.journal),
             holds: 0,
             cuts: Vec::new(),
             idle_cuts: Vec::new(),
@@ -410,7 +410,7 @@ impl Attached {
             self.rouse();
         }
         state.end = entry.end();
-        state.naming.bytes += entry.named_bytes();
+        state.naming.note(&entry);
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);

@@ -4,7 +4,7 @@
 //! and whose floor is in the disk's [`Chain`](crate::journal::Chain). These rules keep every
 //! acknowledged name at or above that floor, and `journal/names_model.rs` searches them:
 //!
-//! - A fold raises the floor, or ends the hold, only as far as later writes allow.
+//! - A fold raises the floor, or ends the hold, only as far as later writes and the listed segments allow.
 //! - Anyone may [`renew`] the hold. That fences the journal and changes its ticket.
 //! - A writer that finds the floor above an entry's stores its chunks again, and so does a fold.
 //!
@@ -157,7 +157,7 @@ pub(crate) async fn resolve(
             (known_entries, loss) = (resolved.len(), None);
         }
     }
-    // A backup's journal ends where collection has since broken it.
+    // A stray copy of a deleted segment, which only a backup lists, ends where collection has broken it.
     resolved.truncate(known_entries);
     loss.filter(|_| !record.journal.from_backup).map_or(Ok(resolved), Err)
 }
@@ -209,6 +209,11 @@ impl DiskRecord {
     }
 }
 
+fn names_in(entries: &[Arc<Entry>]) -> Result<Vec<Fingerprint>, DiskError> {
+    let lists = entries.iter().filter_map(|entry| entry.named.as_deref()).map(Named::names);
+    Ok(lists.collect::<Result<Vec<_>, _>>()?.concat())
+}
+
 /// Keeps a journal that is not being folded from holding collection back.
 pub(crate) async fn renew(nodes: &Nodes, disk: &str) -> Result<(), DiskError> {
     let (site, catalog) = (nodes.site(), nodes.site().catalog());
@@ -218,17 +223,24 @@ pub(crate) async fn renew(nodes: &Nodes, disk: &str) -> Result<(), DiskError> {
     if seen.journal.floor.is_none_or(|floor| floor >= *fresh) {
         return Ok(());
     }
-    let mut names = Vec::new();
-    for entry in recover(nodes, disk, seen).await? {
-        names.extend(entry.named.as_deref().map(Named::names).transpose()?.into_iter().flatten());
+    let unfolded = recover(nodes, disk, seen).await?;
+    let end = unfolded.last().map_or(seen.journal.folded, |entry| entry.end());
+    if let Some(start) = seen.journal.start().filter(|start| *start < seen.journal.folded) {
+        // Only a backup needs the folded entries, so damage among them does not stop the renewal.
+        let mut unspent = seen.clone();
+        unspent.journal.folded = start;
+        match recover(nodes, disk, &unspent).await {
+            Err(DiskError::Damaged(_)) => {}
+            entries => _ = site.have(&names_in(&entries?)?, *fresh).await?,
+        }
     }
-    if site.have(&names, *fresh).await?.contains(&false) {
+    if site.have(&names_in(&unfolded)?, *fresh).await?.contains(&false) {
         return Err(DiskError::Unavailable("a chunk that the journal names was not found".into()));
     }
     let raise = |tx| async move {
         let mut record = DiskRecord::require(&tx, disk).await?;
         if record.journal == seen.journal {
-            record.journal.ticket = rand::random();
+            (record.journal.ticket, record.journal.renewed_to) = (rand::random(), Some(end));
             record.set_floor(&tx, disk, Some(*fresh));
             record.save(&tx, disk);
         }

@@ -458,7 +458,9 @@ impl Attached {
             record.root = outcome.root;
             record.journal.fold_to(outcome.position);
             record.journal.has_left_out = Some(!outcome.left_out.is_empty());
-            let needed = outcome.needed.filter(|_| !matches!(goal, Goal::Detach));
+            let listed = self.state.lock().naming.floor_listed(&record.journal);
+            let needed = outcome.needed.into_iter().chain(listed).min();
+            let needed = needed.filter(|_| !matches!(goal, Goal::Detach));
             record.set_floor(&tx, &self.lease.disk, moved(before.floor, needed));
         }
         if let Some((profile, sample)) = &outcome.profile {
@@ -487,7 +489,7 @@ impl Attached {
             return;
         }
         (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
-        state.naming.held = record.journal.floor;
+        state.naming.adopt(&record.journal);
         let is_replaced = record.edition > std::mem::replace(&mut state.edition, record.edition);
         state.arriving.take_if(|_| is_replaced);
         if folded == state.folded && (is_replaced || record.root.size > state.root.size) {

@@ -1,5 +1,6 @@
 //! A guest's write, from its request to the journal.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, timeout};
 use crate::DiskError;
 use crate::batches::Batches;
 use crate::entry::Entry;
+use crate::journal::Chain;
 use crate::live::{Attached, State, cost};
 use crate::named::{Named, fresh_floor};
 
@@ -40,12 +42,32 @@ pub(crate) struct Naming {
     streaming_bytes: usize,
     /// The floors of those that are being stored.
     floors: Vec<u64>,
+    /// For each floor, the position after the last entry that was stored at it.
+    journalled: BTreeMap<u64, u64>,
     rests_until: Option<Instant>,
 }
 
 impl Naming {
-    pub fn new(held: Option<u64>) -> Self {
-        Self { held, ..Self::default() }
+    pub fn new(inherited: &Chain) -> Self {
+        let journalled =
+            inherited.floor.map(|floor| (floor, inherited.folded)).into_iter().collect();
+        Self { held: inherited.floor, journalled, ..Self::default() }
+    }
+
+    pub fn note(&mut self, entry: &Entry) {
+        self.bytes += entry.named_bytes();
+        self.journalled.extend(entry.named.as_ref().map(|named| (named.floor, entry.end())));
+    }
+
+    /// The floor that the listed segments need. Folded entries count, since a backup may lack that fold.
+    pub fn floor_listed(&self, chain: &Chain) -> Option<u64> {
+        let start = chain.start()?;
+        self.journalled.iter().find(|(_, end)| **end > start).map(|(floor, _)| *floor)
+    }
+
+    pub fn adopt(&mut self, chain: &Chain) {
+        self.held = chain.floor;
+        self.journalled.retain(|_, end| *end > chain.start().unwrap_or(chain.folded));
     }
 
     pub fn rest(&mut self) {

@@ -26,6 +26,10 @@ pub(crate) struct Chain {
     /// Of the hold that keeps the chunks which entries [name](crate::named), while there is one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub floor: Option<u64>,
+    /// Where the journal ended when that hold was renewed. A longer copy may have names from here on,
+    /// which were never acknowledged and which the hold does not keep.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub renewed_to: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,7 +50,7 @@ impl Chain {
         if ticket != self.ticket {
             return false;
         }
-        (self.ticket, self.from_backup) = (segment.id, false);
+        (self.ticket, self.from_backup, self.renewed_to) = (segment.id, false, None);
         self.segments.retain(|earlier| earlier.start < segment.start);
         self.segments.push(segment);
         self.fold_to(self.folded);
@@ -63,7 +67,12 @@ impl Chain {
     /// Drops every segment. Nothing unfolded may have been acknowledged, now or later.
     pub fn close(&mut self, new_ticket: u64) {
         self.segments.clear();
-        (self.ticket, self.from_backup) = (new_ticket, false);
+        (self.ticket, self.from_backup, self.renewed_to) = (new_ticket, false, None);
+    }
+
+    /// The first position that a listed segment has.
+    pub fn start(&self) -> Option<u64> {
+        self.segments.first().map(|segment| segment.start)
     }
 
     pub fn lists(&self, id: u64) -> bool {

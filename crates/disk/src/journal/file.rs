@@ -19,6 +19,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::{Refusal, SLICE_BYTES, Slice};
 use crate::DiskId;
+use crate::entry::Entry;
 
 const MAGIC: &[u8; 4] = b"FSJ2";
 const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
@@ -200,11 +202,15 @@ impl SegmentFile {
     }
 
     /// Those bytes and their position, unless they are too many or cannot be trusted.
-    pub fn read_unsynced(&self, bytes_max: u64) -> Option<(u64, Vec<u8>)> {
+    pub fn read_unsynced(&self, bytes_max: u64) -> Option<(u64, Bytes)> {
         let range = self.unsynced().filter(|range| range.end - range.start <= bytes_max)?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         self.file.read_exact_at(&mut bytes, self.offset_of(range.start)).ok()?;
-        self.tail.lock().vouched.then_some((range.start, bytes))
+        let bytes = Bytes::from(bytes);
+        // The kernel drops pages that it failed to write back, and only a sync would say so.
+        let entries = Entry::decode_all(range.start, std::slice::from_ref(&bytes));
+        let is_sound = entries.last().map_or(range.start, Entry::end) == range.end;
+        (is_sound && self.tail.lock().vouched).then_some((range.start, bytes))
     }
 
     pub fn note_durable(&self, position: u64) {

@@ -37,7 +37,10 @@ pub(crate) async fn recover(
     let fits = |entry: &Entry| {
         !record.journal.from_backup || entry.range.end <= whole_sectors(record.root.size)
     };
-    Ok(segments.into_iter().flatten().take_while(fits).map(Arc::new).collect())
+    let is_held = |entry: &Entry| {
+        entry.named.is_none() || record.journal.renewed_to.is_none_or(|end| entry.position < end)
+    };
+    Ok(segments.into_iter().flatten().take_while(fits).take_while(is_held).map(Arc::new).collect())
 }
 
 async fn recover_segment(

@@ -115,3 +115,19 @@ async fn a_drain_that_begins_while_a_segment_is_made_is_noticed() {
     let cause = tokio::time::timeout(Duration::from_secs(60), loss).await.unwrap();
     assert!(cause.contains(leaving.as_str()), "{cause}");
 }
+
+#[test]
+fn bytes_that_the_kernel_dropped_do_not_go_to_the_flush_log() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, label) =
+        (dir.path().join("segment"), Label { disk: "d".into(), ticket: 0, start: 0 });
+    let file = SegmentFile::create(path.clone(), label).unwrap();
+    file.sync().unwrap();
+    let entry = encode(&[Arc::new(Entry::new(0, 0..5, Some("hello".into())))]);
+    file.append(0, &entry).unwrap();
+    assert_eq!(file.read_unsynced(1000), Some((0, entry)));
+    let mut stale = std::fs::read(&path).unwrap();
+    *stale.last_mut().unwrap() = 0;
+    std::fs::write(&path, stale).unwrap();
+    assert_eq!(file.read_unsynced(1000), None);
+}

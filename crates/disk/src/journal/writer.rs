@@ -16,6 +16,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use super::chain::{Chain, Segment};
 use super::file::Label;
@@ -57,6 +58,8 @@ struct Queue {
     targets: Targets,
     /// What the listed segment holds or names, which a recovery from a backup reads all of.
     load: u64,
+    /// Since when the listed segment has had names, for whose sake collection is held back.
+    named_since: Option<Instant>,
     /// As the chain had it along with the ticket.
     floor: Option<u64>,
     sync_wanted: u64,
@@ -237,9 +240,10 @@ impl Writer {
     async fn open(&self, ticket: &mut u64) -> Result<Target, DiskError> {
         let term = self.nodes.catalog().term();
         let (start, end, backlog) = {
-            let queue = self.queue.lock();
+            let mut queue = self.queue.lock();
             let unfolded = queue.entries.iter().filter(|entry| entry.position >= queue.folded);
             let backlog: Vec<_> = unfolded.cloned().collect();
+            queue.named_since = backlog.iter().any(|it| it.named.is_some()).then(Instant::now);
             (backlog.first().map_or(queue.end, |entry| entry.position), queue.end, backlog)
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };

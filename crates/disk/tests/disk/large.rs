@@ -1,6 +1,7 @@
 //! Large writes, of which the journal has only names.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use disk::{LiveDisk, testing};
@@ -48,6 +49,8 @@ async fn they_fold_to_the_chunks_of_an_import_and_leave_no_hold() {
     let (cluster, disk, image) = streamed().await;
     let site = cluster.site();
     let root = disk.checkpoint().await.unwrap().root;
+    assert!(floor(&site).await.is_some());
+    disk.detach().await.unwrap();
     assert_eq!(floor(&site).await, None);
     collect(&site).await;
     assert_same(&tree::read_blob(&site, root).await.unwrap(), &image, "the root");
@@ -98,4 +101,33 @@ async fn a_renewed_hold_lets_collection_past_and_loses_no_write() {
         let wanted = [&noise(3, 2 * MIB), &image[2 * MIB..]].concat();
         assert_same(&testing::settled_bytes(&site, "d").await, &wanted, "the root");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_hold_ends_although_small_writes_go_on() {
+    let (cluster, disk, _) = streamed().await;
+    let site = cluster.site();
+    let trickle = async {
+        while floor(&site).await.is_some() {
+            disk.write(0, "more".into(), true).await.unwrap();
+            disk.checkpoint().await.unwrap();
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), trickle).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_keeps_the_folded_names_of_a_listed_segment() {
+    let (cluster, disk, _) = streamed().await;
+    let (site, middle) = (cluster.site(), 4_700_000..4_700_001);
+    let root = disk.checkpoint().await.unwrap().root;
+    let named = tree::extents(&site, root, std::slice::from_ref(&middle)).await.unwrap()[0].chunk;
+    disk.write(4 * MIB as u64, noise(4, 4 * MIB), true).await.unwrap();
+    disk.checkpoint().await.unwrap();
+    drop(disk);
+    collect(&site).await;
+    testing::renew_hold(&site, "d").await;
+    collect(&site).await;
+    assert_eq!(site.holds(&[named]).await.unwrap(), [true]);
 }

@@ -81,7 +81,12 @@ impl Writer {
         if self.is_sync_due(queue) {
             self.to_sync.notify_one();
         }
-        if queue.load >= SEGMENT_BYTES_MAX {
+        let has_first_name =
+            queue.named_since.is_none() && batch.iter().any(|it| it.named.is_some());
+        if has_first_name {
+            queue.named_since = Some(tokio::time::Instant::now());
+        }
+        if has_first_name || queue.load >= SEGMENT_BYTES_MAX {
             self.to_roll.notify_one();
         }
         Some((batch, queue.targets.clone()))

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Members;
+use tokio::time::timeout_at;
 
 use super::{Target, Targets, Writer};
 use crate::journal::file::Label;
@@ -15,6 +16,8 @@ use crate::journal::nodes::{COPIES, appends};
 
 /// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
 pub(super) const SEGMENT_BYTES_MAX: u64 = 256 << 20;
+/// A segment with names keeps a hold open, so it is replaced after this long however little it has.
+const NAMED_AGE_MAX: Duration = Duration::from_secs(60);
 /// How often a segment that is short of copies looks for more.
 const REVIEW: Duration = Duration::from_secs(1);
 
@@ -29,7 +32,7 @@ impl Writer {
         loop {
             let roll = async {
                 tokio::select! {
-                    () = self.length_reached() => {}
+                    () = self.worn_out() => {}
                     () = self.more_copies_possible(&listed) => {}
                 }
                 let members = self.nodes.members().await;
@@ -47,9 +50,14 @@ impl Writer {
         }
     }
 
-    async fn length_reached(&self) {
+    async fn worn_out(&self) {
         while self.queue.lock().load < SEGMENT_BYTES_MAX {
-            self.to_roll.notified().await;
+            let due = self.queue.lock().named_since.map(|since| since + NAMED_AGE_MAX);
+            match due {
+                Some(due) if timeout_at(due, self.to_roll.notified()).await.is_err() => return,
+                Some(_) => {}
+                None => self.to_roll.notified().await,
+            }
         }
     }
 
@@ -70,7 +78,7 @@ impl Writer {
         let term = self.nodes.catalog().term();
         let start = {
             let mut queue = self.queue.lock();
-            (queue.kept_from, queue.load) = (queue.sent, 0);
+            (queue.kept_from, queue.load, queue.named_since) = (queue.sent, 0, None);
             queue.sent
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
