@@ -50,7 +50,7 @@ pub use error::{Error, Result};
 pub use flocks::{Flocks, start};
 pub use holes::{SalvageRequest, Salvaged, Shortfall};
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
-pub use project::{Project, ProjectList, ProjectRequest, Quota, Settings, SettingsChange, Usage};
+pub use project::{Project, ProjectList, Quota, QuotaRequest, Usage};
 pub use protect::lateness::Exposure;
 pub use protect::{ProtectRequest, Protected, Protection};
 pub use recover::{ForgottenSite, after_restore};

@@ -1,9 +1,9 @@
-//! Projects' usage, quotas and settings.
+//! Projects' usage and quotas.
 
 use api::Empty;
-use flock::{Project, ProjectList, ProjectRequest, Quota, SettingsChange};
+use flock::{Project, ProjectList, Quota, QuotaRequest};
 use format::Name;
-use serde_json::{Map, Value, json};
+use serde_json::json;
 
 use crate::args;
 use crate::session::Session;
@@ -16,14 +16,14 @@ pub enum Command {
         #[arg(value_parser = args::site)]
         site: Name,
     },
-    /// Change a project's quota and settings at one site. `none` lifts a limit
+    /// Change a project's quota at one site. `none` lifts a limit
     Set {
         #[arg(value_parser = args::site)]
         site: Name,
         #[arg(value_name = "PROJECT")]
         name: Name,
         #[command(flatten)]
-        options: Options,
+        limits: Limits,
     },
 }
 
@@ -33,7 +33,7 @@ struct Limit(Option<u64>);
 
 #[derive(clap::Args)]
 #[group(required = true)]
-pub struct Options {
+pub struct Limits {
     /// The sizes of all its disks, such as 2TiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
     disk: Option<Limit>,
@@ -76,9 +76,9 @@ impl Command {
                 let list: ProjectList = session.client(&site)?.get("/v1/projects").await?;
                 session.print(&list, describe(&list.projects))
             }
-            Self::Set { site, name, options } => {
+            Self::Set { site, name, limits } => {
                 let client = session.client(&site)?.in_project(Some(name.to_string()));
-                client.change::<Empty>(&format!("/v1/projects/{name}"), &options.request()).await?;
+                client.change::<Empty>(&format!("/v1/projects/{name}"), &limits.request()).await?;
                 let ProjectList { projects } = client.get("/v1/projects").await?;
                 session.print(&projects.first(), describe(&projects))
             }
@@ -86,14 +86,8 @@ impl Command {
     }
 }
 
-impl Options {
-    fn request(self) -> ProjectRequest {
-        let quota = self.quota();
-        let settings = SettingsChange {};
-        ProjectRequest { quota, settings, request_id: None }
-    }
-
-    fn quota(&self) -> Map<String, Value> {
+impl Limits {
+    fn request(self) -> QuotaRequest {
         let all = [
             ("disk_bytes", self.disk),
             ("snapshots", self.snapshots),
@@ -105,7 +99,7 @@ impl Options {
         ];
         let given =
             all.into_iter().filter_map(|(name, limit)| Some((name.into(), json!(limit?.0))));
-        given.collect()
+        QuotaRequest { quota: given.collect(), request_id: None }
     }
 }
 
@@ -115,7 +109,7 @@ fn describe(projects: &[Project]) -> String {
         None => show(used),
     };
     let number = |count: u64| count.to_string();
-    let row = |Project { name, flocks, usage, quota, .. }: &Project| {
+    let row = |Project { name, flocks, usage, quota }: &Project| {
         let Quota { disk_iops, disk_bytes_per_s, .. } = quota;
         [
             name.clone(),

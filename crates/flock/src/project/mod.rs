@@ -4,7 +4,6 @@
 //! been admitted, or saves data, goes through even if it leaves the project over its quota.
 
 pub(crate) mod ledger;
-mod settings;
 #[cfg(test)]
 mod tests;
 pub(crate) mod uploads;
@@ -19,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
-pub use self::settings::{Settings, SettingsChange};
 pub use self::usage::Usage;
 use crate::records::{Flock, Schedule};
 use crate::{Error, Flocks, Result};
@@ -46,13 +44,12 @@ impl Record for Quota {
     const TABLE: &str = "project_quota";
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
-pub struct ProjectRequest {
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaRequest {
     /// A limit that is left out stays as it is, and `null` lifts one.
     #[schema(value_type = Quota)]
     pub quota: Map<String, Value>,
-    pub settings: SettingsChange,
     pub request_id: Option<String>,
 }
 
@@ -62,8 +59,6 @@ pub struct Project {
     pub flocks: u64,
     pub usage: Usage,
     pub quota: Quota,
-    #[serde(default)]
-    pub settings: Settings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -119,22 +114,19 @@ fn iec(bytes: u64) -> String {
 }
 
 impl Flocks {
-    /// Each project that has a flock, a job, a quota or a setting, or that is one of `also`. Or `only` one.
+    /// Each project that has a flock, a job or a quota, or that is one of `also`. Or `only` one.
     pub async fn projects(&self, only: Option<&Name>, also: &[Name]) -> Result<ProjectList> {
         self.transact(|tx| async move {
             let mut counts = ledger::count(&tx, only).await?;
             let quotas = std::collections::BTreeMap::from_iter(tx.list::<Quota>("").await?);
-            let settings = std::collections::BTreeMap::from_iter(tx.list::<Settings>("").await?);
-            let named =
-                quotas.keys().chain(settings.keys()).filter_map(|name| Name::new(name).ok());
+            let named = quotas.keys().filter_map(|name| Name::new(name).ok());
             named.chain(also.iter().chain(only).cloned()).for_each(|name| {
                 counts.entry(name).or_default();
             });
             counts.retain(|name, _| only.is_none_or(|only| only == name));
             let project = |(name, (flocks, usage)): (Name, _)| {
                 let quota = quotas.get(name.as_str()).copied().unwrap_or_default();
-                let settings = settings.get(name.as_str()).cloned().unwrap_or_default();
-                Project { name: name.to_string(), flocks, usage, quota, settings }
+                Project { name: name.to_string(), flocks, usage, quota }
             };
             Ok(ProjectList { projects: counts.into_iter().map(project).collect() })
         })
@@ -142,10 +134,8 @@ impl Flocks {
     }
 
     /// A quota may be set below what the project has. That stops nothing and deletes nothing.
-    pub async fn change_project(&self, project: &Name, request: &ProjectRequest) -> Result<()> {
-        let ProjectRequest { quota: changes, settings, .. } = request;
+    pub async fn change_quota(&self, project: &Name, changes: &Map<String, Value>) -> Result<()> {
         self.transact(|tx| async move {
-            self.change_settings(&tx, project, settings).await?;
             let quota = tx.get::<Quota>(project).await?.unwrap_or_default().changed(changes)?;
             let limit = DiskLimit { iops: quota.disk_iops, bytes_per_s: quota.disk_bytes_per_s };
             if quota == Quota::default() {
