@@ -28,3 +28,8 @@ Nothing is on main. No test was run and nothing was measured.
 - Deaf guests that fill the lane of 32 moves.
 
 ## State of the code
+- Commit 4a330079 has only new files, never compiled: `flock/src/plan/`, `api/src/server/plans.rs`, `flockshift/src/plans.rs` and `flockshift/src/plans/`.
+- The edits to existing files are not applied. `plans.wiring.py`, beside this note, holds them. Run it from the repository's root; it has never been run.
+- It lacks one edit: `sites.rs` needs a flattened `Plan(crate::plans::SiteCommand)` variant and its arm.
+- It adds the `wildmatch` crate, which has not been fetched.
+- No existing test or case was changed.
