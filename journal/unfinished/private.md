@@ -1,6 +1,6 @@
 # 39.5, private projects: not landed
 
-Nothing is on main. Branch `private` has the lower half. No command can make a project private yet.
+Nothing is on main. Branch `private` has salting and both `--sharing` options, but no published images.
 
 ## Design
 - The salt is 12 bytes derived from the project's name. It is no secret, so sites and restored catalogs agree. The API must enforce it.
@@ -12,16 +12,21 @@ Nothing is on main. Branch `private` has the lower half. No command can make a p
 ## Written
 `format`, `tree`, `disk` (the `Sharing` record, folds, bundles, large writes, boot profiles) and `link` (entries, bases, kin, frames).
 
-STATE
+Also imports, mending, `site set`, `project set`, `dev up`, and the required choice for imports, credentials and `project set`.
+
+The binary builds. Clippy never finished, and no Rust test has run, including the new `format/tests/salts.rs`. The one changed case is `leak-read-time-tells-what-others-store`, which now chooses `private`. Some tests gained a `None` argument.
+
+That case showed no leak in 3 of 3 runs: right guesses took 87 to 88 ms, wrong ones 87, and the right one was faster in 35%, 50% and 64% of pairs (the limit is 80%).
 
 ## Left
-- Imports: keep the salt in the lease, give it to the client, refuse other salts, stamp roots at commit, salt witnesses, match published images. `rebase.rs` and `mend/recut.rs` still make unsalted chunks.
-- Both `--sharing` options, the required choice, `dev up`, images and `disk add --from`.
-- Salts in `transfer/size.rs`; hosts' right to read table `sharing`; tests, manual, link measurements.
-- `blur.rs` stays, and `leak-read-time-tells-what-others-store` stays open.
+- `image publish|ls|rm`, `disk add --from`, and imports that match images.
+- The required choice for incoming transfers (`obstacle`) and network grants. Hand-made sites, and unit tests that set quotas, must choose. `project ls` does not show the choice.
+- Salts in `transfer/size.rs`; hosts' right to read table `sharing`.
+- Simulation, fault tests, manual, changelog, link measurements, `blur.rs`, and the case's `Expected to fail` line and README row.
 
 ## Where to aim (by reading)
 - On main, different jobs share a lane's zstd window, so a piece's length can tell of another project's data. The branch starts a frame when the disk's salt changes, but misses pieces that name no disk.
 - Salting at attach changes a root with no write, which comparisons of roots will see.
 - A root's postcard form gains a byte, so holes' origins from earlier 0.8.0 builds would not decode. Masks and origins are unsalted.
-- Each attach and fold reads two more catalog keys.
+- `import --update` of a salted flock at an `all` site stores unsalted chunks. `Import::join` has no salt.
+- Each attach, fold and import request reads two more catalog keys.

@@ -10,16 +10,5 @@ each copy's age. Notices go 64 at a time. One new test in cluster/protect.rs.
 counts as running; failing schedules against `status` were read, not tried; simulation and killed-node tests;
 docs/formats.md, the manual, commands.md, openapi.json and the changelog. Nothing was measured.
 
-**Tests:**
-        FAIL [   0.164s] (  5/123) flockshift::cluster cli_commands::the_checked_in_references_are_up_to_date
-        FAIL [   1.171s] ( 29/123) flockshift::cluster protect::a_standby_hears_how_its_flock_runs_with_no_new_copy
-        protect::a_standby_hears_how_its_flock_runs_with_no_new_copy
-       4: cluster::protect::a_standby_hears_how_its_flock_runs_with_no_new_copy::{closure#0}::{closure#0}::{closure#0}::<i16>
-       5: cluster::protect::a_standby_hears_how_its_flock_runs_with_no_new_copy::{closure#0}
-      13: cluster::protect::a_standby_hears_how_its_flock_runs_with_no_new_copy
-      14: <cluster::protect::a_standby_hears_how_its_flock_runs_with_no_new_copy::{closure#0} as core::ops::function::FnOnce<()>>::call_once
-    test cli_commands::the_checked_in_references_are_up_to_date ... FAILED
-    test protect::a_standby_hears_how_its_flock_runs_with_no_new_copy ... FAILED
-    test result: FAILED. 0 passed; 1 failed; 0 ignored; 0 measured; 181 filtered out; finished in 0.15s
-    test result: FAILED. 0 passed; 1 failed; 0 ignored; 0 measured; 181 filtered out; finished in 1.16s
-    thread 'protect::a_standby_hears_how_its_flock_runs_with_no_new_copy' (6579) panicked at /root/.cargo/registry/src/index.crates.io-1949cf8c6b5b557f/serde_json-1.0.158/src/value/index.rs:72:21:
+**Tests:** flock's unit tests and the cluster's protect, move, flock, CLI and fixture tests:     Summary [ 234.783s] 123 tests run: 121 passed, 2 failed, 176 skipped. Two known failures: the references are not regenerated, and the new test indexed an empty list. After that fix:
+     Summary [   6.689s] 1 test run: 1 passed, 298 skipped
