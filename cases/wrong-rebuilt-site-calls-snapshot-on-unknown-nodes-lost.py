@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A site that is rebuilt with none of the nodes that knew of its newer ones calls nothing lost until `gc`.
 
 In the control the newer nodes join again, and the snapshot is whole."""

@@ -187,7 +187,9 @@ pub(crate) async fn take_epoch(
     let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
     let used = stamps.chain(survey.best().map(|(_, revision)| revision));
     let above = used.fold(collect::stamp_ahead_of(records)?, u64::max);
+    let enrolments = records.list::<Enrolment>()?.into_iter();
     let takeover = Takeover {
+        enrolled: enrolments.map(|(name, it)| (name, it.public_pem)).collect(),
         lost: lost.clone(),
         above,
         peers: survey.found().chain(folder.spares()?).collect(),

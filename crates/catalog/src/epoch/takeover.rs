@@ -15,7 +15,7 @@ use super::lease::LEASE;
 use super::pledge::Pledge;
 use super::roster::{Roster, Vouchers};
 use super::rounds::{CALL_TIMEOUT, LANE};
-use super::witness::{Promise, key_of};
+use super::witness::{Promise, key_in, key_of};
 use crate::{CatalogError, Dump, Epoch, Node, Restored};
 
 /// Each epoch has this many numbers for its counters, and starts at random in their first quarter.
@@ -38,6 +38,8 @@ pub struct Takeover {
     pub peers: Vec<Peer>,
     /// Whether this node will be a storage node, whatever the records say.
     pub stores: bool,
+    /// The public keys that the records bind names to, as PEM. A site's first roster has no keys.
+    pub enrolled: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug)]
@@ -89,10 +91,11 @@ pub async fn take_epoch(
     endpoint: &Endpoint,
     dir: &Path,
     records: &Dump,
-    Takeover { lost, above, peers, stores }: Takeover,
+    Takeover { lost, above, peers, stores, enrolled }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
     restore.nodes.extend(peers);
+    restore.enrolled = enrolled;
     let heard = restore.ask(endpoint, dir, &Promise::default(), Heard::default()).await?;
     if !restore.has_enough(&heard) {
         return Err(EpochError::TooFew(restore.silent(&heard)));
@@ -131,6 +134,7 @@ struct Restore {
     roster: Roster,
     /// Nodes of any role may know a newer one.
     nodes: Vec<Peer>,
+    enrolled: BTreeMap<String, String>,
 }
 
 /// Of the nodes that have answered.
@@ -147,6 +151,7 @@ impl Restore {
             epoch: u64::MAX,
             known: above.max(last).max(records.revision()),
             lost,
+            enrolled: BTreeMap::new(),
             roster: vouchers_in(records)?.roster,
             nodes: records
                 .list::<Node>()?
@@ -156,9 +161,16 @@ impl Restore {
         })
     }
 
+    /// Whether the member itself has answered. Only a key shows that, since a new machine may have its name.
+    fn has_heard(&self, name: &Name, heard: &Heard) -> bool {
+        let listed = self.roster.members.get(name).and_then(|member| member.key);
+        let key = listed.or_else(|| self.enrolled.get(name.as_str()).map(|pem| key_in(pem)));
+        key.is_some_and(|key| heard.keys.get(name) == Some(&key))
+    }
+
     /// Whether the members that are lost, replaced or silent may know more than all who answered.
     fn is_blind(&self, heard: &Heard) -> bool {
-        !self.roster.is_fenced_by(|name| self.roster.is_among(name, &heard.keys), &BTreeSet::new())
+        !self.roster.is_fenced_by(|name| self.has_heard(name, heard), &BTreeSet::new())
     }
 
     fn has_enough(&self, heard: &Heard) -> bool {
@@ -177,7 +189,7 @@ impl Restore {
         let heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
         if self.is_blind(&heard) {
             let (roster, silent) = (&self.roster, self.silent(&heard));
-            let is_gone = |it: &&Name| !roster.is_among(it, &heard.keys) && !silent.contains(it);
+            let is_gone = |it: &&Name| !self.has_heard(it, &heard) && !silent.contains(it);
             let gone = Vec::from_iter(roster.members.keys().filter(is_gone).cloned());
             self.roster.lost_witnesses.extend(gone);
         }
@@ -252,6 +264,17 @@ impl Restore {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::epoch::roster::tests::{name, roster};
+
+    #[test]
+    fn a_roster_without_keys_takes_no_machine_for_a_member_by_its_name_alone() {
+        let mut restore = Restore::of(&Dump::new(), BTreeSet::new(), 0).unwrap();
+        restore.roster = roster([(0, String::new())]);
+        let heard = |pem| Heard { keys: [(name(0), key_in(pem))].into(), ..Heard::default() };
+        assert!(restore.is_blind(&heard("first")));
+        restore.enrolled.insert(name(0).to_string(), "first".into());
+        assert!(!restore.is_blind(&heard("first")) && restore.is_blind(&heard("second")));
+    }
 
     #[test]
     fn an_epoch_is_far_above_the_last_whatever_is_drawn_and_fits_in_json() {

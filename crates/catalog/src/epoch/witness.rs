@@ -70,7 +70,11 @@ pub fn promise_in(dir: &Path) -> io::Result<u64> {
 
 pub(super) fn key_of(endpoint: &Endpoint) -> io::Result<u64> {
     let key = NodeKey::from_pem(&endpoint.identity().key_pem).map_err(io::Error::other)?;
-    Ok(xxhash_rust::xxh3::xxh3_64(key.public_pem.as_bytes()) >> 11)
+    Ok(key_in(&key.public_pem))
+}
+
+pub(super) fn key_in(public_pem: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(public_pem.as_bytes()) >> 11
 }
 
 impl Catalog {
