@@ -1,4 +1,4 @@
-# Expected to fail: see the known issues in the README.
+# Expected to fail: see docs/known-issues.md.
 """A removed machine cannot get back into its site with what it could read while it was a member."""
 
 import shutil

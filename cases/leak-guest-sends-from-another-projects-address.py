@@ -1,4 +1,4 @@
-# Expected to fail: see the known issues in the README.
+# Expected to fail: see docs/known-issues.md.
 """On a shared network, no frame of a project's guest reaches the bridge from an address in another project's prefix.
 
 Needs root."""

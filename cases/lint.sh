@@ -1,5 +1,5 @@
 #!/bin/bash
-# Lints the cases, and type-checks what runs them. The README must list exactly the open ones.
+# Lints the cases, and type-checks what runs them. The known issues must list exactly the open ones.
 set -euo pipefail
 cd "$(dirname "$0")"
 tools=$(../scripts/python-tools.sh)
@@ -7,4 +7,4 @@ tools=$(../scripts/python-tools.sh)
 "$tools/ruff" check .
 "$tools/mypy" --strict --cache-dir ../.cache/mypy --explicit-package-bases run.py
 diff <(grep -l '^# Expected to fail' ./*-*.py | cut -c3- | sort) \
-  <(grep -oP '\]\(cases/\K[^)]+\.py' ../README.md | sort)
+  <(grep -oP '\]\(\.\./cases/\K[^)]+\.py' ../docs/known-issues.md | sort)

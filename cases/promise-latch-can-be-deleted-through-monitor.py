@@ -1,4 +1,4 @@
-# Expected to fail: see the known issues in the README.
+# Expected to fail: see docs/known-issues.md.
 """A libvirt guest that has moved live does not run at its source too, whatever is said to its monitor there."""
 
 import json

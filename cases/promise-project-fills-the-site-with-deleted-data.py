@@ -1,4 +1,4 @@
-# Expected to fail: see the known issues in the README.
+# Expected to fail: see docs/known-issues.md.
 """A project with a small quota cannot fill the site for others by importing and deleting faster than collection runs."""
 
 from cluster import cluster, noise
