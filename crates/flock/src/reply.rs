@@ -4,6 +4,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::records::{Manner, Priority};
+
 /// A snapshot that has been committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Committed {
@@ -114,6 +116,14 @@ pub struct FlockSummary {
     /// It is a copy of a flock that has been deleted at its home.
     #[serde(default)]
     pub deleted_at_home: bool,
+    #[serde(default)]
+    pub priority: Priority,
+    /// For a copy: how the flock ran at its home when that was last heard from.
+    #[serde(default)]
+    pub at_home: Option<Manner>,
+    /// How much work would be lost with its home: the age of the standby's copy, or of this one.
+    #[serde(default)]
+    pub copy_age_s: Option<f64>,
     pub vm_count: usize,
     pub snapshot_count: usize,
     /// Some of its data is still only at another site.
@@ -142,6 +152,11 @@ pub struct FlockView {
     /// The bytes in blocks that never arrived before a salvage, and read as errors.
     #[serde(default)]
     pub missing_bytes: u64,
+    #[serde(default)]
+    pub priority: Priority,
+    /// For a copy: how the flock ran at its home when that was last heard from.
+    #[serde(default)]
+    pub at_home: Option<Manner>,
     /// The move that is taking it away or bringing it here.
     pub job: Option<String>,
     pub vms: Vec<VmView>,

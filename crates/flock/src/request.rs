@@ -122,6 +122,9 @@ pub struct MoveRequest {
     pub to: String,
     #[serde(default)]
     pub when: When,
+    /// For this move only. By default, the flock's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub priority: Option<crate::Priority>,
     /// Moves the running guests with their memory. They pause together once, and do not boot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub live: bool,

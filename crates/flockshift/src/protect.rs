@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use flock::{Keep, ProtectRequest, Protected, Protection};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use flock::{Keep, Priority, ProtectRequest, Protected, Protection};
 use format::Name;
 use humantime::format_duration;
 
@@ -25,6 +26,9 @@ pub struct Protect {
     every: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
+    /// Whose copies stay fresh when the link is short, and who starts first in a failover [default: as it is, at first normal]
+    #[arg(long, value_parser = priority())]
+    priority: Option<Priority>,
     /// End the schedule, and leave its snapshots
     #[arg(long, conflicts_with_all = ["to", "every", "Rules"])]
     off: bool,
@@ -59,12 +63,21 @@ impl Protect {
             to: self.to.map(|site| site.to_string()),
             every_s: self.every.map(|every| every.as_secs_f64()),
             keep: self.rules.keep(),
+priority: self.priority,
             request_id: None,
         };
         let done: Protected = session.act(target, "protect", &request).await?;
         let off = format!("{target} is no longer protected.");
         session.print(&done, done.protection.as_ref().map_or(off, describe))
     }
+}
+
+pub fn priority() -> impl TypedValueParser<Value = Priority> {
+    PossibleValuesParser::new(["high", "normal", "low"]).map(|word| match word.as_str() {
+        "high" => Priority::High,
+        "low" => Priority::Low,
+        _ => Priority::Normal,
+    })
 }
 
 pub fn describe(protection: &Protection) -> String {

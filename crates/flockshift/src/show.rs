@@ -1,7 +1,9 @@
 //! `ls` and `show`.
 
+use std::time::Duration;
+
 use anyhow::ensure;
-use flock::{FlockList, FlockSummary, FlockView};
+use flock::{FlockList, FlockSummary, FlockView, Manner};
 use format::Name;
 
 use crate::args::{self, Target};
@@ -47,6 +49,10 @@ impl Show {
         let deleted = if view.deleted_at_home { "deleted " } else { "" };
         let mut head =
             format!("{target}: {}, {deleted}at home in {}\n", word(view.state), view.home);
+        head.extend(view.at_home.as_ref().filter(|_| !view.deleted_at_home).map(describe_home));
+        if !view.priority.is_normal() {
+            head += &format!("Its priority is {}.\n", word(view.priority));
+        }
         head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
         head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
         if view.missing_bytes > 0 {
@@ -58,20 +64,38 @@ impl Show {
     }
 }
 
+fn describe_home(manner: &Manner) -> String {
+    let state = if manner.running { "running" } else { "stopped" };
+    let mut text = format!("When its home was last heard from, it was {state} there");
+    text.extend((manner.running && manner.disks_only).then_some(" with --disks-only"));
+    if !manner.stopped_vms.is_empty() {
+        let names = Vec::from_iter(manner.stopped_vms.iter().map(Name::as_str));
+        text += &format!(", but for {}", names.join(", "));
+    }
+    text + ".\n"
+}
+
 fn flocks(flocks: &[FlockSummary]) -> String {
     let row = |flock: &FlockSummary| {
         let arriving = if flock.depends_on_source { ", arriving" } else { "" };
-        let deleted = if flock.deleted_at_home { ", deleted at home" } else { "" };
+        let at_home = match &flock.at_home {
+            _ if flock.deleted_at_home => ", deleted at home",
+            Some(Manner { running: true, .. }) => ", running at home",
+            Some(_) => ", stopped at home",
+            None => "",
+        };
+        let age = |age_s| humantime::format_duration(Duration::from_secs(age_s as u64)).to_string();
         [
             flock.project.clone(),
             flock.name.clone(),
-            word(flock.state) + arriving + deleted,
+            word(flock.state) + arriving + at_home,
             flock.home.clone(),
             flock.vm_count.to_string(),
             flock.snapshot_count.to_string(),
+word(flock.priority), flock.copy_age_s.map_or("-".into(), age),
         ]
     };
-    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], flocks.iter().map(row))
+    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS", "PRIORITY", "COPY AGE"], flocks.iter().map(row))
 }
 
 fn snapshots(view: &FlockView) -> String {

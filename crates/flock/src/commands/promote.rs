@@ -77,6 +77,8 @@ impl Flocks {
             let mut flock = Flock::load(&tx, key).await?;
             let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;
             flock.keeps_mode = true;
+            flock.follow_bulletin();
+            flock.before_promotion = flock.manner();
             // A hand-over from here that has had no answer is overruled by the new term.
             flock.moving = None;
             chosen.iter().for_each(|(label, _)| flock.retain(&label.id));

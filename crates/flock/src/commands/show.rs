@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use format::Name;
 
 use crate::description::idle_view;
-use crate::protect::deletion;
+use crate::protect::{self, deletion};
 use crate::records::{Entry, Flock, Key, Schedule};
 use crate::{
     FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, VmView, vms,
@@ -29,6 +29,9 @@ impl Flocks {
             state: state(&flock, hostless.contains(&path)),
             home: flock.standing.term.home.to_string(),
             deleted_at_home: schedules.get(&path).is_some_and(|it| it.plan.says_deleted(&flock)),
+            priority: flock.priority,
+            at_home: at_home(&flock),
+            copy_age_s: protect::copy_age_s(schedules.get(&path), &flock, &self.name),
             vm_count: match &flock.disks {
                 Some(disks) => disks.vms.len(),
                 None => flock.latest().map_or(0, |entry| entry.vm_count),
@@ -91,6 +94,7 @@ impl Flocks {
             state: state(&flock, assigned.iter().any(|vm| !members.is_running(&vm.host))),
             home: flock.standing.term.home.to_string(),
             deleted_at_home,
+priority: flock.priority, at_home: at_home(&flock),
             depends_on_source: entry
                 .as_ref()
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
@@ -125,6 +129,10 @@ fn state(flock: &Flock, has_lost_host: bool) -> FlockState {
         (Some(_), Some(_)) if has_lost_host => FlockState::Unknown,
         (Some(_), Some(_)) => FlockState::Running,
     }
+}
+
+fn at_home(flock: &Flock) -> Option<crate::Manner> {
+    flock.manner().filter(|_| !flock.standing.live)
 }
 
 fn snapshot_view(entry: &Entry) -> SnapshotView {

@@ -20,7 +20,7 @@ use utoipa::ToSchema;
 use crate::flocks::Once;
 use crate::handover::{Standing, Term};
 use crate::records::{
-    Flock, Job, Key, Outcome, Plan, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
+    Flock, Job, Key, Outcome, Plan, Priority, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
 };
 use crate::retention::Keep;
 use crate::{Error, Flocks, Result};
@@ -42,6 +42,9 @@ pub struct ProtectRequest {
     pub every_s: Option<f64>,
     /// Which of the schedule's own snapshots each site keeps. By default the last 12, and 7 daily.
     pub keep: Option<Keep>,
+    /// Sets the flock's priority, which otherwise stays as it is.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<Priority>,
     pub request_id: Option<String>,
 }
 
@@ -84,8 +87,12 @@ impl Flocks {
         let (key, rule) = (&Key::new(project, flock), &self.rule(&request)?);
         let once = Once::new("protect", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
-            let flock = Flock::load(&tx, key).await?;
+            let mut flock = Flock::load(&tx, key).await?;
             flock.live()?;
+            if let Some(priority) = request.priority {
+                flock.priority = priority;
+                flock.save(&tx);
+            }
             if let Some(rule) = rule {
                 self.require_destination(&tx, &rule.to).await?;
             }
@@ -224,6 +231,16 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
         age_s: age_s.filter(|_| !is_misdated).map(|age_s| age_s.max(0.)),
         arrived: early.map(|(_, arrived)| *arrived),
         error: is_misdated.then(|| "a clock: the copy is dated in the future".into()),
+    })
+}
+
+/// See [`crate::FlockSummary::copy_age_s`].
+pub fn copy_age_s(schedule: Option<&Schedule>, flock: &Flock, me: &Name) -> Option<f64> {
+    let scheduled = schedule.and_then(|schedule| view(schedule, flock, me)?.age_s);
+    scheduled.or_else(|| {
+        let newest = flock.history().next_back().filter(|_| !flock.standing.live)?;
+        let age_s = Timestamp::now().duration_since(newest.label.created).as_secs_f64();
+        (age_s >= -CLOCK_SKEW_S_MAX).then_some(age_s.max(0.))
     })
 }
 

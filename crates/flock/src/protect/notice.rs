@@ -1,5 +1,5 @@
-//! Telling other sites what no job's letter will: that a schedule has ended, or that snapshots which
-//! they count on have been deleted here.
+//! Telling other sites what no job's letter will: that a schedule has ended, that snapshots which
+//! they count on have been deleted here, or that the flock has been launched or stopped.
 //!
 //! A notice is recorded with the change, outlives the flock, and is sent until it is answered.
 
@@ -9,15 +9,20 @@ use std::time::Duration;
 use catalog::{Record, Txn};
 use format::Name;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::flocks::heir;
 use crate::handover::Term;
-use crate::records::{Entry, Flock, Key, Plan, Schedule, random_id};
+use crate::records::{Bulletin, Entry, Flock, Key, Plan, Schedule, random_id};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Flocks, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// To one site. A failover or an evacuation posts one for every flock.
+const AT_ONCE_MAX: usize = 64;
 
 /// Keyed by the site and the lineage, so a later notice replaces one that is still unsent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +34,9 @@ struct Notice {
     lineage: String,
     term: Term,
     plan: Option<Plan>,
+    /// It tells only of the flock's bulletin, and so replaces no notice that tells more.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_bulletin: bool,
 }
 
 impl Record for Notice {
@@ -36,8 +44,12 @@ impl Record for Notice {
 }
 
 impl Notice {
+    fn new(to: &Name, flock: &Flock) -> Self {
+        Self { id: random_id(), to: to.clone(), flock: flock.key.clone(), lineage: flock.lineage.clone(), term: flock.standing.term.clone(), plan: None, is_bulletin: false }
+    }
+
     fn key(&self) -> String {
-        key(&self.to, &self.lineage)
+        key(&self.to, &self.lineage) + if self.is_bulletin { "/bulletin" } else { "" }
     }
 }
 
@@ -58,14 +70,15 @@ pub fn post<'a>(
     sites: impl IntoIterator<Item = &'a Name>,
 ) {
     for to in sites {
-        let notice = Notice {
-            id: random_id(),
-            to: to.clone(),
-            flock: flock.key.clone(),
-            lineage: flock.lineage.clone(),
-            term: flock.standing.term.clone(),
-            plan: plan.cloned(),
-        };
+        let notice = Notice { plan: plan.cloned(), ..Notice::new(to, flock) };
+        tx.put(&notice.key(), &notice);
+    }
+}
+
+/// Has `sites` told of whatever bulletin the flock has when the notice leaves.
+pub fn post_bulletin(tx: &Txn, flock: &Flock, sites: &BTreeSet<Name>) {
+    for to in sites {
+        let notice = Notice { is_bulletin: true, ..Notice::new(to, flock) };
         tx.put(&notice.key(), &notice);
     }
 }
@@ -106,6 +119,29 @@ pub async fn hear(flocks: &Flocks, letter: &Letter) -> Result<Option<Plan>> {
     flocks.transact(hear).await
 }
 
+/// A flock, its lineage and its bulletin. Unlike a letter, it has no say in where the flock lives.
+#[derive(Serialize, Deserialize)]
+struct Tell(Key, String, Bulletin);
+
+rpc::method!(Tell, "flock.bulletin.v1" -> Result<()>);
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, Tell(key, lineage, bulletin)| async move {
+        hear_bulletin(&flocks, &flocks.caller(&call).await?, &key, &lineage, &bulletin).await
+    });
+}
+
+/// Stores a bulletin from site `from`, if it is news.
+pub async fn hear_bulletin(flocks: &Flocks, from: &Name, key: &Key, lineage: &str, bulletin: &Bulletin) -> Result<()> {
+    let hear = |tx: Txn| async move {
+        if let Some(mut flock) = Flock::find_of(&tx, key, lineage).await? && flock.hear(from, bulletin) {
+            flock.save(&tx);
+        }
+        Ok(())
+    };
+    flocks.transact(hear).await
+}
+
 /// Sends the notices for each site that falls to this node.
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
@@ -116,10 +152,9 @@ pub async fn run(flocks: Flocks) {
         let mut sites: BTreeSet<_> = now.values().map(|notice| &notice.to).collect();
         sites.retain(|site| heir(&up, site).is_some_and(|node| node.name == flocks.me));
         let tell = async |site: &Name| {
-            for notice in now.values().filter(|notice| notice.to == *site) {
-                send(&flocks, notice).await?;
-            }
-            Ok(())
+            let due = now.values().filter(|notice| notice.to == *site);
+            let sends = Vec::from_iter(due.map(|notice| Box::pin(send(&flocks, notice))));
+            stream::iter(sends).buffer_unordered(AT_ONCE_MAX).try_collect::<()>().await
         };
         let told: Result<()> = join_all(sites.into_iter().map(tell)).await.into_iter().collect();
         tokio::select! {
@@ -136,9 +171,17 @@ async fn send(flocks: &Flocks, notice: &Notice) -> Result<()> {
     let now =
         flocks.transact(|tx| async move { Flock::find_of(&tx, flock, lineage).await }).await?;
     let held = now.iter().flat_map(|flock| &flock.snapshots).map(|entry| entry.label.id.clone());
-    let letter = Letter::new(flocks, flock, lineage, term, Body::Notice);
-    let letter = Letter { plan: plan.clone(), holds: Some(held.collect()), ..letter };
-    match letter.send(flocks, to).await {
+    let letter = Letter {
+        plan: plan.clone(),
+        holds: Some(held.collect()),
+        ..Letter::new(flocks, flock, lineage, term, Body::Notice)
+    };
+    let sent = match now.as_ref().and_then(Flock::latest_bulletin) {
+        _ if !notice.is_bulletin => letter.send(flocks, to).await.map(drop),
+        Some(bulletin) => flocks.ask(to, &Tell(flock.clone(), lineage.clone(), bulletin), TIMEOUT).await,
+        None => Ok(()),
+    };
+    match sent {
         Err(error) if error.is_transient() => return Err(error),
         // Any other error says that the sites are no longer paired.
         _ => {}

@@ -14,7 +14,7 @@ use site::Damage;
 
 use super::notice;
 use super::scheduler::Unchanged;
-use crate::records::{Flock, Job, Key, Plan, Schedule};
+use crate::records::{Bulletin, Flock, Job, Key, Plan, Schedule};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -28,13 +28,15 @@ struct Check {
     snapshot: String,
     /// See [`Schedule::unchanged`].
     unchanged: Option<Timestamp>,
+    bulletin: Option<Bulletin>,
 }
 
 rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
+    notice::serve(flocks, wan);
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
-        let (home, Check { flock, lineage, snapshot, unchanged }) =
+        let (home, Check { flock, lineage, snapshot, unchanged, bulletin }) =
             (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
             let path = &flock.path();
@@ -43,7 +45,10 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
                 tx.get::<Schedule>(path),
                 Flock::find_of(&tx, flock, lineage)
             );
-            let (damage, flock) = (damage?.unwrap_or_default(), flock?);
+            let (damage, mut flock) = (damage?.unwrap_or_default(), flock?);
+            if let Some((flock, bulletin)) = flock.as_mut().zip(bulletin.as_ref()) && flock.hear(home, bulletin) {
+                flock.save(&tx);
+            }
             let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
             let whole = labels.filter(|label| !damage.snapshots.contains(&label.name));
             let whole = BTreeSet::from_iter(whole.map(|label| label.id.clone()));
@@ -94,7 +99,7 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
     let check =
-        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
+        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told), bulletin: before.latest_bulletin() };
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };

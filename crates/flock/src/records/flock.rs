@@ -15,10 +15,11 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use site::{Pin, Reprieve};
 
-use super::{Label, Rescue, Schedule, random_id};
+use super::{Bulletin, Manner, Priority, Label, Rescue, Schedule, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::holes::MayHaveHoles;
+use crate::protect::notice;
 use crate::{Description, Error, Image, Result, Usage, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
@@ -74,6 +75,17 @@ pub struct Flock {
     /// It has been promoted and not launched since, so `launch` starts it as it last ran.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_mode: bool,
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
+    /// The latest that this site has issued or heard.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulletin: Option<Bulletin>,
+    /// The sites that are told of each new bulletin, since they have held some of the flock.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub readers: BTreeSet<Name>,
+    /// How it ran at its old home, when it was last promoted here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before_promotion: Option<Manner>,
     /// Where each VM last ran at this site, or is about to.
     pub hosts: BTreeMap<Name, Name>,
     /// The job that is starting, cutting or stopping the VMs. It checks this in every transaction.
@@ -287,6 +299,7 @@ impl Flock {
             isolated: false,
             was_disks_only: false,
             keeps_mode: false,
+priority: Priority::Normal, bulletin: None, readers: BTreeSet::new(), before_promotion: None,
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,
@@ -322,6 +335,9 @@ impl Flock {
             if self.standing.term.must_be_remembered() || self.standing.term.moves > 0 {
                 tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
             }
+        } else if let Some((flock, untold)) = self.restated() {
+            notice::post_bulletin(tx, &flock, &untold);
+            tx.put(&self.key.path(), &flock);
         } else {
             tx.put(&self.key.path(), self);
         }

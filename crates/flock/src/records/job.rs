@@ -12,7 +12,7 @@ use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Cargo, Flock, Incoming, Key, Outgoing, Rescue};
+use super::{Priority, Cargo, Flock, Incoming, Key, Outgoing, Rescue};
 use crate::handover::Term;
 use crate::{Error, Limits, Result, VmView};
 
@@ -30,6 +30,8 @@ pub struct Job<T = Task> {
     pub severed: Option<Severed>,
     /// The job has taken [`Flock::busy`]. If the flock says otherwise, it was overridden.
     pub locked: bool,
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
     pub snapshot: Option<Name>,
     pub logical_bytes: u64,
     pub downtime_s: Option<f64>,
@@ -314,6 +316,7 @@ impl<T: Kind> Job<T> {
             outcome: None,
             severed: None,
             locked: false,
+priority: flock.priority,
             snapshot: None,
             logical_bytes: 0,
             downtime_s: None,
@@ -417,6 +420,7 @@ impl<T: Kind> Job<T> {
             outcome: self.outcome.clone(),
             severed: self.severed.clone(),
             locked: self.locked,
+priority: self.priority,
             snapshot: self.snapshot.clone(),
             logical_bytes: self.logical_bytes,
             downtime_s: self.downtime_s,

@@ -3,6 +3,7 @@
 mod flock;
 mod job;
 mod label;
+mod manner;
 mod schedule;
 #[cfg(test)]
 mod tests;
@@ -11,6 +12,7 @@ mod transfer;
 pub use flock::*;
 pub use job::*;
 pub use label::*;
+pub use manner::*;
 pub use schedule::*;
 pub use transfer::*;
 

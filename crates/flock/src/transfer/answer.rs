@@ -164,6 +164,10 @@ async fn apply(
             Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(term))
         }
     };
+    // Before any hand-over, after which this site would not listen.
+    if letter.bulletin.as_ref().is_some_and(|it| flock.hear(&letter.from, it)) && is_here {
+        flock.save(tx);
+    }
     let Some(job) = job else {
         let horizon = tx.get::<Horizon>(&horizon_key(&letter.from, id)).await?;
         let horizon = horizon.filter(|it| asked.created <= it.created && Some(it) != cleared);
@@ -243,6 +247,7 @@ async fn open(
     let mut job = Job {
         id: asked.id.clone(),
         created: asked.created,
+priority: asked.priority,
         ..Job::new(&flocks.name, &flock, task)
     };
     flocks.enqueue(tx, &job, None);

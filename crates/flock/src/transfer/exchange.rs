@@ -59,6 +59,7 @@ pub async fn letter(
         id: job.id.clone(),
         created: job.created,
         is_move: task.moving.is_some(),
+priority: job.priority,
         disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
         ask,
         round: task.round,
@@ -77,7 +78,8 @@ pub async fn letter(
         return Ok(Letter { epochs, ..Letter::with_no_term(flocks, key, lineage, body) });
     }
     let term = standing.map_or(&task.term, |standing| &standing.term);
-    Ok(Letter { plan, epochs, ..Letter::new(flocks, key, lineage, term, body) })
+    let bulletin = flock.as_ref().and_then(|flock| flock.latest_bulletin());
+    Ok(Letter { plan, bulletin, epochs, ..Letter::new(flocks, key, lineage, term, body) })
 }
 
 fn down_for(moving: &Move) -> Option<SignedDuration> {

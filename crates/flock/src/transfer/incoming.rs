@@ -191,6 +191,9 @@ async fn unload(
     if !flock.standing.live {
         (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
         flock.was_disks_only = cargo.disks_only;
+        if job.task.arrival.is_none() {
+            flock.follow_bulletin();
+        }
     }
     let (Some(label), task) = (&cargo.snapshot, &job.task) else { return Ok(()) };
     // One that is listed already is walked all the same. Only its seals say that it is still whole.

@@ -22,7 +22,7 @@ use crate::acquaintance::{self, Acquaintance};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
-use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
+use crate::records::{Bulletin, Priority, Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
@@ -59,6 +59,8 @@ pub struct Letter {
     /// The flock's schedule, if it has ever had one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bulletin: Option<Bulletin>,
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
@@ -108,6 +110,8 @@ pub struct JobLetter {
     pub id: String,
     pub created: Timestamp,
     pub is_move: bool,
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
     pub disks_only: bool,
     pub ask: Ask,
     pub round: u32,
@@ -218,6 +222,7 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
+bulletin: None,
             homes: Vec::new(),
         }
     }
@@ -365,7 +370,10 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
-    if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
+    if let Some(mut flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
+        if let Some(bulletin) = &letter.bulletin && flock.hear(&letter.from, bulletin) {
+            notice::hear_bulletin(flocks, &letter.from, &flock.key, &flock.lineage, bulletin).await?;
+        }
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
         // Such a letter may have been waiting here since before the link was lost.
         if matches!(letter.body, Body::Job(_))
