@@ -26,7 +26,7 @@ pub struct Protect {
     every: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
-    /// Whose copies stay fresh when the link is short, and who starts first in a failover [default: as it is, at first normal]
+    /// The flock's priority, which its copies carry [default: as it is, at first normal]
     #[arg(long, value_parser = priority())]
     priority: Option<Priority>,
     /// End the schedule, and leave its snapshots
@@ -63,7 +63,7 @@ impl Protect {
             to: self.to.map(|site| site.to_string()),
             every_s: self.every.map(|every| every.as_secs_f64()),
             keep: self.rules.keep(),
-priority: self.priority,
+            priority: self.priority,
             request_id: None,
         };
         let done: Protected = session.act(target, "protect", &request).await?;

@@ -45,7 +45,7 @@ pub struct Move {
     /// Send all that can cross while the guests run, and hand over in time to be running this long from now
     #[arg(long, value_name = "TIME", value_parser = args::duration)]
     within: Option<Duration>,
-    /// Its place in the queue, and its share of the link [default: the flock's]
+    /// The priority that its job records [default: the flock's]
     #[arg(long, value_parser = crate::protect::priority())]
     priority: Option<flock::Priority>,
     /// Serve the disks there for someone else's hypervisor
@@ -84,7 +84,7 @@ impl Move {
             to: self.sending.to.to_string(),
             detach: self.sending.detach,
             when: self.when,
-priority: self.priority,
+            priority: self.priority,
             live: self.live,
             max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
             within_s: self.within.map(|time| time.as_secs_f64()),

@@ -92,10 +92,14 @@ fn flocks(flocks: &[FlockSummary]) -> String {
             flock.home.clone(),
             flock.vm_count.to_string(),
             flock.snapshot_count.to_string(),
-word(flock.priority), flock.copy_age_s.map_or("-".into(), age),
+            word(flock.priority),
+            flock.copy_age_s.map_or("-".into(), age),
         ]
     };
-    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS", "PRIORITY", "COPY AGE"], flocks.iter().map(row))
+    table(
+        ["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS", "PRIORITY", "COPY AGE"],
+        flocks.iter().map(row),
+    )
 }
 
 fn snapshots(view: &FlockView) -> String {

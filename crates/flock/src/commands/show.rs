@@ -94,7 +94,8 @@ impl Flocks {
             state: state(&flock, assigned.iter().any(|vm| !members.is_running(&vm.host))),
             home: flock.standing.term.home.to_string(),
             deleted_at_home,
-priority: flock.priority, at_home: at_home(&flock),
+            priority: flock.priority,
+            at_home: at_home(&flock),
             depends_on_source: entry
                 .as_ref()
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),

@@ -45,7 +45,15 @@ impl Record for Notice {
 
 impl Notice {
     fn new(to: &Name, flock: &Flock) -> Self {
-        Self { id: random_id(), to: to.clone(), flock: flock.key.clone(), lineage: flock.lineage.clone(), term: flock.standing.term.clone(), plan: None, is_bulletin: false }
+        Self {
+            id: random_id(),
+            to: to.clone(),
+            flock: flock.key.clone(),
+            lineage: flock.lineage.clone(),
+            term: flock.standing.term.clone(),
+            plan: None,
+            is_bulletin: false,
+        }
     }
 
     fn key(&self) -> String {
@@ -132,9 +140,17 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 /// Stores a bulletin from site `from`, if it is news.
-pub async fn hear_bulletin(flocks: &Flocks, from: &Name, key: &Key, lineage: &str, bulletin: &Bulletin) -> Result<()> {
+pub async fn hear_bulletin(
+    flocks: &Flocks,
+    from: &Name,
+    key: &Key,
+    lineage: &str,
+    bulletin: &Bulletin,
+) -> Result<()> {
     let hear = |tx: Txn| async move {
-        if let Some(mut flock) = Flock::find_of(&tx, key, lineage).await? && flock.hear(from, bulletin) {
+        if let Some(mut flock) = Flock::find_of(&tx, key, lineage).await?
+            && flock.hear(from, bulletin)
+        {
             flock.save(&tx);
         }
         Ok(())
@@ -178,7 +194,9 @@ async fn send(flocks: &Flocks, notice: &Notice) -> Result<()> {
     };
     let sent = match now.as_ref().and_then(Flock::latest_bulletin) {
         _ if !notice.is_bulletin => letter.send(flocks, to).await.map(drop),
-        Some(bulletin) => flocks.ask(to, &Tell(flock.clone(), lineage.clone(), bulletin), TIMEOUT).await,
+        Some(bulletin) => {
+            flocks.ask(to, &Tell(flock.clone(), lineage.clone(), bulletin), TIMEOUT).await
+        }
         None => Ok(()),
     };
     match sent {

@@ -46,7 +46,9 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
                 Flock::find_of(&tx, flock, lineage)
             );
             let (damage, mut flock) = (damage?.unwrap_or_default(), flock?);
-            if let Some((flock, bulletin)) = flock.as_mut().zip(bulletin.as_ref()) && flock.hear(home, bulletin) {
+            if let Some((flock, bulletin)) = flock.as_mut().zip(bulletin.as_ref())
+                && flock.hear(home, bulletin)
+            {
                 flock.save(&tx);
             }
             let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
@@ -98,8 +100,13 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
-    let check =
-        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told), bulletin: before.latest_bulletin() };
+    let check = Check {
+        flock,
+        lineage,
+        snapshot,
+        unchanged: unchanged.filter(|_| unchanged != *told),
+        bulletin: before.latest_bulletin(),
+    };
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };

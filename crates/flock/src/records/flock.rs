@@ -15,7 +15,7 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use site::{Pin, Reprieve};
 
-use super::{Bulletin, Manner, Priority, Label, Rescue, Schedule, random_id};
+use super::{Bulletin, Label, Manner, Priority, Rescue, Schedule, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::holes::MayHaveHoles;
@@ -299,7 +299,10 @@ impl Flock {
             isolated: false,
             was_disks_only: false,
             keeps_mode: false,
-priority: Priority::Normal, bulletin: None, readers: BTreeSet::new(), before_promotion: None,
+            priority: Priority::Normal,
+            bulletin: None,
+            readers: BTreeSet::new(),
+            before_promotion: None,
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,

@@ -12,7 +12,7 @@ use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Priority, Cargo, Flock, Incoming, Key, Outgoing, Rescue};
+use super::{Cargo, Flock, Incoming, Key, Outgoing, Priority, Rescue};
 use crate::handover::Term;
 use crate::{Error, Limits, Result, VmView};
 
@@ -316,7 +316,7 @@ impl<T: Kind> Job<T> {
             outcome: None,
             severed: None,
             locked: false,
-priority: flock.priority,
+            priority: flock.priority,
             snapshot: None,
             logical_bytes: 0,
             downtime_s: None,
@@ -420,7 +420,7 @@ priority: flock.priority,
             outcome: self.outcome.clone(),
             severed: self.severed.clone(),
             locked: self.locked,
-priority: self.priority,
+            priority: self.priority,
             snapshot: self.snapshot.clone(),
             logical_bytes: self.logical_bytes,
             downtime_s: self.downtime_s,

@@ -15,7 +15,18 @@ use crate::handover::Term;
 
 /// Orders copies, moves and launches. `high` sorts first.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    ToSchema,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Priority {
@@ -85,7 +96,11 @@ impl Flock {
 
     fn issue(&self, changes: u64) -> Option<Bulletin> {
         let manner = self.manner().filter(|_| self.standing.live && !self.unconfirmed)?;
-        Some(Bulletin { version: (self.standing.term.clone(), changes), manner, priority: self.priority })
+        Some(Bulletin {
+            version: (self.standing.term.clone(), changes),
+            manner,
+            priority: self.priority,
+        })
     }
 
     /// The record with its bulletin brought up to date, and the sites to tell. `None` if there is no news.

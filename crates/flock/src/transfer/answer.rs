@@ -247,7 +247,7 @@ async fn open(
     let mut job = Job {
         id: asked.id.clone(),
         created: asked.created,
-priority: asked.priority,
+        priority: asked.priority,
         ..Job::new(&flocks.name, &flock, task)
     };
     flocks.enqueue(tx, &job, None);

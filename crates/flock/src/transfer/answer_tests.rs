@@ -18,7 +18,7 @@ impl West {
             epochs: None,
             plan: None,
             holds: None,
-bulletin: None,
+            bulletin: None,
             homes: Vec::new(),
             from: name("east"),
             flock: shop.key,

@@ -59,7 +59,7 @@ pub async fn letter(
         id: job.id.clone(),
         created: job.created,
         is_move: task.moving.is_some(),
-priority: job.priority,
+        priority: job.priority,
         disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
         ask,
         round: task.round,

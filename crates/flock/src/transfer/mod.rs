@@ -134,7 +134,7 @@ impl Flocks {
             let shutdown = shutdown_time(&tx, key, plan).await?;
             let moving = Move { disks_only, shutdown, ..plan.clone() };
             let mut job = self.outgoing(&flock, to, detach, Some(moving));
-job.priority = request.priority.unwrap_or(job.priority);
+            job.priority = request.priority.unwrap_or(job.priority);
             flock.moving = Some(job.id.clone());
             flock.save(&tx);
             Ok(self.enqueue(&tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))

@@ -22,7 +22,7 @@ use crate::acquaintance::{self, Acquaintance};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
-use crate::records::{Bulletin, Priority, Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
+use crate::records::{Bulletin, Cargo, Key, Outcome, Plan, Priority, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
@@ -222,7 +222,7 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
-bulletin: None,
+            bulletin: None,
             homes: Vec::new(),
         }
     }
@@ -371,8 +371,11 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(mut flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
-        if let Some(bulletin) = &letter.bulletin && flock.hear(&letter.from, bulletin) {
-            notice::hear_bulletin(flocks, &letter.from, &flock.key, &flock.lineage, bulletin).await?;
+        if let Some(bulletin) = &letter.bulletin
+            && flock.hear(&letter.from, bulletin)
+        {
+            notice::hear_bulletin(flocks, &letter.from, &flock.key, &flock.lineage, bulletin)
+                .await?;
         }
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
         // Such a letter may have been waiting here since before the link was lost.

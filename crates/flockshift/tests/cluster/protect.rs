@@ -226,3 +226,41 @@ async fn a_snapshot_has_every_write_from_before_its_date() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_standby_hears_how_its_flock_runs_with_no_new_copy() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let heard = async |pointer: &str, wanted: Value| {
+        until(pointer, PATIENCE, async || {
+            let copy = run(lab, "ls west").await?["flocks"][0].take();
+            ensure!(copy.pointer(pointer) == Some(&wanted), "it is {copy}");
+            Ok(copy)
+        })
+        .await
+    };
+    serve_at_east(lab, &sample(1, 8, 1)).await?;
+    run(lab, "protect east:flock1 west --every 300d --priority high").await?;
+    let copy = heard("/snapshot_count", 1.into()).await?;
+    assert!(copy["priority"] == "high" && copy["copy_age_s"].is_number(), "{copy}");
+    assert!(copy["at_home"]["running"] == true && copy["at_home"]["disks_only"] == true, "{copy}");
+
+    lab.cut().await?;
+    run(lab, "stop east:flock1 --force").await?;
+    until("the standby to name the link", PATIENCE, async || {
+        let status = run(lab, "status west").await?;
+        ensure!(
+            status["state"] != "ok" && status.to_string().contains("site east does not answer"),
+            "it is {status}"
+        );
+        Ok(())
+    })
+    .await?;
+    lab.heal().await?;
+    heard("/at_home/running", false.into()).await?;
+
+    // With no schedule there is no check of the copy, so only a notice can bring this.
+    run(lab, "protect east:flock1 --off").await?;
+    run(lab, "launch east:flock1 --disks-only").await?;
+    assert_eq!(heard("/at_home/running", true.into()).await?["snapshot_count"], 1);
+    Ok(())
+}

@@ -1,0 +1,20 @@
+# What a copy knows of its home
+
+**The problem.** A failover by a shell loop started a stopped flock, since no copy said whether its flock
+ran. A copy's cargo carries the launch mode, but only at the schedule's next turn, which may be an hour off.
+
+**Options.** None was measured, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| In each snapshot's cargo | A stop makes no snapshot, so the news waits a whole interval |
+| Each command posts a notice | Launch, stop, move, promotion and `vm` commands must each remember to |
+| `Flock::save` restates a versioned bulletin | Chosen: the change and its notice are one transaction |
+
+A bulletin travels in a call of its own, which has no say in where the flock lives. Jobs' letters and the
+check of the standby's copy repeat it, for a standby that was restored or upgraded. While a job holds a
+stopped flock, the last bulletin stands, so a flock whose home dies in a move still counts as running.
+
+**Left.** A priority is stored, carried and shown, and orders nothing yet. It belongs in the key of
+`supervisor::heads`, and ahead of `remaining_bytes` in the link's `Queue::choose`, by way of `Poll`. A guest
+that powers itself off still counts as running. Readiness and schedules with no standby are unbuilt.
