@@ -232,7 +232,7 @@ async fn a_standby_hears_how_its_flock_runs_with_no_new_copy() -> Result<()> {
     let lab = &cluster(&[]).await?;
     let heard = async |pointer: &str, wanted: Value| {
         until(pointer, PATIENCE, async || {
-            let copy = run(lab, "ls west").await?["flocks"][0].take();
+            let copy = run(lab, "ls west").await?["flocks"][0].clone();
             ensure!(copy.pointer(pointer) == Some(&wanted), "it is {copy}");
             Ok(copy)
         })
