@@ -227,6 +227,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [systemd, libvirt and upgrades](real-systems.md) | They are run in an emulated Debian 13 machine, outside CI. The upgrade check allows no command to fail |
 | [Restores and half-working nodes in the checker](checker-restores-and-half-faults.md) | CI restores a backup under load, cuts and stalls nodes within a site, and counts chunks. The new runs found four bugs |
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
+| [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | A design and a draft. They are not in the product |
 | [Work that is not yet whole](unfinished/README.md) | Patches for plans, standbys, guests' identity, private projects and volumes |
