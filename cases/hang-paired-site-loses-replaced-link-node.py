@@ -21,7 +21,7 @@ def trial(sites, control):
     sites.run("copy", "east:shop@one", "west")
     time.sleep(8)  # Past the quick first tries that follow a pairing.
 
-    # West replaces its link node as docs/installing.md says: join the new one, then drain and remove the old.
+    # West replaces its link node as docs/nodes.md says: join the new one, then drain and remove the old.
     sites.join("west", "w4", "catalog,link,storage")
     sites.list_urls("west")
     sites.settle("west")

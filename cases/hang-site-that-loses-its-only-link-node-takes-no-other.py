@@ -1,4 +1,4 @@
-"""A site whose only link node is lost takes another as docs/installing.md says, and keeps its snapshots and its partner."""
+"""A site whose only link node is lost takes another as docs/nodes.md says, and keeps its snapshots and its partner."""
 
 import os
 import shutil

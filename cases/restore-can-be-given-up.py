@@ -1,4 +1,4 @@
-"""The steps of docs/epochs.md, "Giving a restore up", bring back what the old voters held."""
+"""The steps of docs/catalog.md, "Giving a restore up", bring back what the old voters held."""
 
 from lost_rack import SURVIVORS, LostRack, restore_catalog_on_s1
 from partitioned_sites import get, jobs_end, put

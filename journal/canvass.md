@@ -6,7 +6,7 @@ The job must not say `done` while an earlier home confirms writes, and should no
 
 **Decision.** The job visits every site itself, with letters that the sites in between forward. Each site says whom it is paired with, who holds snapshots, and what its
 standing was before the promotion. If the latest of those standings was live, that home gave the flock to nobody, so a silent site cannot have it by a move.
-[The manual](../docs/moves.md#when-a-site-is-lost) has the rule. Notices still spread the term without the job.
+[The manual](../docs/homes.md#when-a-site-is-lost) has the rule. Notices still spread the term without the job.
 
 | Option | Why it lost |
 |---|---|

@@ -128,7 +128,7 @@ figure is taken before the final check of every byte, which fills its cache.
 | `--data 640MB --squeeze 5` | 320 | | 197 |
 | `--data 6400MB --squeeze 5` | 424 | | 301 |
 
-Memory [is bounded](../docs/link.md), but a small flock does not reach the bounds, so the target of the same memory for ten times the data is missed.
+Memory [is bounded](../docs/internals/link.md), but a small flock does not reach the bounds, so the target of the same memory for ten times the data is missed.
 [Memory](memory.md) has the breakdown.
 
 | In the runs above | Storage and link node | On release 0.2.0 | Host |
@@ -205,11 +205,11 @@ on twelve cores at a load of 8, with the data in memory.
 
 | Figures | Page |
 |---|---|
-| Link bytes of six real VMs, and fill and misses from 5 Mbit/s to 1 Gbit/s | [The link](../docs/link.md) |
+| Link bytes of six real VMs, and fill and misses from 5 Mbit/s to 1 Gbit/s | [The link](../docs/internals/link.md) |
 | Import and export beside restic, borg and casync | [Importing](../docs/importing.md) |
 | Moves of real QEMU guests, beside local boots and replays | [Real guests](real-guests-0.5.0.md) |
 | Cuts, and real guests on a slow link | [Hosts](../docs/hosts.md) |
-| Disk reads and writes | [Live disks](../docs/disks.md) |
+| Disk reads and writes | [Live disks](../docs/internals/disks.md) |
 | Hundreds of nodes | [Scale](../docs/scale.md) |
 
 ## Not measured

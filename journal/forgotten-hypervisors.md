@@ -1,6 +1,6 @@
 # A hypervisor that was left running
 
-This is the design up to release 0.2.0. Tickets are gone: a stop that may leave a writer behind [retires the socket](../docs/hosts.md#retired-sockets), and nothing is admitted by it again.
+This is the design up to release 0.2.0. Tickets are gone: a stop that may leave a writer behind [retires the socket](../docs/hosts.md#sockets), and nothing is admitted by it again.
 
 A VM's socket keeps its path from one launch to the next, because libvirt's XML names it. After `--force`, the old
 hypervisor was kept out only by leaving its connection open and answering with errors. An agent that restarted hung up,

@@ -77,7 +77,7 @@ compression let more be in memory.
 
 ## A bound for each stage
 
-Chunks now stay compressed while they wait for storage, and [each stage has a bound](../docs/link.md#memory) that all jobs share. Bulk has 16 streams
+Chunks now stay compressed while they wait for storage, and [each stage has a bound](../docs/internals/link.md#memory) that all jobs share. Bulk has 16 streams
 instead of 32, and the cache of pages is halved. A test stalls storage and counts what is held, for noise and for data that is nearly all zeros.
 
 | Peak MB of the busiest node, `--squeeze 5`, one run each | 64 MB disks | 640 MB | 6.4 GB |

@@ -53,7 +53,7 @@ reads, a tenth of them not in its profile, and each is checked. It takes 2.9 s f
 | Chunks sent, and of those again | 10.85 million, 2 † | 5.61 million, 2 |
 
 - Link nodes and hosts were restarted before each move, and the link then carried a small copy. Release 0.4.0's first run had no such copy, and the † run had no restart.
-- [Bulk waits](../docs/link.md) for the first 15 s. It then slows wherever clones' scattered changes are much of the work. A copy of the bases alone filled 96% of the link once under way †.
+- [Bulk waits](../docs/internals/link.md) for the first 15 s. It then slows wherever clones' scattered changes are much of the work. A copy of the bases alone filled 96% of the link once under way †.
 - These sites had less than 3 TB free, so a launch also waited for a sample of the room needed.
 - After the † move, `verify` checked all 13.2 million chunks against their hashes, in three copies, in about 30 s. On release 0.4.0, 141 GB of such a flock, 3%, were also
   compared with the generator over NBD. No byte was wrong.
@@ -138,7 +138,7 @@ the nodes that share its partitions. A link node has several connections to ever
 catalog's load follows the VMs, not their chunks or reads. From 300 nodes the storm is too small to
 spread evenly. So small a copy completes later than on release 0.2.0, which took 2.4 s at 10 nodes and 5.4 s at 1,000.
 
-[Storage](../docs/storage.md) has the index at up to 300 million entries, and [the link](../docs/link.md) has the cost of
+[Storage](../docs/internals/storage.md) has the index at up to 300 million entries, and [the link](../docs/internals/link.md) has the cost of
 learning what a 3 TB flock lacks.
 
 ## Sizing, extrapolated

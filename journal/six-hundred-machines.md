@@ -28,7 +28,7 @@ faults then passed.
 With 6 link nodes at the source, bulk ran at 220 MB/s, at zstd level 6 to 9, and the link was 80% empty. The
 level was chosen so that the present rate needed at most three quarters of the cores. A coder that is itself the
 limit always meets that. It now also looks at whether pieces wait for the link. The same move ran at 400 MB/s,
-for 0.2% more bytes on synthetic data. Real disks pay more: [the link](../docs/link.md) has those figures.
+for 0.2% more bytes on synthetic data. Real disks pay more: [the link](../docs/internals/link.md) has those figures.
 
 The first version could fall to level 1 on two busy cores, and a test of link bytes failed at 1.16 times the
 minimum. With level 3 as the floor while cores remain, six runs gave 1.08 to 1.11. That the level was the cause

@@ -1,4 +1,4 @@
-"""Replacing a site's only link node, as docs/installing.md does it."""
+"""Replacing a site's only link node, as docs/nodes.md does it."""
 
 import os
 import re

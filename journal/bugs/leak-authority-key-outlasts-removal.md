@@ -1,6 +1,6 @@
 # A removed machine can get back in with the authority's key
 
-Open, and stated in [the manual](../../docs/architecture.md#trust). The model that designed [enrolment](../enrolment.md) foresaw it.
+Open, and stated in [the manual](../../docs/security.md#trust). The model that designed [enrolment](../enrolment.md) foresaw it.
 
 **How it shows.** A copy of the catalog is kept from while a node was a member. After the node's removal, that copy is restored apart from the site,
 and `node join` against it signs a new key. With that key the machine served the real site's API, and listed a flock that was made after its removal.

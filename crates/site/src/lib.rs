@@ -2,7 +2,7 @@
 //!
 //! A fingerprint falls in a [`Partition`], and the [`Layout`] gives each partition three storage
 //! nodes. A [`Site`] writes to all three, returns on two, and reads from any. Storage nodes
-//! ([`serve`]) make up missing copies among themselves. `docs/placement.md` has the reasoning.
+//! ([`serve`]) make up missing copies among themselves. `docs/internals/placement.md` has the reasoning.
 
 mod admin;
 mod balance;
