@@ -268,6 +268,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
 - [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
 - [A voter that was refilling a new disk overruled a file that was set aside](loss-partly-refilled-voter-overrules-set-aside-catalog.md)
+- [A partner could replace a whole snapshot](loss-partner-replaces-whole-snapshot.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)

@@ -4,6 +4,7 @@
 
 mod compare;
 pub mod holes;
+mod likeness;
 mod memory;
 mod read;
 mod shrink;
@@ -12,6 +13,7 @@ mod unheard;
 mod write;
 
 pub use compare::added_bytes;
+pub use likeness::{Likeness, likeness};
 pub use memory::Memory;
 pub use read::{
     Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,

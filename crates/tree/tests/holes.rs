@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use proptest::prelude::*;
 use rangemap::RangeSet;
 use tree::holes::{self, Salvage};
-use tree::{ChunkSink, Memory, ReadError};
+use tree::{ChunkSink, Likeness, Memory, ReadError, likeness};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// Only the first blocks of these spans are used. They lie under two branches.
@@ -179,6 +179,34 @@ proptest! {
             disk.fill_from(sent.clone().into_iter().filter(|(id, _)| id.as_bytes()[1] > 60)).await;
             disk.fill_from(sent).await;
             assert_eq!(disk.root.holes, None);
+        });
+    }
+
+    #[test]
+    fn likeness_follows_the_bytes_and_not_the_shape(
+        [before, after] in [writes(), writes()],
+        loss in loss(),
+    ) {
+        block_on(async {
+            let mut disk = Disk::new().await;
+            for write in before {
+                disk.write(write).await;
+            }
+            let (whole, truth) = (disk.root, disk.truth.clone());
+            let sent = disk.lose_source(Vec::new(), loss).await;
+            let (salvaged, kept) = (disk.root, disk.collect());
+            disk.fill_from(sent.clone()).await;
+            disk.store.chunks.lock().extend(sent.into_iter().chain(kept));
+            for earlier in [whole, salvaged] {
+                assert_eq!(likeness(&disk.store, earlier, disk.root).await, Ok(Likeness::Covers));
+            }
+            let less = if salvaged.holes.is_some() { Likeness::Lacks } else { Likeness::Covers };
+            assert_eq!(likeness(&disk.store, disk.root, salvaged).await, Ok(less));
+            for write in after {
+                disk.write(write).await;
+            }
+            let now = if disk.truth == truth { Likeness::Covers } else { Likeness::Differs };
+            assert_eq!(likeness(&disk.store, whole, disk.root).await, Ok(now));
         });
     }
 

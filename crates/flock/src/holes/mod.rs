@@ -68,7 +68,7 @@ impl Description {
         )))
     }
 
-    fn replace_roots(&mut self, new: &HashMap<Root, Root>) {
+    pub(crate) fn replace_roots(&mut self, new: &HashMap<Root, Root>) {
         for vm in &mut self.vms {
             replace_files(&mut vm.spec, new);
             vm.disks.iter_mut().for_each(|image| replace(&mut image.root, new));

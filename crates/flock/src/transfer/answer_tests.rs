@@ -1,14 +1,18 @@
 //! A destination with a real catalog and no runners, fed letters out of order.
 
+use format::Root;
 use jiff::{SignedDuration, Timestamp};
 use site::{HoldRecord, Pin};
+use tree::Memory;
 
+use super::fetch::Left;
+use super::listing::Comparison;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{answer, incoming, sever};
 use crate::handover::{Arrival, Ask, Standing, Term};
-use crate::records::{Cargo, Flock, Incoming, Job, Outcome, Receipt, Run, Severed};
+use crate::records::{Cargo, Flock, Incoming, Job, Outcome, Receipt, Run, Severed, random_id};
 use crate::samples::{West, cargo, flock, label, name, time};
-use crate::{Begun, Error, ImportRequest, JobState, JobView, RemoveRequest, Result};
+use crate::{Begun, Description, Error, ImportRequest, JobState, JobView, RemoveRequest, Result};
 
 impl West {
     fn letter(&self, term: Term) -> Letter {
@@ -52,12 +56,30 @@ impl West {
     }
 
     async fn commit_some(&self, id: &str, is_first: bool) -> bool {
+        self.commit_after(id, is_first, None).await == Left::Nothing
+    }
+
+    async fn commit_after(&self, id: &str, is_first: bool, compared: Option<&Comparison>) -> Left {
         let commit = |tx| async move {
             let job = Job::<Incoming>::load(&tx, id).await?;
             let cargo = job.cargo(&tx).await?;
-            super::fetch::commit(&tx, job, &cargo, is_first).await
+            super::fetch::commit(&tx, job, &cargo, is_first, compared).await
         };
         self.flocks.transact(commit).await.unwrap()
+    }
+
+    /// Copies `description` as the snapshot `s1`. Returns this site's part, and what it then holds.
+    async fn receive(&self, store: &Memory, description: &Description) -> (Outcome, Description) {
+        let (id, term) = (&random_id(), flock("shop").standing.term);
+        let cargo = Cargo { description: description.clone(), ..cargo(1, Some(label("s1"))) };
+        self.tell_with(id, false, Ask::Offer, term, cargo).await.unwrap();
+        if let Left::Comparing(held) = self.commit_after(id, true, None).await {
+            let compared = Comparison::of(store, held, description).await.unwrap();
+            assert_eq!(self.commit_after(id, true, Some(&compared)).await, Left::Nothing);
+        }
+        let shop = &self.shop().await;
+        let read = |tx| async move { shop.contents(&tx, shop.whole(None)?).await };
+        (self.offer(id, false).await.part.unwrap(), self.flocks.transact(read).await.unwrap())
     }
 
     async fn add_clone(&self, clone: &str) {
@@ -267,6 +289,69 @@ async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hol
         let state = if is_move { JobState::Unknown } else { JobState::Done };
         assert_eq!((shown.state, report.deleted), (state, false), "a move is done only if taken");
         assert_eq!(west.shop().await.whole(None).unwrap().label.id, "s1");
+    }
+}
+
+/// A disk with a block of each byte, where a dot is a hole.
+async fn disk(store: &Memory, blocks: &str) -> Description {
+    let map = async |byte: fn(u8) -> u8| {
+        let bytes = Vec::from_iter(blocks.bytes().flat_map(|block| [byte(block); 4096]));
+        tree::write_blob(store, bytes.into()).await.unwrap()
+    };
+    let data: Root = map(|block| if block == b'.' { 0 } else { block }).await;
+    let mut description = cargo(0, None).description;
+    description.vms[0].spec.disks[0].size = data.size;
+    description.vms[0].disks[0].root =
+        data.with_holes(map(|block| (block == b'.').into()).await, data);
+    description
+}
+
+#[tokio::test]
+async fn a_partner_changes_no_byte_of_a_whole_snapshot_and_may_fill_its_holes() {
+    let store = &Memory::default();
+    for (held, sent, is_done, kept) in [
+        ("abc", "abc", true, "abc"),
+        ("abc", "abx", false, "abc"),
+        ("abc", "ab", false, "abc"),
+        ("abc", "ab.", true, "abc"),
+        ("a..", "ab.", true, "ab."),
+        ("a..", "abc", true, "abc"),
+        ("a..", "xbc", false, "a.."),
+        ("a..", ".bc", true, "a.."),
+    ] {
+        let west = West::start().await;
+        west.receive(store, &disk(store, held).await).await;
+        let (part, now) = west.receive(store, &disk(store, sent).await).await;
+        assert_eq!(
+            (part == Outcome::Done, now),
+            (is_done, disk(store, kept).await),
+            "{held} {sent}"
+        );
+        assert_eq!(west.count::<HoldRecord>().await, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_partner_changes_no_machine_of_a_whole_snapshot_nor_one_that_cannot_be_read() {
+    let (west, store) = (West::start().await, &Memory::default());
+    let (_, held) = west.receive(store, &disk(store, "abc").await).await;
+    let mut renamed = held.clone();
+    renamed.vms[0].spec.name = name("other");
+    for (store, sent) in [(store, renamed), (&Memory::default(), disk(store, "xyz").await)] {
+        let (part, now) = west.receive(store, &sent).await;
+        assert!(matches!(part, Outcome::Failed(_)) && now == held, "{part:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_snapshot_is_mended_only_by_a_copy_that_takes_its_place() {
+    let (west, store) = (West::start().await, &Memory::default());
+    west.receive(store, &disk(store, "abc").await).await;
+    let damage = site::Damage { snapshots: vec![name("s1")], ..Default::default() };
+    west.flocks.catalog().put("acme/shop", &damage).await.unwrap();
+    for (sent, damaged) in [("ab.", 1), ("abx", 1), ("abc", 0)] {
+        west.receive(store, &disk(store, sent).await).await;
+        assert_eq!(west.count::<site::Damage>().await, damaged, "{sent}");
     }
 }
 

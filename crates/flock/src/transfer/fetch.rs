@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use catalog::Txn;
+use futures::FutureExt;
 use link::{LinkError, Transfer};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -10,13 +11,14 @@ use tokio_util::sync::CancellationToken;
 use super::destination::{Event, Stage};
 use super::figures::{self, Pacer, report};
 use super::incoming::apply;
+use super::listing::{Comparison, list_whole};
 use super::prepare::prewarm;
 use super::shortage::{self, Shortage};
 use super::{blur, dependents, hold, word};
 use crate::handover::Arrival;
-use crate::records::{Cargo, Incoming, Job, Outcome, Progress, Reached, Schedule};
+use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::runner::Runner;
-use crate::{Error, Result, mend};
+use crate::{Description, Error, Result};
 
 /// The walk begins this long before the boot set ends. Any sooner it would only compete for CPUs.
 const WALK_LEAD: Duration = Duration::from_millis(300);
@@ -149,8 +151,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         // Once a link heals, the last data can outrun the news that the copy was cancelled.
         _ = Box::pin(word::ask(runner)).await;
     }
-    let (stats, mut is_first) = (figures::stats(runner).await, true);
+    let (stats, mut is_first, mut comparison) = (figures::stats(runner).await, true, None);
     loop {
+        let compared = comparison.as_ref();
         let record = |tx: Txn, job: Received| async move {
             let (is_intact, progress) =
                 tokio::join!(hold::is_intact(&tx, transfer), tx.get(&job.id));
@@ -162,41 +165,44 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             (progress.stalled, progress.bytes_remaining) = (None, Some(0));
             (progress.is_depended_on, progress.source_lacks) = (false, false);
             tx.put(&job.id, &progress);
-            Ok(Some((commit(&tx, job, cargo, is_first).await?, progress)))
+            Ok(Some((commit(&tx, job, cargo, is_first, compared).await?, progress)))
         };
-        let Some((is_last, progress)) = runner.update(record).await? else { return Ok(false) };
+        let Some((left, progress)) = runner.update(record).await? else { return Ok(false) };
         runner.noted(progress).await;
-        if is_last {
-            return Ok(true);
+        match left {
+            Left::Nothing => return Ok(true),
+            Left::Dependents => is_first = false,
+            Left::Comparing(held) => {
+                let site = runner.flocks.site.bulk();
+                comparison = Some(Comparison::of(&site, held, &cargo.description).boxed().await?);
+            }
         }
-        is_first = false;
     }
 }
 
-/// Commits the round's snapshot, or gives the job up if that has been deleted.
-async fn list_whole(tx: &Txn, job: &mut Received, cargo: &Cargo) -> Result<()> {
-    let (Some(label), Some(_)) = (&cargo.snapshot, &job.task.target) else { return Ok(()) };
-    let flock = job.find_flock(tx).await?;
-    let Some(mut flock) = flock.filter(|flock| flock.entry_by_id(&label.id).is_some()) else {
-        // It was whole already, so its deletion did not end this job.
-        let text = format!("snapshot {} was deleted at the destination; send it again", label.name);
-        return apply(tx, job, Event::Deleted(Outcome::Failed(Error::Conflict(text)))).await;
-    };
-    flock.put_snapshot(tx, label, &cargo.description, None);
-    Schedule::note_arrival(tx, &flock, label).await?;
-    mend::note(tx, &flock.key, Some(&label.name), &cargo.description, true).await?;
-    flock.save(tx);
-    Ok(())
+/// What is left of a [`commit`].
+#[derive(Debug, PartialEq)]
+pub enum Left {
+    /// All of it, once these contents have been compared.
+    Comparing(Description),
+    Dependents,
+    Nothing,
 }
 
 /// One step in recording that the round's snapshot, and then everything that was made from it early,
-/// is whole. Returns true if it was the last.
-pub async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo, is_first: bool) -> Result<bool> {
-    if is_first {
-        list_whole(tx, &mut job, cargo).await?;
+/// is whole.
+pub async fn commit(
+    tx: &Txn,
+    mut job: Received,
+    cargo: &Cargo,
+    is_first: bool,
+    compared: Option<&Comparison>,
+) -> Result<Left> {
+    if is_first && let Some(held) = list_whole(tx, &mut job, cargo, compared).await? {
+        return Ok(Left::Comparing(held));
     }
     if job.stage() == Stage::Closed {
-        return Ok(true);
+        return Ok(Left::Nothing);
     }
     let is_last = dependents::release_some(tx, &mut job).await?;
     // Every launch of a clone reads the job.
@@ -206,5 +212,5 @@ pub async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo, is_first: bool) 
     if is_last {
         apply(tx, &mut job, Event::Reached(Reached::Committed)).await?;
     }
-    Ok(is_last)
+    Ok(if is_last { Left::Nothing } else { Left::Dependents })
 }

@@ -24,6 +24,7 @@ mod figures;
 pub mod forecast;
 mod hold;
 pub mod incoming;
+mod listing;
 mod live;
 pub mod map;
 mod outcome;
