@@ -229,5 +229,5 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
 | [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
-| [Locks](locks.md) | A design and a draft. They are not in the product |
+| [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
 | [Work that is not yet whole](unfinished/README.md) | Patches for plans, standbys, guests' identity, private projects and volumes |

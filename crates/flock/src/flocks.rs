@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::board::Board;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
-use crate::{Error, Result, commands, mend, protect, runner, tidy, transfer};
+use crate::{Error, Result, commands, lock, mend, protect, runner, tidy, transfer};
 
 const REQUEST_ID_BYTES_MAX: usize = 256;
 
@@ -49,6 +49,7 @@ pub struct Flocks {
     pub(crate) outages: Arc<outages::Outages>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
+    pub(crate) lock_max: Duration,
     /// See [`protect::idle`].
     pub(crate) has_many_schedules: Arc<AtomicBool>,
 }
@@ -79,6 +80,7 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(lock::clock::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
@@ -163,6 +165,7 @@ impl Flocks {
             site,
             link,
             hosts,
+            lock_max: lock::LOCK_MAX_DEFAULT,
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),
@@ -193,7 +196,7 @@ impl Flocks {
             let work = Box::pin(body(tx.clone()));
             async move {
                 let reply = work.await?;
-                Box::pin(ledger::post(&tx)).await.map(|()| reply)
+                Box::pin(conclude(&tx)).await.map(|()| reply)
             }
         };
         Box::pin(self.catalog().transact(attempt)).await
@@ -302,6 +305,13 @@ impl Flocks {
             }
         }
     }
+}
+
+/// The last step of every transaction on flocks and jobs.
+async fn conclude(tx: &Txn) -> Result<()> {
+    let flocks = tx.changes::<Flock>()?;
+    let postings = ledger::postings(tx, &flocks)?;
+    tokio::try_join!(ledger::post(tx, postings), lock::seal(tx, flocks)).map(drop)
 }
 
 /// The link node that should do the work named `id`. Nodes that see the same members agree on it.

@@ -91,6 +91,10 @@ pub struct SnapshotView {
     /// The bytes in blocks that never arrived before a salvage, and read as errors.
     #[serde(default)]
     pub missing_bytes: u64,
+    /// Nothing can delete it at this site before then. Absent if it is not locked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub locked_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

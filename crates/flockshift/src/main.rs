@@ -9,6 +9,7 @@ mod jobs;
 mod launch;
 mod libvirt;
 mod listing;
+mod lock;
 mod manual;
 mod networks;
 mod nodes;
@@ -90,6 +91,7 @@ enum Command {
     Show(show::Show),
     Rm(remove::Rm),
     Prune(remove::Prune),
+    Lock(lock::Lock),
     Protect(protect::Protect),
     /// Add, resize and remove a flock's disks
     #[command(subcommand)]
@@ -120,7 +122,7 @@ enum Command {
     /// Name networks and grant them to projects
     #[command(subcommand)]
     Network(networks::Command),
-    /// List projects, and set their quotas
+    /// List projects, and set their quotas and locks
     #[command(subcommand)]
     Project(projects::Command),
     Audit(audit::Audit),
@@ -148,6 +150,7 @@ impl Command {
             Self::Show(command) => command.run(session).await,
             Self::Rm(command) => command.run(session).await,
             Self::Prune(command) => command.run(session).await,
+            Self::Lock(command) => command.run(session).await,
             Self::Protect(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
             Self::Vm(command) => command.run(session).await,

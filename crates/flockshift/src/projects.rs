@@ -1,9 +1,11 @@
-//! Projects' usage and quotas.
+//! Projects' usage, quotas and settings.
+
+use std::time::Duration;
 
 use api::Empty;
-use flock::{Project, ProjectList, Quota, QuotaRequest};
+use flock::{Project, ProjectList, ProjectRequest, Quota, SettingsChange};
 use format::Name;
-use serde_json::json;
+use serde_json::{Map, Value, json};
 
 use crate::args;
 use crate::session::Session;
@@ -16,14 +18,14 @@ pub enum Command {
         #[arg(value_parser = args::site)]
         site: Name,
     },
-    /// Change a project's quota at one site. `none` lifts a limit
+    /// Change a project's quota and settings at one site. `none` lifts a limit
     Set {
         #[arg(value_parser = args::site)]
         site: Name,
         #[arg(value_name = "PROJECT")]
         name: Name,
         #[command(flatten)]
-        limits: Limits,
+        options: Options,
     },
 }
 
@@ -33,7 +35,7 @@ struct Limit(Option<u64>);
 
 #[derive(clap::Args)]
 #[group(required = true)]
-pub struct Limits {
+pub struct Options {
     /// The sizes of all its disks, such as 2TiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
     disk: Option<Limit>,
@@ -55,6 +57,9 @@ pub struct Limits {
     /// Each disk's bytes read and written a second, such as 100MiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
     disk_throughput: Option<Limit>,
+    /// Lock each snapshot for this long, such as 14d. A shorter lock takes effect only after the old period
+    #[arg(long, value_name = "T", value_parser = seconds)]
+    lock: Option<Limit>,
 }
 
 fn count(text: &str) -> Result<Limit, &'static str> {
@@ -63,6 +68,11 @@ fn count(text: &str) -> Result<Limit, &'static str> {
 
 fn size(text: &str) -> Result<Limit, &'static str> {
     limit(text, args::size(text).ok()).ok_or("give a size such as 100MiB or 2TiB, or `none`")
+}
+
+fn seconds(text: &str) -> Result<Limit, &'static str> {
+    let rounded_up = args::duration(text).ok().map(|length| length.as_secs_f64().ceil() as u64);
+    limit(text, rounded_up).ok_or("give a time such as 12h or 14d, or `none`")
 }
 
 fn limit(text: &str, number: Option<u64>) -> Option<Limit> {
@@ -76,9 +86,9 @@ impl Command {
                 let list: ProjectList = session.client(&site)?.get("/v1/projects").await?;
                 session.print(&list, describe(&list.projects))
             }
-            Self::Set { site, name, limits } => {
+            Self::Set { site, name, options } => {
                 let client = session.client(&site)?.in_project(Some(name.to_string()));
-                client.change::<Empty>(&format!("/v1/projects/{name}"), &limits.request()).await?;
+                client.change::<Empty>(&format!("/v1/projects/{name}"), &options.request()).await?;
                 let ProjectList { projects } = client.get("/v1/projects").await?;
                 session.print(&projects.first(), describe(&projects))
             }
@@ -86,8 +96,15 @@ impl Command {
     }
 }
 
-impl Limits {
-    fn request(self) -> QuotaRequest {
+impl Options {
+    fn request(self) -> ProjectRequest {
+        let quota = self.quota();
+        let settings =
+            SettingsChange { lock_s: self.lock.map(|Limit(length)| length.unwrap_or(0)) };
+        ProjectRequest { quota, settings, request_id: None }
+    }
+
+    fn quota(&self) -> Map<String, Value> {
         let all = [
             ("disk_bytes", self.disk),
             ("snapshots", self.snapshots),
@@ -99,7 +116,7 @@ impl Limits {
         ];
         let given =
             all.into_iter().filter_map(|(name, limit)| Some((name.into(), json!(limit?.0))));
-        QuotaRequest { quota: given.collect(), request_id: None }
+        given.collect()
     }
 }
 
@@ -109,7 +126,7 @@ fn describe(projects: &[Project]) -> String {
         None => show(used),
     };
     let number = |count: u64| count.to_string();
-    let row = |Project { name, flocks, usage, quota }: &Project| {
+    let row = |Project { name, flocks, usage, quota, .. }: &Project| {
         let Quota { disk_iops, disk_bytes_per_s, .. } = quota;
         [
             name.clone(),
@@ -125,5 +142,10 @@ fn describe(projects: &[Project]) -> String {
     };
     let heads =
         ["PROJECT", "FLOCKS", "DISK", "SNAPSHOTS", "CPUS", "MEMORY", "JOBS", "IOPS", "THROUGHPUT"];
-    table(heads, projects.iter().map(row))
+    let mut text = table(heads, projects.iter().map(row));
+    text.extend(projects.iter().filter_map(|Project { name, settings, .. }| {
+        let length = humantime::format_duration(Duration::from_secs(settings.lock_s?));
+        Some(format!("Each snapshot of {name} is locked for {length}.\n"))
+    }));
+    text
 }

@@ -108,7 +108,9 @@ fn snapshots(view: &FlockView) -> String {
     });
     let arriving = view.arriving.iter().map(|snapshot| (snapshot, "arriving"));
     let rows = committed.chain(arriving).map(|(one, state)| {
-        [one.name.clone(), format!("{:.0}", one.created), bytes(one.logical_bytes), state.into()]
+        let lock = one.locked_until.map(|until| format!(", locked until {until:.0}"));
+        let state = format!("{state}{}", lock.unwrap_or_default());
+        [one.name.clone(), format!("{:.0}", one.created), bytes(one.logical_bytes), state]
     });
     table(["SNAPSHOT", "CREATED", "DATA", "STATE"], rows)
 }

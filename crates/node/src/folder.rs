@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use flock::Withdrawal;
+use flock::{Pledge, Withdrawal};
 use format::Name;
 use rpc::{Identity, NodeKey, Peer};
 use serde::Serialize;
@@ -28,6 +28,7 @@ const SEEDS: &str = "catalog-nodes.json";
 const SPARES: &str = "catalog-spares.json";
 const MARK: &str = "catalog-mark";
 const TOKENS: &str = "revoked-credentials.json";
+const LOCKS: &str = "locks.json";
 const WITHDRAWALS: &str = "withdrawals.json";
 const PLACE: &str = "place.json";
 const ADDRESSES: &str = "last-addresses.json";
@@ -157,6 +158,14 @@ impl Folder {
         })
     }
 
+    pub(crate) fn locks(&self) -> anyhow::Result<BTreeMap<String, Pledge>> {
+        self.json_or_default(LOCKS)
+    }
+
+    pub(crate) fn add_locks(&self, seen: &BTreeMap<String, Pledge>) -> anyhow::Result<()> {
+        self.update(LOCKS, |kept| Pledge::remember(kept, seen))
+    }
+
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {
         self.json_or_default(REFUSED)
     }
@@ -192,6 +201,7 @@ impl Folder {
             catalog::forget_epochs(&self.0)?;
             self.save_json(PAIRED, &BTreeSet::<Name>::new())?;
             self.save_json(WITHDRAWALS, &BTreeMap::<String, Withdrawal>::new())?;
+            self.save_json(LOCKS, &BTreeMap::<String, Pledge>::new())?;
         }
         self.save_certificate(cert_pem)?;
         write(&self.0.join(AUTHORITY), ca_pem)?;

@@ -104,8 +104,11 @@ impl Dropped {
         survey: &Survey,
         lost: &BTreeSet<Name>,
     ) -> anyhow::Result<()> {
-        // The backup's own entry is completed after it was taken.
-        let matters = |dropped: &Self| dropped.records != [(AuditEntry::TABLE.into(), 1)].into();
+        // The backup's own entry is completed after it was taken, and the lock clock ticks.
+        let is_expected = |(table, count): (&String, &usize)| {
+            *count == 1 && [AuditEntry::TABLE, flock::LockClock::TABLE].contains(&table.as_str())
+        };
+        let matters = |dropped: &Self| !dropped.records.iter().all(is_expected);
         if let Some(dropped) = Self::by(backup, survey).await?.filter(matters) {
             bail!(
                 "node {} has a newer log than the backup, so a restore would drop {dropped}. Run \

@@ -19,6 +19,7 @@ pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
     tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
     tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
+    tokio::spawn(remember_locks(folder.clone(), catalog.clone()));
     tokio::spawn(remember_withdrawals(folder.clone(), catalog.clone()));
 }
 
@@ -100,6 +101,19 @@ async fn remember_withdrawals(folder: Folder, catalog: Catalog) {
     }
 }
 
+async fn remember_locks(folder: Folder, catalog: Catalog) {
+    let mut locks = catalog.mirror::<flock::Pledge>("").await;
+    loop {
+        let all = locks.borrow_and_update().clone();
+        if let Err(error) = folder.add_locks(&all) {
+            tracing::warn!("cannot record the locks: {error:#}");
+        }
+        if locks.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
 /// Asks a node for the sites that it has seen paired.
 #[derive(Serialize, Deserialize)]
 struct EverPaired;
@@ -140,6 +154,9 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Ve
             Ok::<_, CatalogError>(())
         };
         catalog.transact(withdraw).await?;
+        for (key, pledge) in &folder.locks()? {
+            catalog.transact(|tx| pledge.repeat(key, tx)).await?;
+        }
         let (home, seen) = (
             folder.required_settings()?.site,
             &folder.ever_paired()? | &ask_unlisted(&catalog, &known).await?,

@@ -244,6 +244,9 @@ fn revoke_again(
     for withdrawal in folder.withdrawals()?.values() {
         withdrawal.repeat_in_backup(dump)?;
     }
+    for (key, pledge) in &folder.locks()? {
+        pledge.repeat_in_backup(key, dump)?;
+    }
     for (key, revoked) in folder.refused()?.records() {
         if revoked.adds_to(dump.get(key)?) {
             dump.put(key, &revoked);

@@ -281,7 +281,7 @@ impl Node {
             ca_pem: wan.identity().ca_pem,
             site: site.clone(),
             link,
-            flocks,
+            flocks: flocks.with_lock_max(settings.lock_max_s),
             enrol: Arc::new(move |request| Box::pin(enrol::admit(catalog.clone(), request))),
         };
         let served = api::serve(server, stop.clone());

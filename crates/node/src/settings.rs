@@ -105,6 +105,8 @@ pub struct Settings {
     /// The mount point that `data_dir` was on when the node joined.
     pub data_mount: PathBuf,
     pub capacity_bytes: Option<u64>,
+    /// The longest lock that a link node grants. No token can change it.
+    pub lock_max_s: Option<u32>,
     /// Further folders, which hold only chunks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub more_data: Vec<DataFolder>,
@@ -156,6 +158,7 @@ impl Options {
             more_data,
             data_dir,
             capacity_bytes: self.capacity.map(|capacity| capacity.0),
+            lock_max_s: earlier.and_then(|earlier| earlier.lock_max_s),
             host: host_config,
         };
         earlier.map_or(Ok(()), |earlier| settings.require_follows(earlier, &self.dir))?;

@@ -12,6 +12,7 @@ mod flocks;
 mod history;
 mod imports;
 mod jobs;
+mod locks;
 mod metrics;
 mod networks;
 mod night;
@@ -174,6 +175,7 @@ fn router(api: Api) -> axum::Router {
 
 fn control_routes() -> OpenApiRouter<Api> {
     flocks::routes()
+        .merge(locks::routes())
         .merge(changes::routes())
         .merge(imports::routes())
         .merge(exports::routes())

@@ -70,6 +70,7 @@ async fn change_node(
                 api.site.remove(&node, false, &api.link.working_nodes().await).await
             }
             NodeAction::ForceRemove => {
+                api.flocks.require_may_discard(&node).await?;
                 api.site.remove(&node, true, &api.link.working_nodes().await).await
             }
         }?)

@@ -1,8 +1,8 @@
-//! Routes that list projects and set their quotas.
+//! Routes that list projects and set their quotas and settings.
 
 use axum::Extension;
 use axum::extract::State;
-use flock::{ProjectList, QuotaRequest};
+use flock::{ProjectList, ProjectRequest};
 use format::Name;
 use jiff::Timestamp;
 use utoipa_axum::router::OpenApiRouter;
@@ -15,7 +15,7 @@ use super::once::once;
 use crate::{Credential, Empty, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(list_projects)).routes(routes!(change_quota))
+    OpenApiRouter::new().routes(routes!(list_projects)).routes(routes!(change_project))
 }
 
 /// Gives the usage and the quota of the request's project, or with none of every project.
@@ -32,17 +32,17 @@ async fn list_projects(
     reply(api.flocks.projects(only, &with_credentials).await)
 }
 
-/// Changes a project's quota at this site.
+/// Changes a project's quota and settings at this site.
 #[utoipa::path(post, path = "/v1/projects/{name}", tag = "projects",
-    params(("name" = String, Path)), request_body = QuotaRequest,
+    params(("name" = String, Path)), request_body = ProjectRequest,
     responses((status = OK, description = "It is done", body = Empty)))]
-async fn change_quota(
+async fn change_project(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<Name>,
-    Json(QuotaRequest { quota, request_id }): Json<QuotaRequest>,
+    Json(request): Json<ProjectRequest>,
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
-    let apply = async { Ok(api.flocks.change_quota(&name, &quota).await?) };
-    once(&api, request_id.as_deref(), ("quota", &name, &quota), apply).await
+    let apply = async { Ok(api.flocks.change_project(&name, &request).await?) };
+    once(&api, request.request_id.as_deref(), ("project", &name, &request), apply).await
 }

@@ -139,6 +139,7 @@ impl Flocks {
             for kept in labels.iter().filter(|label| !surplus.contains(&label.id)) {
                 doomed.remove(&kept.id);
             }
+            crate::lock::spare(&tx, &flock, &mut doomed).await?;
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
             if dry_run {
                 let removed: Vec<_> =

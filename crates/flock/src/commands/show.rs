@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use format::Name;
 
 use crate::description::idle_view;
+use crate::lock::Locks;
 use crate::protect::{self, deletion};
 use crate::records::{Entry, Flock, Key, Schedule};
 use crate::{
@@ -51,7 +52,7 @@ impl Flocks {
     ) -> Result<FlockView> {
         let key = &Key::new(project, flock);
         let read = |tx| async move {
-            let flock = Flock::load(&tx, key).await?;
+            let (flock, locks) = tokio::try_join!(Flock::load(&tx, key), Locks::of(&tx, key))?;
             let entry = match (snapshot, &flock.disks) {
                 (Some(name), _) => Some(flock.entry(name)?.clone()),
                 (None, Some(_)) => None,
@@ -68,9 +69,9 @@ impl Flocks {
             };
             let protection = self.protection(&tx, &flock).await?;
             let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;
-            Ok((entry, flock, specs, assigned, protection, deleted_at_home))
+            Ok((entry, flock, locks, specs, assigned, protection, deleted_at_home))
         };
-        let (entry, flock, specs, assigned, protection, deleted_at_home) =
+        let (entry, flock, locks, specs, assigned, protection, deleted_at_home) =
             self.transact(read).await?;
         let off = flock.off();
         let statuses = self.hosts.status(&assigned).await;
@@ -87,6 +88,7 @@ impl Flocks {
             Some(entry) => entry.missing_bytes,
             None => self.missing_bytes(&flock).await?,
         };
+        let snapshot_view = |entry| snapshot_view(entry, &locks);
         Ok(FlockView {
             missing_bytes,
             name: key.to_string(),
@@ -136,11 +138,12 @@ fn at_home(flock: &Flock) -> Option<crate::Manner> {
     flock.manner().filter(|_| !flock.standing.live)
 }
 
-fn snapshot_view(entry: &Entry) -> SnapshotView {
+fn snapshot_view(entry: &Entry, locks: &Locks) -> SnapshotView {
     SnapshotView {
         name: entry.label.name.to_string(),
         created: entry.label.created,
         logical_bytes: entry.logical_bytes,
         missing_bytes: entry.missing_bytes,
+        locked_until: locks.until(entry),
     }
 }

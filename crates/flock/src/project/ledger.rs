@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use catalog::{Record, Txn};
+use catalog::{Changed, Record, Txn};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
@@ -71,34 +71,39 @@ pub async fn pass_if_far(tx: &Txn, project: &Name, quota: Quota, gain: Usage) ->
 
 /// The projects whose usage the transaction has changed so far.
 pub fn pending(tx: &Txn) -> Result<BTreeMap<Name, Posting>> {
+    postings(tx, &tx.changes()?)
+}
+
+/// As [`pending`], given the transaction's changes to `flocks`.
+pub fn postings(tx: &Txn, flocks: &[Changed<Flock>]) -> Result<BTreeMap<Name, Posting>> {
     let mut postings = BTreeMap::new();
-    add_changes(tx, &mut postings, |flock: Flock| (flock.usage(), flock.key.project))?;
-    add_changes(tx, &mut postings, |job: Job| (job.usage(), job.flock.project))?;
+    add_changes(flocks, &mut postings, |flock| (flock.usage(), flock.key.project.clone()));
+    add_changes(&tx.changes::<Job>()?, &mut postings, |job| {
+        (job.usage(), job.flock.project.clone())
+    });
     postings.retain(|_, posting| posting.before != posting.after);
     Ok(postings)
 }
 
-fn add_changes<R: Record>(
-    tx: &Txn,
+fn add_changes<R>(
+    changes: &[Changed<R>],
     postings: &mut BTreeMap<Name, Posting>,
-    count: impl Fn(R) -> (Usage, Name),
-) -> Result<()> {
-    for catalog::Changed { before, after } in tx.changes::<R>()? {
-        if let Some((usage, project)) = before.map(&count) {
+    count: impl Fn(&R) -> (Usage, Name),
+) {
+    for Changed { before, after } in changes {
+        if let Some((usage, project)) = before.as_ref().map(&count) {
             let posting = postings.entry(project).or_default();
             posting.before = posting.before.plus(usage);
         }
-        if let Some((usage, project)) = after.map(&count) {
+        if let Some((usage, project)) = after.as_ref().map(&count) {
             let posting = postings.entry(project).or_default();
             posting.after = posting.after.plus(usage);
         }
     }
-    Ok(())
 }
 
-/// The last step of every transaction on flocks and jobs.
-pub async fn post(tx: &Txn) -> Result<()> {
-    for (project, posting) in pending(tx)? {
+pub async fn post(tx: &Txn, postings: BTreeMap<Name, Posting>) -> Result<()> {
+    for (project, posting) in postings {
         if tx.get::<Quota>(&project).await?.is_some() {
             tx.put(&format!("{project}/{}", random_id()), &posting);
         }

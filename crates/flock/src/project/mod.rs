@@ -4,6 +4,7 @@
 //! been admitted, or saves data, goes through even if it leaves the project over its quota.
 
 pub(crate) mod ledger;
+mod settings;
 #[cfg(test)]
 mod tests;
 pub(crate) mod uploads;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
+pub use self::settings::{Settings, SettingsChange};
 pub use self::usage::Usage;
 use crate::records::{Flock, Schedule};
 use crate::{Error, Flocks, Result};
@@ -44,12 +46,14 @@ impl Record for Quota {
     const TABLE: &str = "project_quota";
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct QuotaRequest {
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProjectRequest {
     /// A limit that is left out stays as it is, and `null` lifts one.
     #[schema(value_type = Quota)]
     pub quota: Map<String, Value>,
+    #[serde(skip_serializing_if = "SettingsChange::is_empty")]
+    pub settings: SettingsChange,
     pub request_id: Option<String>,
 }
 
@@ -59,6 +63,8 @@ pub struct Project {
     pub flocks: u64,
     pub usage: Usage,
     pub quota: Quota,
+    #[serde(default)]
+    pub settings: Settings,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -114,19 +120,21 @@ fn iec(bytes: u64) -> String {
 }
 
 impl Flocks {
-    /// Each project that has a flock, a job or a quota, or that is one of `also`. Or `only` one.
+    /// Each project that has a flock, a job, a quota or a setting, or that is one of `also`. Or `only` one.
     pub async fn projects(&self, only: Option<&Name>, also: &[Name]) -> Result<ProjectList> {
         self.transact(|tx| async move {
             let mut counts = ledger::count(&tx, only).await?;
             let quotas = std::collections::BTreeMap::from_iter(tx.list::<Quota>("").await?);
-            let named = quotas.keys().filter_map(|name| Name::new(name).ok());
+            let locks = crate::lock::of_projects(&tx).await?;
+            let named = quotas.keys().chain(locks.keys()).filter_map(|name| Name::new(name).ok());
             named.chain(also.iter().chain(only).cloned()).for_each(|name| {
                 counts.entry(name).or_default();
             });
             counts.retain(|name, _| only.is_none_or(|only| only == name));
             let project = |(name, (flocks, usage)): (Name, _)| {
                 let quota = quotas.get(name.as_str()).copied().unwrap_or_default();
-                Project { name: name.to_string(), flocks, usage, quota }
+                let settings = Settings { lock_s: locks.get(name.as_str()).copied() };
+                Project { name: name.to_string(), flocks, usage, quota, settings }
             };
             Ok(ProjectList { projects: counts.into_iter().map(project).collect() })
         })
@@ -134,8 +142,10 @@ impl Flocks {
     }
 
     /// A quota may be set below what the project has. That stops nothing and deletes nothing.
-    pub async fn change_quota(&self, project: &Name, changes: &Map<String, Value>) -> Result<()> {
+    pub async fn change_project(&self, project: &Name, request: &ProjectRequest) -> Result<()> {
+        let ProjectRequest { quota: changes, settings, .. } = request;
         self.transact(|tx| async move {
+            self.change_settings(&tx, project, settings).await?;
             let quota = tx.get::<Quota>(project).await?.unwrap_or_default().changed(changes)?;
             let limit = DiskLimit { iops: quota.disk_iops, bytes_per_s: quota.disk_bytes_per_s };
             if quota == Quota::default() {

@@ -17,7 +17,13 @@ async fn start() -> (Flocks, catalog::testing::Cluster) {
 
 async fn limit_snapshots(flocks: &Flocks, most: u64) {
     let changes = Map::from_iter([("snapshots".into(), json!(most))]);
-    flocks.change_quota(&name("acme"), &changes).await.unwrap();
+    flocks
+        .change_project(
+            &name("acme"),
+            &crate::ProjectRequest { quota: changes, ..Default::default() },
+        )
+        .await
+        .unwrap();
 }
 
 /// Gives a flock one more snapshot.
@@ -95,7 +101,8 @@ async fn checks_made_at_once_fill_a_large_quota_exactly() {
     use futures::StreamExt;
     let (flocks, east) = (&West::start().await.flocks, &name("east"));
     let quota = serde_json::json!({ "jobs": 130 });
-    flocks.change_quota(&name("acme"), quota.as_object().unwrap()).await.unwrap();
+    let request = serde_json::from_value(serde_json::json!({ "quota": quota })).unwrap();
+    flocks.change_project(&name("acme"), &request).await.unwrap();
     let begin = |tx| async move {
         flocks.outgoing(&flock("shop"), east, true, None).save(&tx);
         flocks.enforce_quota(&tx).await

@@ -6,7 +6,7 @@
 //! Snapshots do not wait for copies: they go on while the link is down, and the next copy sends the
 //! newest. See journal/schedules.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::pending;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -31,7 +31,7 @@ use crate::records::{
 };
 use crate::runner::interrupt;
 use crate::transfer::outgoing;
-use crate::{Error, Flocks, Result, Usage, mend, reprieve};
+use crate::{Error, Flocks, Result, Usage, lock, mend, reprieve};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often to see whether what refused a copy has passed.
@@ -211,7 +211,7 @@ pub(super) async fn act(
     follow_home(&mut schedule.plan, &flock);
     let (mut rest, mut is_overdue) = ((None, None), false);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
-        prune(tx, &mut flock, &schedule, rule, &flocks.name);
+        prune(tx, &mut flock, &schedule, rule, &flocks.name).await?;
         let (slot, left) = slot(&flock, rule.every, now);
         let is_here = flock.live().is_ok() && flock.arriving().is_none();
         if is_here && is_leaving(tx, &flock).await? {
@@ -310,12 +310,20 @@ pub fn own_snapshots(flock: &Flock) -> impl Iterator<Item = &Label> {
 }
 
 /// Deletes those of the schedule's own snapshots that no rule keeps.
-fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Name) {
+async fn prune(
+    tx: &Txn,
+    flock: &mut Flock,
+    schedule: &Schedule,
+    rule: &Rule,
+    me: &Name,
+) -> Result<()> {
     let own = Vec::from_iter(own_snapshots(flock));
-    let doomed: BTreeSet<_> = rule.keep.doomed(&own, &schedule.vital(flock, me));
+    let mut doomed = rule.keep.doomed(&own, &schedule.vital(flock, me));
+    lock::spare(tx, flock, &mut doomed).await?;
     flock.remove_snapshots(tx, |entry| {
         doomed.contains(&entry.label.id) && !schedule.plan.spares(&entry.label)
     });
+    Ok(())
 }
 
 /// Prunes in the transaction that lists a scheduled snapshot, so that a quota need have no room for
@@ -324,7 +332,7 @@ pub async fn displace(tx: &Txn, flock: &mut Flock, me: &Name) -> Result<()> {
     if let Some(schedule) = &Schedule::find(tx, flock).await?
         && let Some(rule) = schedule.rule_at(flock, me)
     {
-        prune(tx, flock, schedule, rule, me);
+        prune(tx, flock, schedule, rule, me).await?;
     }
     Ok(())
 }
@@ -341,7 +349,8 @@ pub async fn replaces_one(tx: &Txn, flock: &Flock, me: &Name, label: &Label) -> 
         && let Some(rule) = schedule.rule_at(flock, me)
     {
         let own = Vec::from_iter(own_snapshots(flock).chain([label]));
-        let doomed: BTreeSet<_> = rule.keep.doomed(&own, &[&label.id].into());
+        let mut doomed = rule.keep.doomed(&own, &[&label.id].into());
+        lock::spare(tx, flock, &mut doomed).await?;
         return Ok(own.iter().any(|own| doomed.contains(&own.id) && !schedule.plan.spares(own)));
     }
     Ok(false)

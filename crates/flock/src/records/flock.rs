@@ -167,6 +167,9 @@ pub struct Entry {
     /// another site may need it to fill holes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recalled: bool,
+    /// When it was finished here by the lock clock, or 0 if its project had never had a lock.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub came_ms: u64,
 }
 
 fn is_zero(bytes: &u64) -> bool {
@@ -183,9 +186,14 @@ impl Entry {
         self.interim_of.is_some() && self.label.is_of_copy()
     }
 
+    /// Whether it is whole, and no job will delete it. Only such a one can be locked.
+    pub fn is_finished(&self) -> bool {
+        self.arriving.is_none() && self.interim_of.is_none()
+    }
+
     /// Whether it is whole, and no job or schedule will delete it.
     pub fn is_lasting(&self) -> bool {
-        self.arriving.is_none() && self.interim_of.is_none() && !self.is_schedules()
+        self.is_finished() && !self.is_schedules()
     }
 
     /// Whether a schedule's rule covers it.
@@ -673,6 +681,7 @@ impl Flock {
                 shared: BTreeSet::new(),
                 interim_of: None,
                 is_recalled: false,
+                came_ms: 0,
             };
             self.snapshots.insert(index, entry);
             index

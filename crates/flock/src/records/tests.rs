@@ -54,6 +54,7 @@ fn the_first_releases_records_open() {
         shared: [name("east")].into(),
         interim_of: Some("east-1".into()),
         is_recalled: false,
+        came_ms: 0,
     });
     shop.origin = Some(origin.clone());
     shop.hosts.insert(name("db"), name("host-1"));

@@ -141,6 +141,7 @@ mod tests {
             shared: is_shared.then(|| name("west")).into_iter().collect(),
             interim_of: None,
             is_recalled: false,
+            came_ms: 0,
         };
         flock.snapshots = snapshots.iter().map(entry).collect();
         flock

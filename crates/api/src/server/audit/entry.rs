@@ -9,7 +9,7 @@ use crate::{AuditEntry, AuditSearch};
 /// Of an entry's path, and of its details.
 const TEXT_CHARS_MAX: usize = 320;
 /// The only text that is kept of a request or its reply. Numbers and flags are kept too.
-const NAMES: [&str; 15] = [
+const NAMES: [&str; 16] = [
     "action",
     "addition",
     "as",
@@ -22,6 +22,7 @@ const NAMES: [&str; 15] = [
     "role",
     "snapshot",
     "to",
+    "until",
     "vm",
     "vms",
     "when",

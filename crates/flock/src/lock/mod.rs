@@ -1,0 +1,228 @@
+//! Locks: snapshots that this site keeps against every token, schedule and paired site.
+//!
+//! [`seal`] fails any transaction that loses a locked snapshot. Whatever thins snapshots out asks
+//! [`Locks`] first, and passes over those. See journal/locks.md.
+
+pub(crate) mod clock;
+mod pledge;
+mod policy;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use catalog::{Changed, Role, Txn};
+use format::Name;
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use self::clock::Clock;
+use self::pledge::End;
+pub use self::pledge::Pledge;
+use self::policy::Policy;
+use crate::flocks::Once;
+use crate::records::{Entry, Flock, Key};
+use crate::{Error, Flocks, Result};
+
+pub const LOCK_MAX_DEFAULT: Duration = Duration::from_secs(366 * 24 * 3600);
+const PERIODS_MAX: usize = 16;
+/// A lock that outlasts its date by less is shown with that date.
+const LATENESS_UNSHOWN: SignedDuration = SignedDuration::from_secs(5);
+
+/// Keeps a snapshot until a time. A lock that it has already is never shortened.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LockRequest {
+    pub snapshot: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub until: Timestamp,
+    #[serde(default)]
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Locked {
+    pub flock: String,
+    pub snapshot: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub locked_until: Timestamp,
+}
+
+/// Says which of a flock's snapshots are locked, as of one transaction.
+pub struct Locks {
+    policy: Option<Policy>,
+    own: Pledge,
+    clock: Clock,
+}
+
+impl Locks {
+    pub async fn of(tx: &Txn, flock: &Key) -> Result<Self> {
+        let path = flock.path();
+        let (project, own) = tokio::try_join!(tx.get::<Pledge>(&flock.project), tx.get(&path))?;
+        let clock = if project.is_some() || own.is_some() { Clock::read(tx).await? } else { None };
+        let policy = project.and_then(|it| it.policy);
+        Ok(Self { policy, own: own.unwrap_or_default(), clock: clock.unwrap_or_default() })
+    }
+
+    /// `None` if it is not locked.
+    pub fn until(&self, entry: &Entry) -> Option<Timestamp> {
+        let date = |end_ms: u64| (end_ms > self.clock.now_ms).then(|| self.clock.date(end_ms));
+        let own = self.own.snapshots.get(&entry.label.id).and_then(|end| match date(end.at_ms) {
+            Some(late) if late.duration_since(end.date) > LATENESS_UNSHOWN => Some(late),
+            Some(_) => Some(end.date),
+            None => (Timestamp::now() < end.date).then_some(end.date),
+        });
+        let project = self.policy.as_ref().and_then(|it| date(it.end_ms(entry.came_ms)?));
+        own.max(project).filter(|_| entry.is_finished())
+    }
+
+    fn require_none(&self, flock: &Key, entry: &Entry) -> Result<()> {
+        self.until(entry).map_or(Ok(()), |until| {
+            Err(Error::Conflict(format!(
+                "{flock}@{} is locked until {until:.0}, and nobody can delete it sooner; \
+                 try again then",
+                entry.label.name
+            )))
+        })
+    }
+}
+
+/// Takes the locked snapshots out of the `doomed`, which are ids.
+pub async fn spare(tx: &Txn, flock: &Flock, doomed: &mut BTreeSet<String>) -> Result<()> {
+    if !doomed.is_empty() {
+        let locks = Locks::of(tx, &flock.key).await?;
+        for entry in flock.snapshots.iter().filter(|entry| locks.until(entry).is_some()) {
+            doomed.remove(&entry.label.id);
+        }
+    }
+    Ok(())
+}
+
+/// The length in seconds of each project's lock.
+pub async fn of_projects(tx: &Txn) -> Result<BTreeMap<String, u64>> {
+    let mut lengths = BTreeMap::new();
+    tx.scan("", |project, pledge: Pledge| {
+        lengths.extend(pledge.policy.and_then(|it| Some((project, it.length_ms()? / 1000))));
+        ControlFlow::Continue(())
+    })
+    .await?;
+    Ok(lengths)
+}
+
+/// Ends every transaction on flocks. It dates new snapshots, and refuses the loss of a locked one.
+pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
+    for Changed { before, after } in changes {
+        let (old, new) = (finished(before.as_ref()), finished(after.as_ref()));
+        let lost = Vec::from_iter(old.iter().filter(|(id, _)| !new.contains_key(*id)));
+        let has_more = new.len() + lost.len() > old.len();
+        let flock = before.as_ref().or(after.as_ref());
+        let Some(Flock { key, .. }) = flock.filter(|_| has_more || !lost.is_empty()) else {
+            continue;
+        };
+        let mut locks = Locks::of(tx, key).await?;
+        let count = locks.own.snapshots.len();
+        for (id, entry) in lost {
+            locks.require_none(key, entry)?;
+            locks.own.snapshots.remove(*id);
+        }
+        if locks.own.snapshots.len() < count {
+            locks.own.save(tx, &key.path());
+        }
+        if let Some(mut after) = after.filter(|_| has_more && locks.policy.is_some()) {
+            let is_new = |it: &&mut Entry| it.is_finished() && !old.contains_key(&*it.label.id);
+            after
+                .snapshots
+                .iter_mut()
+                .filter(is_new)
+                .for_each(|it| it.came_ms = locks.clock.start_ms());
+            after.save(tx);
+        }
+    }
+    Ok(())
+}
+
+fn finished(flock: Option<&Flock>) -> HashMap<&str, &Entry> {
+    let entries = flock.into_iter().flat_map(|flock| &flock.snapshots);
+    entries.filter(|it| it.is_finished()).map(|it| (&*it.label.id, it)).collect()
+}
+
+impl Flocks {
+    /// Sets the longest lock that this handle grants.
+    pub fn with_lock_max(self, seconds: Option<u32>) -> Self {
+        Self {
+            lock_max: seconds.map_or(LOCK_MAX_DEFAULT, |it| Duration::from_secs(it.into())),
+            ..self
+        }
+    }
+
+    pub async fn lock(&self, project: &Name, flock: &Name, request: LockRequest) -> Result<Locked> {
+        let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
+        let (once, until) =
+            (Once::new("lock", key, &request, request.request_id.as_ref())?, request.until);
+        self.once(&once.despite_quota(), |tx| async move {
+            let asked = Timestamp::now();
+            let length = Duration::try_from(until.duration_since(asked)).map_err(|_| {
+                Error::Invalid(format!("it is {asked:.0} at site {}; give a later time", self.name))
+            })?;
+            let length_ms = self.grant_ms(length)?;
+            let mut flock = Flock::load(&tx, key).await?;
+            let id = flock.whole(Some(name))?.label.id.clone();
+            flock.retain(&id);
+            flock.save(&tx);
+            let clock = Clock::read_or_start(&tx).await?;
+            let mut locks = Locks { clock, ..Locks::of(&tx, key).await? };
+            locks.own.extend(&id, End { at_ms: clock.start_ms() + length_ms, date: until });
+            locks.own.save(&tx, &key.path());
+            let locked_until = locks.until(flock.entry(name)?).unwrap_or(until);
+            Ok(Locked { flock: key.to_string(), snapshot: name.to_string(), locked_until })
+        })
+        .await
+    }
+
+    /// Removing storage nodes by force would destroy locked snapshots, so it takes more than a token.
+    pub async fn require_may_discard(&self, node: &Name) -> Result<()> {
+        let members = self.catalog().members_loaded().await.borrow().clone();
+        let any_binds = |tx: Txn| async move {
+            let now_ms = Clock::read(&tx).await?.unwrap_or_default().now_ms;
+            Ok(tx.list::<Pledge>("").await?.iter().any(|(_, pledge)| pledge.binds(now_ms)))
+        };
+        let stores = members.get(node).is_some_and(|it| it.has(Role::Storage));
+        if stores && members.is_running(node) && self.transact(any_binds).await? {
+            return Err(Error::Conflict(format!(
+                "{node} is running, and may hold locked snapshots; drain it, or stop it first"
+            )));
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn lock_project(&self, tx: &Txn, project: &Name, length_s: u64) -> Result<()> {
+        let length_ms = self.grant_ms(Duration::from_secs(length_s))?;
+        let known = tx.get::<Pledge>(project).await?.and_then(|it| it.policy);
+        if known.is_none() && length_s == 0 {
+            return Ok(());
+        }
+        let (mut policy, clock) = (known.unwrap_or_default(), Clock::read_or_start(tx).await?);
+        policy.number = tx.next_number(policy.number).await?;
+        policy.set(length_ms, clock.now_ms, clock.start_ms());
+        if policy.periods.len() > PERIODS_MAX {
+            return Err(Error::Conflict(format!(
+                "{PERIODS_MAX} longer locks of project {project} still bind; wait until one has run out"
+            )));
+        }
+        tx.put(project, &Pledge { policy: Some(policy), ..Pledge::default() });
+        Ok(())
+    }
+
+    fn grant_ms(&self, length: Duration) -> Result<u64> {
+        if length > self.lock_max {
+            return Err(Error::Invalid(format!(
+                "site {} locks for at most {} s; ask for less, or raise `lock_max_s` in its link \
+                 nodes' node.toml",
+                self.name,
+                self.lock_max.as_secs()
+            )));
+        }
+        Ok(length.as_millis() as u64)
+    }
+}
