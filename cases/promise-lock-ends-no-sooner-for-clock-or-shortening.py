@@ -24,7 +24,10 @@ def trial(s, control):
     for site in "east", "west":
         s.settle(site)
         s.load(site, "shop", {"a": os.urandom(4096)})
-    for words in ("lock", "east:shop@one", "--until"), ("project", "set", "west", "default", "--lock"):
+    for words in (
+        ("lock", "east:shop@one", "--until"),
+        ("project", "set", "west", "default", "--lock"),
+    ):
         if s.attempt(*words, "367d")[0]:
             return False, f"{words} passed the maximum"
     lasted: dict[str, float] = {}
