@@ -27,8 +27,12 @@ install_and_found() {
   man -w flockshift-move
   systemd-analyze verify flockshift.service
 
-  mkdir /srv/disk1 /srv/disk2
-  printf '/dev/vd%s /srv/disk%s ext4 nofail 0 2\n' c 1 d 2 >>/etc/fstab
+  # The manual's own lines that encrypt a data disk and the node's folder. The second disk stays plain.
+  head -c 64 /dev/urandom >/root/luks.key
+  sed -n '/^...console/,/^$/s/^# //p' /mnt/encrypting.md >/root/encrypt.sh
+  DISK=/dev/vdc SMALL=/dev/vde KEY=/root/luks.key bash -eux /root/encrypt.sh
+  mkdir /srv/disk2
+  echo '/dev/vdd /srv/disk2 ext4 nofail 0 2' >>/etc/fstab
   systemctl daemon-reload
   mount -a
   install -d -o flockshift /srv/disk{1,2}/flockshift /srv/west
@@ -127,6 +131,13 @@ refuse_an_unmounted_disk() {
   flockshift verify east:tiny@kept
 }
 
+find_nothing_on_encrypted_disks() {
+  has_secrets() { grep -aqF -e 'PRIVATE KEY' -e 'node.toml' -e 'ballast' "$1"; }
+  sync
+  for plain in /dev/vdd /dev/mapper/{disk1,node}; do has_secrets "$plain"; done
+  if has_secrets /dev/vdc || has_secrets /dev/vde; then exit 1; fi
+}
+
 if [[ ! -e /root/rebooted ]]; then
   install_and_found
   move_a_domain
@@ -140,6 +151,7 @@ journalctl -b -1 -u libvirt-guests --no-pager --grep 'Shutdown of guest .* compl
 await has_booted 4
 flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept
+find_nothing_on_encrypted_disks
 run_a_guest
 refuse_an_unmounted_disk
 

@@ -10,8 +10,9 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 if [[ ! -d $system ]]; then
-  packages=(adduser apparmor dbus e2fsprogs jq libvirt-clients libvirt-daemon-system
-    linux-image-cloud-amd64 man-db polkitd qemu-system-x86 qemu-utils sudo systemd-sysv udev)
+  packages=(adduser apparmor cryptsetup dbus e2fsprogs jq libvirt-clients libvirt-daemon-system
+    linux-image-cloud-amd64 man-db polkitd qemu-system-x86 qemu-utils sudo systemd-cryptsetup
+    systemd-sysv udev)
   rm -rf "$system.new"
   debootstrap --variant=minbase trixie "$system.new"
   install -m 755 /bin/false "$system.new/usr/sbin/policy-rc.d"
@@ -23,12 +24,12 @@ fi
 
 mkdir "$work/payload"
 cp -r "$(scripts/tiny-guest.sh)" "$work/payload/tiny"
-cp scripts/system/guest.sh docs/libvirt.md "$work/payload"
+cp scripts/system/guest.sh docs/libvirt.md docs/encrypting.md "$work/payload"
 cp "$package" "$work/payload/flockshift.deb"
 mke2fs -q -t ext4 -d "$system" "$work/0.raw" 6G
 mke2fs -q -t ext4 -d "$work/payload" "$work/1.raw" 512M
 drives=()
-for n in 0 1 2 3; do
+for n in 0 1 2 3 4; do
   [[ -e $work/$n.raw ]] || mke2fs -q -t ext4 "$work/$n.raw" 1G
   drives+=(-drive "file=$work/$n.raw,format=raw,if=virtio")
 done
