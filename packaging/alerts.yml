@@ -10,6 +10,7 @@ groups:
         annotations:
           summary: No link node of {{ $labels.site }} answers, or its catalog is down.
           description: Check the link and catalog nodes. The other alerts are silent meanwhile.
+          runbook: docs/runbooks.md#status-does-not-answer
 
       - alert: FlockshiftDisksStalled
         expr: max by (site) (flockshift_status_stalled_flocks) > 0
@@ -18,6 +19,7 @@ groups:
         annotations:
           summary: Reads or writes of {{ $value }} flocks at {{ $labels.site }} are waiting.
           description: "`flockshift status {{ $labels.site }}` names them, and what else is wrong. They go on by themselves once that is fixed."
+          runbook: docs/runbooks.md#disks-are-stalled
 
       - alert: FlockshiftFlockLostHost
         expr: max by (site) (flockshift_status_hostless_flocks) > 0
@@ -26,6 +28,7 @@ groups:
         annotations:
           summary: VMs of {{ $value }} flocks at {{ $labels.site }} are on a host that is down.
           description: "`flockshift status {{ $labels.site }}` names them. Start the host, or `launch` each flock."
+          runbook: docs/runbooks.md#a-host-is-lost
 
       - alert: FlockshiftPartnerCutOff
         expr: max by (site, partner) (flockshift_status_partner_cut_off) == 1
@@ -34,6 +37,7 @@ groups:
         annotations:
           summary: "{{ $labels.site }} cannot reach {{ $labels.partner }}."
           description: Check the link, and that site's link nodes.
+          runbook: docs/runbooks.md#a-site-does-not-answer
 
       - alert: FlockshiftSiteDegraded
         expr: min by (site) (flockshift_status_ok) == 0
@@ -42,6 +46,7 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has had a problem for an hour."
           description: "`flockshift status {{ $labels.site }}` names it."
+          runbook: docs/runbooks.md#runbooks
 
       - alert: FlockshiftDependsOnSource
         expr: max by (site, project, flock, id) (flockshift_status_job_depends_on_source) == 1
@@ -50,6 +55,7 @@ groups:
         annotations:
           summary: "{{ $labels.flock }} has moved but still reads from its source."
           description: Keep the source site and the link up. `flockshift job show {{ $labels.id }}` says what is left.
+          runbook: docs/runbooks.md#a-moved-flock-is-slow-to-arrive
 
       - alert: FlockshiftJobStalled
         expr: max by (site, project, flock, id) (flockshift_status_job_stalled) == 1
@@ -58,6 +64,7 @@ groups:
         annotations:
           summary: The job that sends {{ $labels.flock }} is stalled, and guests may be waiting for data.
           description: "`flockshift job show {{ $labels.id }}` gives the cause. It goes on by itself once that is fixed."
+          runbook: docs/runbooks.md#a-job-is-stalled
 
       - alert: FlockshiftJobFailed
         expr: max by (site) (flockshift_status_jobs_failed_lately) > 0
@@ -65,6 +72,7 @@ groups:
         annotations:
           summary: A job failed at {{ $labels.site }}.
           description: "`flockshift job ls {{ $labels.site }}` lists it."
+          runbook: docs/runbooks.md#a-job-has-failed
 
       - alert: FlockshiftProtectionLate
         expr: >-
@@ -76,6 +84,7 @@ groups:
         annotations:
           summary: The other site's copy of {{ $labels.flock }} is {{ $value | humanizeDuration }} old.
           description: "`flockshift show` at the flock's home gives the cause. If that site is lost, `promote` the copy."
+          runbook: docs/runbooks.md#a-protected-copy-is-late
 
       - alert: FlockshiftCopiesMissing
         expr: max by (site) (flockshift_status_repair_chunks + flockshift_status_repair_partitions) > 0
@@ -84,6 +93,7 @@ groups:
         annotations:
           summary: Some chunks at {{ $labels.site }} have lacked a copy for an hour.
           description: "`flockshift status {{ $labels.site }}` shows the repair backlog and what holds it up."
+          runbook: docs/runbooks.md#copies-are-missing
 
       - alert: FlockshiftDataAtRisk
         expr: max by (site) (flockshift_status_at_risk) == 1
@@ -92,6 +102,7 @@ groups:
         annotations:
           summary: Some chunks at {{ $labels.site }} may have one reachable copy or none.
           description: Start the storage nodes that are down, and stop no other.
+          runbook: docs/runbooks.md#data-is-at-risk
 
       - alert: FlockshiftNodeDown
         expr: max by (site, node) (flockshift_status_node_up) == 0
@@ -100,6 +111,7 @@ groups:
         annotations:
           summary: Node {{ $labels.node }} of {{ $labels.site }} is down.
           description: Start it, or run `flockshift node remove --force` if it is lost for good.
+          runbook: docs/runbooks.md#a-node-is-down
 
       - alert: FlockshiftHoldBlocksCollection
         expr: >-
@@ -109,6 +121,7 @@ groups:
         annotations:
           summary: A hold has kept {{ $labels.site }} from freeing space for 12 hours.
           description: "`flockshift status {{ $labels.site }}` names it. Let it finish, or cancel it."
+          runbook: docs/runbooks.md#collection-fails
 
       - alert: FlockshiftCollectionFailing
         expr: max by (site) (flockshift_status_collection_failing) == 1
@@ -117,6 +130,7 @@ groups:
         annotations:
           summary: Collection at {{ $labels.site }} keeps failing.
           description: "`flockshift status {{ $labels.site }}` gives the cause."
+          runbook: docs/runbooks.md#collection-fails
 
       - alert: FlockshiftSpaceLow
         expr: min by (site) (flockshift_status_node_free_bytes / (flockshift_status_node_capacity_bytes > 0)) < 0.15
@@ -125,3 +139,4 @@ groups:
         annotations:
           summary: "A storage node of {{ $labels.site }} has under 15% of its space left."
           description: Prune snapshots, or join storage nodes.
+          runbook: docs/runbooks.md#a-disk-is-full

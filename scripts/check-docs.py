@@ -44,8 +44,23 @@ def broken_links() -> Iterator[tuple[Path, str]]:
                 yield source, f"{link} leads nowhere"
 
 
+def missing_runbooks() -> Iterator[tuple[Path, str]]:
+    """A runbook has its problem's kind in a comment, or quotes the first clause of its words."""
+    runbooks = (ROOT / "docs/runbooks.md").read_text()
+    for source in files("crates/*.rs"):
+        code = source.read_text()
+        wanted = [f"<!-- {it} -->" for it in re.findall(r'Trouble::(?:new|of)\(\s*"(.*?)"', code)]
+        if "Trouble::naming" in code:
+            wanted += re.findall(r'\bnaming\([^";]*"([^";,]+)', code)
+        yield from ((source, f"no runbook has {it}") for it in wanted if it not in runbooks)
+    alerts = ROOT / "packaging/alerts.yml"
+    for rule in alerts.read_text().split("- alert: ")[1:]:
+        if "runbook: " not in rule:
+            yield alerts, f"{rule.split()[0]} names no runbook"
+
+
 def main() -> int:
-    faults = [*broken_links()]
+    faults = [*broken_links(), *missing_runbooks()]
     for path, fault in faults:
         print(f"{path.relative_to(ROOT)}: {fault}")
     return 1 if faults else 0

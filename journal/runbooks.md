@@ -1,0 +1,33 @@
+# Runbooks, and the shape of the manual
+
+## The problem
+
+A review of 0.7.0 found that known issues were 71% of the README. One page held both how to restore a catalog and how a voter abstains,
+and figures of three releases stood side by side with no label. `status` gave each problem one line of advice, which nobody had followed to its end.
+
+## The choice
+
+Pages on the design are under `docs/internals`, and the parts' figures on one page that names their release. The exceptions that were cut from
+the operator's pages went to the design pages, so no promise was dropped. Most of the operator's pages kept their names, since cases cite them.
+
+| To tie problems to runbooks | Verdict |
+|---|---|
+| An enum of kinds, with a link in each line of `status` | Not built. It touches every place that makes a problem, and changes text that scripts match |
+| `scripts/check-docs.py` reads the kinds from the code, and looks for each in the page | Chosen. It misses a kind that is not a literal, and cannot tell whether a runbook is right |
+
+The same script checks every link. Its first run found four dead ones.
+
+## The drill
+
+A model provoked the problems on local pairs with [drill.py](runbooks/drill.py), and followed the first draft of each runbook. Four were wrong:
+
+| The draft said | What happened |
+|---|---|
+| `launch` a flock whose host is lost | That was refused for a `--disks-only` flock, with the advice to `stop` it |
+| Start or remove nodes whose chunks are out of reach | After `site recover --lost` the problem stays until a `gc` |
+| `restore` over a damaged present state | The site stays `at_risk`, since the snapshot that saves that state is damaged too |
+| A node that runs and shows as down has a shut port | A voter that could not dial the other two showed as down as well |
+
+These were not provoked in the drill: a removed node that still votes, no storage node, a host name that is gone, read errors in a log,
+a damaged arriving flock, a failing collection, chunks that may be on a node that is down, and a node that takes no new connections.
+Their runbooks follow the code and the cases.
