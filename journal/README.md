@@ -228,6 +228,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Restores and half-working nodes in the checker](checker-restores-and-half-faults.md) | CI restores a backup under load, cuts and stalls nodes within a site, and counts chunks. The new runs found four bugs |
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
 | [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
+| [Runbooks](runbooks.md) | A lint ties each problem to its runbook. Following the first drafts showed four to be wrong |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
 | [Work that is not yet whole](unfinished/README.md) | Patches for plans, standbys, guests' identity, private projects and volumes |
