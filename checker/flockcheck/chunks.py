@@ -1,6 +1,7 @@
 """Counts chunks: those in a site's packs, and those that cross the link to it.
 
-A pack is read as docs/internals/storage.md describes it. Deletions are ignored, so callers compare counts.
+A pack is read as docs/internals/storage.md describes it. Deletions are ignored, so callers compare
+counts.
 """
 
 import asyncio
