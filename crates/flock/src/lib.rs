@@ -19,6 +19,7 @@ mod memory;
 mod mend;
 mod network;
 pub mod partner;
+mod plan;
 mod project;
 mod protect;
 mod records;
@@ -53,6 +54,10 @@ pub use holes::{SalvageRequest, Salvaged, Shortfall};
 pub use lock::clock::Clock as LockClock;
 pub use lock::{LockRequest, Locked, Pledge};
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
+pub use plan::report::{PlanFlock, PlanFlockState, PlanSummary, PlanTotals};
+pub use plan::{
+    Draft, FailoverRequest, PlanRequest, PlanStep, PlanTrial, SiteMoveRequest, TrialFlock,
+};
 pub use project::{Project, ProjectList, ProjectRequest, Quota, Settings, SettingsChange, Usage};
 pub use protect::lateness::Exposure;
 pub use protect::{ProtectRequest, Protected, Protection};

@@ -146,7 +146,8 @@ pub async fn lack_of_networks(
 ) -> Result<Option<Error>> {
     let here = |cause| Some(Error::Conflict(format!("at site {}, {cause}", flocks.name)));
     let mode = Mode::Qemu { network: !cargo.isolated && !job.task.disks_only };
-    let launched = cargo.description.specs().filter(|vm| !cargo.off.contains(&vm.name));
+    let off = job.task.off(cargo);
+    let launched = cargo.description.specs().filter(|vm| !off.contains(&vm.name));
     let specs = match vms::as_run(tx, flock, mode, Vec::from_iter(launched).into_iter()).await {
         Err(Error::Conflict(cause)) => return Ok(here(cause)),
         specs => specs?,

@@ -243,7 +243,8 @@ impl JobView {
 pub struct JobView {
     /// The job's id.
     pub job: String,
-    /// `copy`, `move`, `promote`, `fence`, `confirm`, `snapshot`, `launch`, `stop` or `drain`.
+    /// `copy`, `move`, `promote`, `fence`, `confirm`, `snapshot`, `launch`, `stop` or `drain`. Or, for a
+    /// job over many flocks, `plan`, `evacuate`, `failover` or `failback`, which is then its `flock` too.
     pub kind: String,
     pub project: String,
     pub flock: String,
@@ -303,6 +304,11 @@ pub struct JobView {
     pub created: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub ended: Option<Timestamp>,
+    /// This and `flocks` are only for a job over many flocks. Lists of jobs leave them out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<crate::PlanSummary>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flocks: Option<Vec<crate::PlanFlock>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

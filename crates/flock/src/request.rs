@@ -139,6 +139,9 @@ pub struct MoveRequest {
     /// Serves the disks at the destination and starts no hypervisor there.
     #[serde(default)]
     pub disks_only: bool,
+    /// A flock that is stopped when it is handed over is not launched at the destination.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_stopped: bool,
     /// Fences the disks. The guests are asked first only if `timeout_s` is given.
     #[serde(default)]
     pub force: bool,
@@ -167,6 +170,9 @@ pub struct EstimateRequest {
     /// The move would start no hypervisor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disks_only: bool,
+    /// The move would not launch a flock that is stopped.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keep_stopped: bool,
     /// The move would take the guests' memory, which the estimate leaves out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub live: bool,
@@ -181,6 +187,25 @@ pub struct EstimateRequest {
     pub force: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout_s: Option<f64>,
+}
+
+impl MoveRequest {
+    /// Its dry run.
+    pub fn trial(&self) -> EstimateRequest {
+        EstimateRequest {
+            to: self.to.clone(),
+            snapshot: None,
+            is_move: true,
+            disks_only: self.disks_only,
+            keep_stopped: self.keep_stopped,
+            live: self.live,
+            when: Some(self.when).filter(|when| *when != When::default()),
+            max_pause_s: self.max_pause_s,
+            within_s: self.within_s,
+            force: self.force,
+            timeout_s: self.timeout_s,
+        }
+    }
 }
 
 /// Makes a complete copy the live flock, when its home site is lost or no longer has it.

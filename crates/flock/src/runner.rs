@@ -117,6 +117,7 @@ impl Runner {
             Task::Confirm => recover::confirm(self, &job).boxed(),
             Task::Spare => sparing::run(self, &job).boxed(),
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
+            Task::Plan(_) => crate::plan::driver::run(self).boxed(),
             Task::Send(task) => outgoing::step(self, &job, task).boxed(),
             Task::Receive(task) => incoming::step(self, task, job.severed.is_some()).boxed(),
         };
@@ -132,7 +133,7 @@ impl Runner {
             let ended = match &job.task {
                 _ if sever::if_unpaired(&tx, &job).await? => true,
                 Task::Fence => promote::end_needless_fence(&tx, &mut job).await?,
-                Task::Announce(_) | Task::Confirm | Task::Spare => false,
+                Task::Announce(_) | Task::Confirm | Task::Spare | Task::Plan(_) => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
                 Task::Snapshot { .. }

@@ -144,6 +144,9 @@ async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
         let Horizon { created, prunings } = tx.get(&key).await?.unwrap_or(first);
         tx.put(&key, &Horizon { created: created.max(job.created), prunings: prunings + 1 });
     }
+    if let Task::Plan(_) = job.task {
+        crate::plan::record::Item::delete_all(tx, &job.id).await?;
+    }
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);
     tx.delete::<Placed>(&job.id);

@@ -221,7 +221,7 @@ async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
 /// Chooses hosts that can start a flock which is about to move here, or fails the move while its
 /// guests still run at the source. It waits there too while the hosts have no room.
 pub async fn reserve_hosts(runner: &Runner, task: &Incoming) -> Result<()> {
-    if task.arrival != Some(Arrival::Expected) {
+    if task.arrival != Some(Arrival::Expected) || task.stays_stopped {
         return Ok(());
     }
     let reserve = |tx: Txn, job: Job| async move {

@@ -5,7 +5,8 @@ use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::builder::{PathBufValueParser, PossibleValuesParser, TypedValueParser};
+use flock::When;
 use format::Name;
 use jiff::Timestamp;
 
@@ -43,6 +44,11 @@ impl fmt::Display for Target {
 
 fn name(text: &str) -> Result<Name, String> {
     Name::new(text).map_err(|error| error.to_string())
+}
+
+pub fn when() -> impl TypedValueParser<Value = When> {
+    PossibleValuesParser::new(["ready", "complete"])
+        .map(|when| if when == "ready" { When::Ready } else { When::Complete })
 }
 
 /// Also takes `west:`, as Incus spells a site.

@@ -124,6 +124,9 @@ fn list(jobs: &[JobView]) -> String {
 }
 
 fn describe(job: &JobView) -> String {
+    if let Some(plan) = &job.plan {
+        return crate::plans::report::job(job, plan);
+    }
     let JobView { job: id, kind, from, flock, .. } = job;
     let snapshot: String = job.snapshot.iter().map(|name| format!("@{name}")).collect();
     let to: String = job.to.iter().map(|site| format!(" to {site}")).collect();

@@ -13,6 +13,7 @@ mod lock;
 mod manual;
 mod networks;
 mod nodes;
+mod plans;
 mod projects;
 mod protect;
 mod remove;
@@ -101,13 +102,16 @@ enum Command {
     Vm(changes::VmCommand),
     Copy(send::Copy),
     Move(send::Move),
+    /// Run many moves and copies as one job
+    #[command(subcommand)]
+    Plan(plans::Command),
     Libvirt(libvirt::Libvirt),
     /// Follow and cancel copies and moves
     #[command(subcommand)]
     Job(jobs::Command),
     Status(status::Status),
     Gc(status::Gc),
-    /// Found, pair, back up and restore sites
+    /// Found, pair, evacuate, fail over, back up and restore sites
     #[command(subcommand)]
     Site(sites::SiteCommand),
     /// Run, join, drain and remove nodes
@@ -156,6 +160,7 @@ impl Command {
             Self::Vm(command) => command.run(session).await,
             Self::Copy(command) => command.run(session).await,
             Self::Move(command) => command.run(session).await,
+            Self::Plan(command) => command.run(session).await,
             Self::Libvirt(command) => command.run(session).await,
             Self::Job(command) => command.run(session).await,
             Self::Status(command) => command.run(session).await,

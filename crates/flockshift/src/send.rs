@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use api::{ClientError, Code};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flock::{CopyRequest, EstimateRequest, Estimated, JobView, MoveRequest, Until, When};
 use format::Name;
 
@@ -33,8 +32,7 @@ pub struct Move {
     #[command(flatten)]
     sending: Sending,
     /// Launch as soon as it can boot, or copy all of it first while the source runs
-    #[arg(long, default_value = "ready", value_parser = PossibleValuesParser::new(["ready", "complete"])
-        .map(|when| if when == "ready" { When::Ready } else { When::Complete }))]
+    #[arg(long, default_value = "ready", value_parser = args::when())]
     when: When,
     /// Move the running guests with their memory. They pause together once, and do not boot
     #[arg(long, conflicts_with_all = ["disks_only", "force"])]
@@ -51,6 +49,9 @@ pub struct Move {
     /// Serve the disks there for someone else's hypervisor
     #[arg(long)]
     disks_only: bool,
+    /// If the flock is stopped, leave it stopped there
+    #[arg(long)]
+    keep_stopped: bool,
     #[command(flatten)]
     shutdown: Shutdown,
 }
@@ -89,22 +90,12 @@ impl Move {
             max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
             within_s: self.within.map(|time| time.as_secs_f64()),
             disks_only: self.disks_only,
+            keep_stopped: self.keep_stopped,
             force: self.shutdown.force,
             timeout_s: self.shutdown.timeout_s(),
             request_id: None,
         };
-        let MoveRequest { disks_only, live, max_pause_s, within_s, force, timeout_s, .. } = request;
-        let trial = EstimateRequest {
-            is_move: true,
-            disks_only,
-            live,
-            when: Some(self.when).filter(|when| *when != When::default()),
-            max_pause_s,
-            within_s,
-            force,
-            timeout_s,
-            ..Default::default()
-        };
+        let trial = request.trial();
         self.sending.send(session, &self.target, "move", &request, Until::Launched, trial).await
     }
 }

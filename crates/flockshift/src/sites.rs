@@ -35,6 +35,8 @@ pub enum SiteCommand {
         #[arg(long)]
         force: bool,
     },
+    #[command(flatten)]
+    Plan(crate::plans::SiteCommand),
     /// Save the site's catalog to a file, which holds its secrets too
     Backup {
         #[arg(value_parser = args::site)]
@@ -78,6 +80,7 @@ impl SiteCommand {
             Self::Init(command) => command.run(session.json()).await,
             Self::Recover(command) => command.run(session.json()).await,
             Self::Restore(command) => command.run(session.json()).await,
+            Self::Plan(command) => command.run(session).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);
                 tokio::try_join!(one.trust(&other, replace), other.trust(&one, replace))?;

@@ -34,6 +34,12 @@ pub fn job_for(caller: &Caller, mut job: JobView) -> JobView {
         (job.link_bytes, job.bytes_remaining) = (None, None);
         (job.chunks_sent, job.chunks_sent_again) = (None, None);
         job.boot_set_here = job.state == flock::JobState::Done;
+        job.flocks.iter_mut().flatten().for_each(|flock| flock.link_bytes = None);
+        if let Some(plan) = &mut job.plan {
+            plan.projects.values_mut().chain([&mut plan.total]).for_each(|it| it.link_bytes = None);
+            // It is reckoned from the bytes that remain.
+            plan.forecast = None;
+        }
     }
     job
 }

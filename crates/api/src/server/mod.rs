@@ -21,6 +21,7 @@ mod once;
 mod openapi;
 mod paging;
 mod pairs;
+mod plans;
 mod projects;
 mod rebase;
 mod recent;
@@ -180,6 +181,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(imports::routes())
         .merge(exports::routes())
         .merge(jobs::routes())
+        .merge(plans::routes())
         .merge(status::routes())
         .merge(pairs::routes())
         .merge(nodes::routes())

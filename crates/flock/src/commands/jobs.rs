@@ -10,6 +10,7 @@ use site::Hold;
 use super::health::{describe_silence, partner};
 use crate::board::Jobs;
 use crate::handover::{Arrival, Departure};
+use crate::plan::record::PlanTask;
 use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
     Task, is_scheduled, no_such_job,
@@ -61,18 +62,23 @@ impl Flocks {
         Ok(views)
     }
 
-    fn view_among(&self, jobs: &Jobs, job: &Job) -> JobView {
+    pub(crate) fn view_among(&self, jobs: &Jobs, job: &Job) -> JobView {
         self.view(job, jobs.progress(job), jobs.runs.get(&job.id).map(|run| &**run))
     }
 
     pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
-        self.transact(|tx| async move {
+        let read = |tx| async move {
             let (job, progress, run, placed) =
                 tokio::join!(load(&tx, project, id), tx.get(id), tx.get(id), tx.get::<Placed>(id));
-            let view = self.view(&job?, progress?.unwrap_or_default(), run?.as_ref());
-            Ok(JobView { vms: placed?.map(|placed| placed.0).unwrap_or_default(), ..view })
-        })
-        .await
+            let job = job?;
+            let view = self.view(&job, progress?.unwrap_or_default(), run?.as_ref());
+            Ok((job, JobView { vms: placed?.map(|placed| placed.0).unwrap_or_default(), ..view }))
+        };
+        let (job, mut view) = self.transact(read).await?;
+        if let Some(task) = PlanTask::of(&job) {
+            Box::pin(self.add_report(&mut view, &job, task)).await?;
+        }
+        Ok(view)
     }
 
     /// Returns the job as soon as it reaches `until`, or as it is after `timeout`.
@@ -111,6 +117,10 @@ impl Flocks {
                 }
                 (Some(_), _) => "it has already ended",
                 (None, Task::Send(_)) => return Ok(Some(job)),
+                (None, Task::Plan(_)) => {
+                    crate::plan::end_early(&tx, job, Outcome::Cancelled).await?;
+                    return Ok(None);
+                }
                 (None, Task::Receive(_)) => match job.narrow::<Incoming>().and_then(|it| it.part())
                 {
                     Some(Outcome::Done) => ARRIVED,
@@ -228,6 +238,7 @@ impl Flocks {
         let (from, to) = match &job.task {
             Task::Send(outgoing) => (&self.name, Some(&outgoing.to)),
             Task::Receive(incoming) => (&incoming.from, Some(&self.name)),
+            Task::Plan(plan) => (&plan.from, plan.to.as_ref()),
             _ => (&self.name, None),
         };
         let whole = whole || state == JobState::Done;
@@ -277,6 +288,8 @@ impl Flocks {
             memory_bytes,
             created: job.created,
             ended: job.ended,
+            plan: None,
+            flocks: None,
         }
     }
 }
@@ -317,6 +330,14 @@ fn summarise(task: &Task) -> Summary {
         Task::Launch { .. } => local("launch", "starting the VMs"),
         Task::Stop(_) | Task::StopVms(..) => local("stop", "stopping the VMs"),
         Task::Evacuate(_) => local("drain", "moving guests to other hosts"),
+        // No other site has to hear of it.
+        Task::Plan(plan) => {
+            let step = match plan.ending {
+                Some(_) => "winding up what it has begun",
+                None => "working through its flocks",
+            };
+            Summary { offered: true, ..local(plan.purpose.word(), step) }
+        }
         Task::Fence => {
             local("fence", "saving the writes made since the flock was promoted elsewhere")
         }
@@ -395,7 +416,9 @@ fn is_listed(job: &Job) -> bool {
 }
 
 fn belongs(job: &Job, project: Option<&Name>) -> bool {
-    project.is_none_or(|project| job.flock.project == *project)
+    // A plan for the whole site is no project's.
+    let own = PlanTask::of(job).map_or(Some(&job.flock.project), |it| it.scope.project.as_ref());
+    project.is_none() || project == own
 }
 
 async fn load(tx: &Txn, project: Option<&Name>, id: &str) -> Result<Job> {

@@ -33,7 +33,7 @@ impl Flocks {
         let LaunchRequest { disks_only, network, .. } = request;
         let begin = |tx: Txn, snapshot: Option<Name>, is_rehearsal: bool| async move {
             let (original, snapshot) = (Flock::load(&tx, key).await?, snapshot.as_ref());
-            let mut flock = match clone {
+            let flock = match clone {
                 // A running flock's roots are not of one cut.
                 Some(_) if snapshot.is_none() && is_running(&original) && !is_rehearsal => {
                     return Err(Error::Unavailable(format!(
@@ -43,19 +43,7 @@ impl Flocks {
                 Some(clone) => make_clone(&tx, &self.name, &original, snapshot, clone).await?,
                 None => require_present(&tx, original, snapshot).await?,
             };
-            if self.hostless.lock().is_some() {
-                return Err(host::HostError::NoHosts.into());
-            }
-            let joins_others = !vms.is_empty() && flock.mode().is_some();
-            let disks_only =
-                disks_only || ((joins_others || flock.keeps_mode) && flock.is_disks_only());
-            let task = Task::Launch { disks_only, network, vms: vms.clone() };
-            let mut job = Job::new(&self.name, &flock, task);
-            if job.try_lock(&mut flock) {
-                turn_on(&tx, &mut flock, vms, disks_only, network).await?;
-                flock.save(&tx);
-            }
-            Ok(self.enqueue(&tx, &job, None))
+            self.begin_launch(&tx, flock, disks_only, network, vms).await
         };
         if snapshot.is_none() && clone.is_some() {
             let flock = self.catalog().get::<Flock>(&key.path()).await?;
@@ -77,6 +65,30 @@ impl Flocks {
             Ok(Launched { flock: job.flock.to_string(), vms, depends_on_source })
         })
         .await
+    }
+
+    /// Records a launch, and returns its job.
+    pub(crate) async fn begin_launch(
+        &self,
+        tx: &Txn,
+        mut flock: Flock,
+        disks_only: bool,
+        network: bool,
+        vms: &[Name],
+    ) -> Result<String> {
+        if self.hostless.lock().is_some() {
+            return Err(host::HostError::NoHosts.into());
+        }
+        let joins_others = !vms.is_empty() && flock.mode().is_some();
+        let disks_only =
+            disks_only || ((joins_others || flock.keeps_mode) && flock.is_disks_only());
+        let task = Task::Launch { disks_only, network, vms: vms.to_vec() };
+        let mut job = Job::new(&self.name, &flock, task);
+        if job.try_lock(&mut flock) {
+            turn_on(tx, &mut flock, vms, disks_only, network).await?;
+            flock.save(tx);
+        }
+        Ok(self.enqueue(tx, &job, None))
     }
 
     /// What a clone starts from if no snapshot is named. `None` leaves it to [`Flock::state`].

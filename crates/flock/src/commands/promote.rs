@@ -36,12 +36,7 @@ impl Flocks {
             true => None,
             false => Box::pin(self.require_homeless(key, &once)).await?,
         };
-        let unfoldable = &match self.catalog().get::<Flock>(&key.path()).await? {
-            Some(flock) if flock.live().is_err() && flock.arriving().is_none() => {
-                self.fold_stranded(key).await?
-            }
-            _ => Unfoldable::default(),
-        };
+        let unfoldable = &self.fold_for_promotion(key).await?;
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             let latest = match homeless {
@@ -53,64 +48,87 @@ impl Flocks {
                     ));
                 }
             };
-            // A flock that was still arriving when its source was lost has no other way forward.
-            if flock.own_disks().is_ok() && flock.arriving().is_none() {
-                return Err(lives_here(key));
-            }
-            let name = match name {
-                Some(name) => Some(name.clone()),
-                None => newest_complete(&tx, &flock).await?,
-            };
-            let chosen = match name {
-                Some(name) => Some(contents(&tx, &flock, name).await?),
-                // A restored flock with no snapshot still has its present state.
-                None if flock.standing.live && flock.arriving().is_none() => None,
-                None => return Err(no_copy(key)),
-            };
-            if let Some(id) = &flock.moving {
-                let text =
-                    format!("{key} was promoted at site {} before the move was through", self.name);
-                end_move(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
-                // Guests that lie paused for a hand-over can never go on here under a later term.
-                host::give_up_transits(&tx, id).await?;
-            }
-            let mut flock = Flock::load(&tx, key).await?;
-            let deleted_at_home = deletion::is_deleted(&tx, &flock).await?;
-            flock.keeps_mode = true;
-            flock.follow_bulletin();
-            flock.before_promotion = flock.manner();
-            // A hand-over from here that has had no answer is overruled by the new term.
-            flock.moving = None;
-            chosen.iter().for_each(|(label, _)| flock.retain(&label.id));
-            let aside = self.set_aside(&tx, &mut flock).await?;
-            let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
-            flock.require_idle()?;
-            let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
-            let stays_mixed = chosen.is_none() && flock.disks.iter().any(|disks| disks.is_mixed);
-            let ((Label { name, .. }, description), saved_as) = match chosen {
-                Some(chosen) => (chosen, flock.save_later_writes(&tx, why).await?),
-                None => (save_present(&tx, &mut flock, why).await?, None),
-            };
-            let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
-            flock.set_disks(&tx, &description, None).await?;
-            flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
-            let job = self.raise_term(&tx, &mut flock, &latest, Some(&name)).await?;
-            retraction::allow(&tx, &flock, latest, job);
-            // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
-            Flock { snapshots: Vec::new(), ..flock.clone() }.save(&tx);
-            Box::pin(self.enforce_quota(&tx)).await?;
-            flock.save(&tx);
-            aside.iter().for_each(|aside| aside.save_aside(&tx));
-            Ok(Restored {
-                flock: key.to_string(),
-                snapshot: name.to_string(),
-                saved_as: saved_as.map(|name| name.to_string()),
-                set_aside_as: aside.map(|aside| aside.key.to_string()),
-                deleted_at_home,
-                missing_bytes: description.missing_bytes(),
-            })
+            Box::pin(self.take_flock(&tx, flock, latest, name.as_ref(), unfoldable)).await
         })
         .await
+    }
+
+    pub(crate) async fn fold_for_promotion(&self, key: &Key) -> Result<Unfoldable> {
+        match self.catalog().get::<Flock>(&key.path()).await? {
+            Some(flock) if flock.live().is_err() && flock.arriving().is_none() => {
+                self.fold_stranded(key).await
+            }
+            _ => Ok(Unfoldable::default()),
+        }
+    }
+
+    /// Promotes the snapshot `name`, or else the newest complete one, under a term above `latest`.
+    pub(crate) async fn take_flock(
+        &self,
+        tx: &Txn,
+        flock: Flock,
+        latest: Term,
+        name: Option<&Name>,
+        unfoldable: &Unfoldable,
+    ) -> Result<Restored> {
+        let key = &flock.key;
+        // A flock that was still arriving when its source was lost has no other way forward.
+        if flock.own_disks().is_ok() && flock.arriving().is_none() {
+            return Err(lives_here(key));
+        }
+        let name = match name {
+            Some(name) => Some(name.clone()),
+            None => newest_complete(tx, &flock).await?,
+        };
+        let chosen = match name {
+            Some(name) => Some(contents(tx, &flock, name).await?),
+            // A restored flock with no snapshot still has its present state.
+            None if flock.standing.live && flock.arriving().is_none() => None,
+            None => return Err(no_copy(key)),
+        };
+        if let Some(id) = &flock.moving {
+            let text =
+                format!("{key} was promoted at site {} before the move was through", self.name);
+            end_move(tx, id, Outcome::Failed(Error::Conflict(text))).await?;
+            // Guests that lie paused for a hand-over can never go on here under a later term.
+            host::give_up_transits(tx, id).await?;
+        }
+        let mut flock = Flock::load(tx, key).await?;
+        let deleted_at_home = deletion::is_deleted(tx, &flock).await?;
+        flock.keeps_mode = true;
+        (flock.displaced_from, flock.failed_over_from) = (None, None);
+        flock.follow_bulletin();
+        flock.before_promotion = flock.manner();
+        // A hand-over from here that has had no answer is overruled by the new term.
+        flock.moving = None;
+        chosen.iter().for_each(|(label, _)| flock.retain(&label.id));
+        let aside = self.set_aside(tx, &mut flock).await?;
+        let is_salvage = unfoldable.give_up(tx, &mut flock).await?;
+        flock.require_idle()?;
+        let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
+        let stays_mixed = chosen.is_none() && flock.disks.iter().any(|disks| disks.is_mixed);
+        let ((Label { name, .. }, description), saved_as) = match chosen {
+            Some(chosen) => (chosen, flock.save_later_writes(tx, why).await?),
+            None => (save_present(tx, &mut flock, why).await?, None),
+        };
+        let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
+        flock.set_disks(tx, &description, None).await?;
+        flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
+        let job = self.raise_term(tx, &mut flock, &latest, Some(&name)).await?;
+        retraction::allow(tx, &flock, latest, job);
+        // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
+        Flock { snapshots: Vec::new(), ..flock.clone() }.save(tx);
+        Box::pin(self.enforce_quota(tx)).await?;
+        flock.save(tx);
+        aside.iter().for_each(|aside| aside.save_aside(tx));
+        Ok(Restored {
+            flock: key.to_string(),
+            snapshot: name.to_string(),
+            saved_as: saved_as.map(|name| name.to_string()),
+            set_aside_as: aside.map(|aside| aside.key.to_string()),
+            deleted_at_home,
+            missing_bytes: description.missing_bytes(),
+        })
     }
 
     /// Returns nothing for a request that has been answered before.

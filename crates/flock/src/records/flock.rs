@@ -19,6 +19,7 @@ use super::{Bulletin, Label, Manner, Priority, Rescue, Schedule, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::holes::MayHaveHoles;
+use crate::plan::record::Newcomer;
 use crate::protect::notice;
 use crate::{Description, Error, Image, Result, Usage, Vm};
 
@@ -86,6 +87,12 @@ pub struct Flock {
     /// How it ran at its old home, when it was last promoted here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before_promotion: Option<Manner>,
+    /// The site that an evacuation or a failover last took it from, and that a failback returns it to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub displaced_from: Option<Name>,
+    /// Its old home, if a failover made its last promotion and so answers for its launch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub failed_over_from: Option<Name>,
     /// Where each VM last ran at this site, or is about to.
     pub hosts: BTreeMap<Name, Name>,
     /// The job that is starting, cutting or stopping the VMs. It checks this in every transaction.
@@ -311,6 +318,8 @@ impl Flock {
             bulletin: None,
             readers: BTreeSet::new(),
             before_promotion: None,
+            displaced_from: None,
+            failed_over_from: None,
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,
@@ -469,6 +478,7 @@ impl Flock {
         });
         try_join_all(creates.collect::<Vec<_>>()).await?;
         disks.pin_files(tx);
+        Newcomer::note(tx);
         if description.missing_bytes() > 0 {
             MayHaveHoles::note(tx, &self.key);
         }

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Cargo, Flock, Incoming, Key, Outgoing, Priority, Rescue};
 use crate::handover::Term;
+use crate::plan::record::PlanTask;
 use crate::{Error, Limits, Result, VmView};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,6 +107,8 @@ pub enum Task {
     Evacuate(Evacuation),
     Send(Outgoing),
     Receive(Incoming),
+    /// Acts on many flocks, through jobs of their own. The job's flock is only a name for it.
+    Plan(PlanTask),
 }
 
 impl Task {

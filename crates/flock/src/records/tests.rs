@@ -67,6 +67,7 @@ fn the_first_releases_records_open() {
         term: term.clone(),
         detached: true,
         moving: Some(Move {
+            landing: Default::default(),
             live: None,
             departure: Departure::Given(term.clone()),
             when: When::Ready,
@@ -93,6 +94,7 @@ fn the_first_releases_records_open() {
         ending: Some(failure.clone()),
     };
     let incoming = Incoming {
+        stays_stopped: false,
         memory_bytes: None,
         from: name("east"),
         arrival: Some(Arrival::Taken),

@@ -79,6 +79,8 @@ pub struct Move {
     pub has_overrun: bool,
     pub halt: Halt,
     pub disks_only: bool,
+    #[serde(flatten)]
+    pub landing: Landing,
     /// How the flock had been launched here when it was handed over.
     pub was: Option<Mode>,
     /// `None` between rounds.
@@ -99,6 +101,17 @@ pub struct Move {
     pub whole: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub live: Option<Live>,
+}
+
+/// What becomes of a moved flock at its destination.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Landing {
+    /// At the source, this holds only if the flock is stopped when it is handed over.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stays_stopped: bool,
+    /// See [`Flock::displaced_from`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub displaced_from: Option<Name>,
 }
 
 /// What a round has shown of the link and of the guests. Before 0.8.0, only its time was stored.
@@ -183,6 +196,9 @@ pub struct Incoming {
     /// `None` for a copy.
     pub arrival: Option<Arrival>,
     pub disks_only: bool,
+    /// The flock is stopped, and is not to be launched.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stays_stopped: bool,
     /// Present while the job's hold is open.
     pub transfer: Option<Transfer>,
     pub round: u32,
@@ -207,6 +223,14 @@ pub struct Incoming {
     /// A salvage has begun, so the round's data may be wanted after the job has ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_salvaged: bool,
+}
+
+impl Incoming {
+    /// The VMs that the move leaves stopped.
+    pub fn off(&self, cargo: &Cargo) -> BTreeSet<Name> {
+        let all = cargo.description.specs().map(|vm| vm.name.clone());
+        if self.stays_stopped { all.collect() } else { cargo.off.clone() }
+    }
 }
 
 /// How far the destination has got with one round.

@@ -190,6 +190,7 @@ async fn apply(
     if let (Ask::Take(_), Stage::Expecting, None) = (&asked.ask, job.stage(), job.reported_part()) {
         let (stored, mut taking) = (job.cargo(tx).await?, job.clone());
         (taking.task.disks_only, taking.task.memory_bytes) = (asked.disks_only, asked.memory_bytes);
+        taking.task.stays_stopped = asked.landing.stays_stopped;
         let cargo = asked.cargo.as_ref().unwrap_or(&stored);
         let networks = network::lack_of_networks(flocks, tx, &taking, &flock, cargo);
         refusal = lack_of_hosts(flocks)?.or(networks.await?);
@@ -232,6 +233,7 @@ async fn open(
         from: letter.from.clone(),
         arrival,
         disks_only: asked.disks_only,
+        stays_stopped: asked.landing.stays_stopped,
         transfer: None,
         round: 0,
         reached: Reached::Recorded,
@@ -301,6 +303,9 @@ pub async fn obstacle(
     }
     if flock.standing.live && flock.standing.term >= letter.term {
         return Ok(Some(Error::Conflict(format!("{key} already lives at site {site}"))));
+    }
+    if let Some(refusal) = crate::plan::site::closure(tx, site, key).await? {
+        return Ok(Some(refusal));
     }
     if flock.disks.is_some() || flock.moving.is_some() {
         return Err(Error::Unavailable(format!(

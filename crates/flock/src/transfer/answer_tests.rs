@@ -104,6 +104,7 @@ impl West {
         cargo: Cargo,
     ) -> Result<Report> {
         let asked = JobLetter {
+            landing: Default::default(),
             memory_bytes: None,
             id: id.into(),
             created: time(),
@@ -129,6 +130,7 @@ impl West {
     /// A later letter from a source that has heard of the job before. Returns what `job show` then says.
     async fn tell_again(&self, id: &str, ask: Ask, outcome: Option<Outcome>) -> (Report, JobView) {
         let asked = JobLetter {
+            landing: Default::default(),
             memory_bytes: None,
             id: id.into(),
             created: time(),
@@ -193,6 +195,7 @@ async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
         [(hour, Want::Nothing), (hour / 2, Want::Nothing), (hour * 2, Want::Closed)]
     {
         let asked = JobLetter {
+            landing: Default::default(),
             memory_bytes: None,
             id: "east-1".into(),
             created: time(),

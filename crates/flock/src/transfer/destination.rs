@@ -213,6 +213,9 @@ impl<'a> Destination<'_, 'a> {
             let arrival = Arrival::answer(task.arrival, &asked.ask, &mut flock.standing, able);
             if arrival == Arrival::Taken {
                 (task.arrival, flock.moving, flock.awaited) = (Some(arrival), None, None);
+                task.stays_stopped = asked.landing.stays_stopped;
+                flock.displaced_from = asked.landing.displaced_from.clone();
+                flock.before_promotion = None;
                 self.job.seize(flock);
             }
         }
@@ -265,7 +268,7 @@ impl<'a> Destination<'_, 'a> {
                 {
                     flock.set_mode(None);
                 }
-                self.job.downtime_s = downtime_s;
+                self.job.downtime_s = downtime_s.filter(|_| !self.job.task.stays_stopped);
                 self.effects.push(Effect::Placed(vms));
             }
             Err(error) => self.job.end_part(Outcome::Failed(error)),

@@ -23,7 +23,7 @@ impl Flocks {
     ) -> Result<Estimated> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let snapshot = &optional_name(request.snapshot.as_ref())?;
-        let EstimateRequest { is_move, disks_only, live, force, .. } = request;
+        let EstimateRequest { is_move, disks_only, keep_stopped, live, force, .. } = request;
         let EstimateRequest { max_pause_s, within_s, timeout_s, .. } = request;
         let when = request.when.unwrap_or_default();
         let options = MoveRequest { when, live, disks_only, force, ..MoveRequest::default() };
@@ -49,7 +49,8 @@ impl Flocks {
                 label => Cargo::pack(&tx, &flock, to, 0, label, description).await?.0,
             };
             let (term, body) = (&flock.standing.term, Body::Estimate(Box::new(cargo)));
-            let disks_only = disks_only || flock.is_disks_only();
+            let stays_stopped = keep_stopped && flock.mode().is_none();
+            let disks_only = disks_only || flock.is_disks_only() || stays_stopped;
             let trial = is_move.then_some(TrialMove { disks_only });
             Ok(Letter { trial, ..Letter::new(self, key, &flock.lineage, term, body) })
         };

@@ -12,10 +12,10 @@ use super::outgoing;
 use super::source::Event;
 use super::timing::between;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use crate::handover::{Arrival, Ask};
+use crate::handover::{Arrival, Ask, Departure};
 use crate::partner::Epochs;
 use crate::protect::deletion::LastPlan;
-use crate::records::{Job, Move, Outcome, Outgoing, Reading, Schedule, Step};
+use crate::records::{Flock, Job, Landing, Move, Outcome, Outgoing, Reading, Schedule, Step};
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Flocks, Result, partner};
 
@@ -61,6 +61,7 @@ pub async fn letter(
         is_move: task.moving.is_some(),
         priority: job.priority,
         disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
+        landing: task.moving.as_ref().map(|it| landing(it, flock.as_ref())).unwrap_or_default(),
         ask,
         round: task.round,
         cargo: if may_be_news { Some(job.cargo(tx).await?) } else { None },
@@ -80,6 +81,11 @@ pub async fn letter(
     let term = standing.map_or(&task.term, |standing| &standing.term);
     let bulletin = flock.as_ref().and_then(|flock| flock.latest_bulletin());
     Ok(Letter { plan, bulletin, epochs, ..Letter::new(flocks, key, lineage, term, body) })
+}
+
+fn landing(Move { landing, was, departure, .. }: &Move, flock: Option<&Flock>) -> Landing {
+    let mode = if *departure == Departure::Holding { flock.and_then(Flock::mode) } else { *was };
+    Landing { stays_stopped: landing.stays_stopped && mode.is_none(), ..landing.clone() }
 }
 
 fn down_for(moving: &Move) -> Option<SignedDuration> {

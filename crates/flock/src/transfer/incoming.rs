@@ -222,7 +222,7 @@ async fn make_disks(tx: &Txn, job: &mut Received, flock: &mut Flock) -> Result<(
     }
     cargo.snapshot.iter().for_each(|label| flock.retain(&label.id));
     flock.set_disks(tx, &cargo.description, arriving).await?;
-    flock.set_off(cargo.off);
+    flock.set_off(job.task.off(&cargo));
     choose_mode(flock, job.task.disks_only, false).map(drop)
 }
 

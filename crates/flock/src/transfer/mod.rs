@@ -25,7 +25,7 @@ pub mod forecast;
 mod hold;
 pub mod incoming;
 mod listing;
-mod live;
+pub mod live;
 pub mod map;
 mod outcome;
 #[cfg(test)]
@@ -57,7 +57,7 @@ use self::wire::Want;
 use crate::commands::jobs::cannot_cancel;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
-use crate::records::{Flock, Halt, Job, Key, Live, Move, Outcome, Outgoing, Step};
+use crate::records::{Flock, Halt, Job, Key, Landing, Live, Move, Outcome, Outgoing, Step};
 use crate::runner::interrupt;
 use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, Usage, When};
 
@@ -72,42 +72,53 @@ impl Flocks {
         request: CopyRequest,
     ) -> Result<JobView> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
-        let (snapshot, detach) = (&optional_name(request.snapshot.as_ref())?, request.detach);
+        let (snapshot, request) = (optional_name(request.snapshot.as_ref())?, &request);
         let once = Once::new("copy", key, &request, request.request_id.as_ref())?;
         let refusal = &match snapshot {
             None => Box::pin(self.foreseen_refusal(key, to)).await,
             Some(_) => None,
         };
-        let begin = |tx: Txn| async move {
-            let (mut flock, (), ()) = tokio::try_join!(
-                Flock::load(&tx, key),
-                self.require_destination(&tx, to),
-                crate::mend::require_undamaged(&tx, key, snapshot.as_ref())
-            )?;
-            let mut job = self.outgoing(&flock, to, detach, None);
-            if let Some(refusal) = refusal {
-                job.finish(&tx, None, Outcome::Failed(refusal.clone()));
-                return Ok(job.id);
-            }
-            // Whatever can be pinned now is, so that deleting it next does not fail the job.
-            if snapshot.is_some() || !flock.standing.live {
-                let entry = flock.whole(snapshot.as_ref())?;
-                let label = entry.label.clone();
-                crate::mend::require_undamaged(&tx, key, Some(&label.name)).await?;
-                let description = flock.contents_to_boot(&tx, entry).await?;
-                if entry.interim_of.is_some() {
-                    flock.retain(&label.id);
-                    flock.save(&tx);
-                }
-                outgoing::load(&tx, &mut job, &flock, Some(label), description).await?;
-            } else if flock.require_idle().and(flock.require_whole()).is_ok() {
-                let description = flock.live()?.describe(&tx).await?;
-                begin::load_present(&tx, &mut job, &mut flock, description, Timestamp::now())
-                    .await?;
-            }
-            Ok(self.enqueue(&tx, &job, None))
-        };
+        let begin =
+            |tx: Txn| async move { self.begin_copy(&tx, key, request, refusal.as_ref()).await };
         self.job(Some(project), &self.once(&once, begin).await?).await
+    }
+
+    /// Records a copy, which with a `refusal` has failed already. Returns its job.
+    pub(crate) async fn begin_copy(
+        &self,
+        tx: &Txn,
+        key: &Key,
+        request: &CopyRequest,
+        refusal: Option<&Error>,
+    ) -> Result<String> {
+        let (to, detach) = (&Name::new(&request.to)?, request.detach);
+        let snapshot = optional_name(request.snapshot.as_ref())?;
+        let (mut flock, (), ()) = tokio::try_join!(
+            Flock::load(tx, key),
+            self.require_destination(tx, to),
+            crate::mend::require_undamaged(tx, key, snapshot.as_ref())
+        )?;
+        let mut job = self.outgoing(&flock, to, detach, None);
+        if let Some(refusal) = refusal {
+            job.finish(tx, None, Outcome::Failed(refusal.clone()));
+            return Ok(job.id);
+        }
+        // Whatever can be pinned now is, so that deleting it next does not fail the job.
+        if snapshot.is_some() || !flock.standing.live {
+            let entry = flock.whole(snapshot.as_ref())?;
+            let label = entry.label.clone();
+            crate::mend::require_undamaged(tx, key, Some(&label.name)).await?;
+            let description = flock.contents_to_boot(tx, entry).await?;
+            if entry.interim_of.is_some() {
+                flock.retain(&label.id);
+                flock.save(tx);
+            }
+            outgoing::load(tx, &mut job, &flock, Some(label), description).await?;
+        } else if flock.require_idle().and(flock.require_whole()).is_ok() {
+            let description = flock.live()?.describe(tx).await?;
+            begin::load_present(tx, &mut job, &mut flock, description, Timestamp::now()).await?;
+        }
+        Ok(self.enqueue(tx, &job, None))
     }
 
     /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
@@ -117,30 +128,39 @@ impl Flocks {
         flock: &Name,
         request: MoveRequest,
     ) -> Result<JobView> {
-        let (key, to, detach) =
-            (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
-        let plan = &plan(&request)?;
+        let (key, request) = (&Key::new(project, flock), &request);
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
-        let begin = |tx: Txn| async move {
-            let (mut flock, (), ()) = tokio::try_join!(
-                Flock::load(&tx, key),
-                self.require_destination(&tx, to),
-                crate::mend::require_undamaged(&tx, key, None)
-            )?;
-            self.require_movable(&tx, &flock).await?;
-            if plan.live.is_some() {
-                live::require_running(&flock)?;
-            }
-            let disks_only = plan.disks_only || flock.is_disks_only();
-            let shutdown = shutdown_time(&tx, key, plan).await?;
-            let moving = Move { disks_only, shutdown, ..plan.clone() };
-            let mut job = self.outgoing(&flock, to, detach, Some(moving));
-            job.priority = request.priority.unwrap_or(job.priority);
-            flock.moving = Some(job.id.clone());
-            flock.save(&tx);
-            Ok(self.enqueue(&tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))
-        };
+        let begin = |tx: Txn| async move { self.begin_move(&tx, key, request, None).await };
         self.job(Some(project), &self.once(&once, begin).await?).await
+    }
+
+    /// Records a move, and returns its job.
+    pub(crate) async fn begin_move(
+        &self,
+        tx: &Txn,
+        key: &Key,
+        request: &MoveRequest,
+        displaced_from: Option<Name>,
+    ) -> Result<String> {
+        let (to, detach, plan) = (&Name::new(&request.to)?, request.detach, &plan(request)?);
+        let (mut flock, (), ()) = tokio::try_join!(
+            Flock::load(tx, key),
+            self.require_destination(tx, to),
+            crate::mend::require_undamaged(tx, key, None)
+        )?;
+        self.require_movable(tx, &flock).await?;
+        if plan.live.is_some() {
+            live::require_running(&flock)?;
+        }
+        let disks_only = plan.disks_only || flock.is_disks_only();
+        let shutdown = shutdown_time(tx, key, plan).await?;
+        let landing = Landing { displaced_from, ..plan.landing };
+        let moving = Move { disks_only, shutdown, landing, ..plan.clone() };
+        let mut job = self.outgoing(&flock, to, detach, Some(moving));
+        job.priority = request.priority.unwrap_or(job.priority);
+        flock.moving = Some(job.id.clone());
+        flock.save(tx);
+        Ok(self.enqueue(tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))
     }
 
     pub(crate) fn outgoing(
@@ -193,7 +213,7 @@ async fn shutdown_time(tx: &Txn, flock: &Key, plan: &Move) -> Result<Duration> {
 }
 
 /// A move with these options, unless they do not go together.
-fn plan(request: &MoveRequest) -> Result<Move> {
+pub fn plan(request: &MoveRequest) -> Result<Move> {
     let max_pause = request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
     // The disks' last changes cross after the last pages, which get at most half of the pause.
     let crossings = if request.when == When::Complete { 2 } else { 1 };
@@ -211,6 +231,7 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         within: request.within_s.map(|time| duration("--within", time)).transpose()?,
         halt: Halt::new(request.force, request.timeout_s)?,
         disks_only: request.disks_only,
+        landing: Landing { stays_stopped: request.keep_stopped, displaced_from: None },
         was: None,
         round_began: None,
         cut: None,

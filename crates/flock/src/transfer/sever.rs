@@ -29,13 +29,15 @@ pub async fn with_site(tx: &Txn, site: &Name, why: Severed) -> Result<()> {
     Ok(())
 }
 
-/// Severs every transfer in a backup that is about to become the catalog of site `me`.
+/// Severs every transfer and plan in a backup that is about to become the catalog of site `me`.
 pub fn in_backup(dump: &mut Dump, me: &Name) -> Result<(), CatalogError> {
     let floor = dump.get::<Restored>(Restored::KEY)?.map_or(0, |restored| restored.number_floor);
     for (id, run) in dump.list::<Run>()? {
         // No job's runner may go on from what it read in the lost catalog.
         dump.put(&id, &Run { fence: run.fence.max(floor), ..run });
-        if let Some(mut job) = dump.get::<Job>(&id)?.filter(|job| job.task.partner().is_some()) {
+        let is_shared =
+            |job: &Job| job.task.partner().is_some() || matches!(job.task, Task::Plan(_));
+        if let Some(mut job) = dump.get::<Job>(&id)?.filter(is_shared) {
             job.severed.get_or_insert(Severed::Restored(me.clone()));
             dump.put(&id, &job);
         }

@@ -247,6 +247,12 @@ impl Source<'_> {
             self.job.decide();
             self.effects.push(Effect::LeaveQueue);
         }
+        let displaced_from = self.moving().landing.displaced_from.clone();
+        if let Some(flock) = &mut self.flock
+            && flock.moving.as_ref() == Some(&self.job.id)
+        {
+            flock.displaced_from = displaced_from;
+        }
         self.end_move();
     }
 

@@ -22,7 +22,9 @@ use crate::acquaintance::{self, Acquaintance};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
-use crate::records::{Bulletin, Cargo, Key, Outcome, Plan, Priority, Progress, Reached, Reading};
+use crate::records::{
+    Bulletin, Cargo, Key, Landing, Outcome, Plan, Priority, Progress, Reached, Reading,
+};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
@@ -113,6 +115,9 @@ pub struct JobLetter {
     #[serde(default, skip_serializing_if = "Priority::is_normal")]
     pub priority: Priority,
     pub disks_only: bool,
+    /// In an offer, as things stand. The hand-over has the last word.
+    #[serde(flatten)]
+    pub landing: Landing,
     pub ask: Ask,
     pub round: u32,
     /// Left out of an offer once the destination has recorded this round.

@@ -124,7 +124,8 @@ impl Sites {
             if has_reached(&job, until) || left.is_some_and(|left| left <= POLL) {
                 return Ok(job);
             }
-            bar.set_message(format!("{id}: {}", job.error.as_ref().unwrap_or(&job.step)));
+            let counts = job.plan.map(|plan| crate::plans::report::counts(&plan.total));
+            bar.set_message(format!("{id}: {}", job.error.or(counts).unwrap_or(job.step)));
             bar.set_length(job.logical_bytes);
             bar.set_position(
                 job.bytes_remaining.map_or(0, |left| job.logical_bytes.saturating_sub(left)),
@@ -135,9 +136,9 @@ impl Sites {
     /// Asks the source, or else the destination, which can give a job up by itself.
     pub async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
         let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
-        let (teller, JobView { from, to, state, .. }) = self.look(id, "", grace).await?;
-        // A source that has yet to hear would cancel a copy which is done.
-        let first = if state == JobState::Done { teller.site() } else { &from };
+        let (teller, JobView { from, to, state, plan, .. }) = self.look(id, "", grace).await?;
+        // A source that has yet to hear would cancel a copy which is done. Only one site knows a plan.
+        let first = if state == JobState::Done || plan.is_some() { teller.site() } else { &from };
         let client = |name: &str| self.0.iter().find(|client| client.site() == name);
         let route = format!("/v1/jobs/{id}/cancel");
         let mut unreachable = None;

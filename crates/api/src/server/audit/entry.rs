@@ -9,14 +9,16 @@ use crate::{AuditEntry, AuditSearch};
 /// Of an entry's path, and of its details.
 const TEXT_CHARS_MAX: usize = 320;
 /// The only text that is kept of a request or its reply. Numbers and flags are kept too.
-const NAMES: [&str; 16] = [
+const NAMES: [&str; 18] = [
     "action",
     "addition",
     "as",
     "bridge",
     "change",
     "disk",
+    "from",
     "mac_prefix",
+    "match",
     "name",
     "project",
     "role",

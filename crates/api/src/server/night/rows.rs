@@ -71,8 +71,9 @@ pub fn choose(jobs: Vec<JobView>, wanted: &Wanted, now: Timestamp) -> (Vec<JobVi
     let states = wanted.state.iter().flat_map(|states| states.split(','));
     let states: Vec<JobState> =
         states.filter_map(|it| serde_json::from_value(it.into()).ok()).collect();
-    let is_drawn =
-        |job: &JobView| job.to.is_some() && (is_open(job) || job.ended > Some(now - DAY));
+    let is_drawn = |job: &JobView| {
+        matches!(&*job.kind, "copy" | "move") && (is_open(job) || job.ended > Some(now - DAY))
+    };
     let rank = |(index, job): (usize, &JobView)| {
         let is_wanted = (states.is_empty() || states.contains(&job.state))
             && search.split_whitespace().all(|word| text(job).contains(word));

@@ -1,0 +1,244 @@
+//! A plan's runner: gives each flock its [`Turn`], and stores their ends in batches.
+//!
+//! An end that is lost with the runner is found again, from the job that the item names.
+
+use std::collections::HashMap;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::Txn;
+use jiff::Timestamp;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::order::{Next, Order};
+use super::record::{Closure, End, Item, Newcomer, PlanTask, Purpose};
+use super::turn::{Tenure, Turn};
+use super::{report, site};
+use crate::records::{Job, Outcome, Progress, Run};
+use crate::runner::Runner;
+use crate::{Error, Result};
+
+/// Ends that come within this time of the first share its commit.
+const BATCH_TIME: Duration = Duration::from_millis(250);
+/// Between an evacuation's looks for flocks that have appeared.
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
+/// A wait for a time of day is cut into such pieces, since the clock may be set meanwhile.
+const CLOCK_TRUST: Duration = Duration::from_secs(60);
+
+struct Driver<'a> {
+    runner: &'a Runner,
+    plan: Arc<Tenure>,
+    items: Vec<Item>,
+    order: Order,
+    turns: JoinSet<(usize, Item)>,
+    ups: UnboundedSender<usize>,
+    unsaved: Vec<usize>,
+    save_at: Option<Instant>,
+}
+
+pub async fn run(runner: &Runner) -> Result<()> {
+    let read = |tx: Txn, job: Job| async move {
+        Ok((tx.get::<Run>(&job.id).await?.map_or(0, |run| run.fence), job))
+    };
+    let (fence, job) = runner.update(read).await?;
+    let items = Item::all(runner.flocks.catalog(), &job.id).await?;
+    let mut task = PlanTask::of(&job).expect("the runner has matched on its kind").clone();
+    // The lost catalog may have gone on with any of it, or cancelled it.
+    task.ending = job.severed.clone().map(Outcome::Unknown).or(task.ending);
+    if let (Some(at), None) = (task.at, &task.ending) {
+        runner.wait_for(format!("its start at {at:.0}"), reach(at)).await;
+    }
+    runner.note(|progress| (progress.waiting, progress.stalled) = (None, None)).await;
+    let plan = Arc::new(Tenure { flocks: runner.flocks.clone(), job, task, fence });
+    tokio::select! {
+        biased;
+        overdue = end_at_deadline(runner, &plan.task) => overdue?,
+        driven = drive(runner, plan.clone(), items) => driven?,
+    }
+    // The supervisor drops a runner whose run has ended or was interrupted.
+    pending().await
+}
+
+async fn reach(time: Timestamp) {
+    while let Ok(left) = Duration::try_from(time.duration_since(Timestamp::now()))
+        && !left.is_zero()
+    {
+        sleep(left.min(CLOCK_TRUST)).await;
+    }
+}
+
+/// Only a list gives up. A site that must be emptied is better emptied late.
+async fn end_at_deadline(runner: &Runner, task: &PlanTask) -> Result<()> {
+    let (Purpose::List, Some(by), None) = (task.purpose, task.by, &task.ending) else {
+        return pending().await;
+    };
+    reach(by).await;
+    let end = |tx: Txn, job: Job| async move { super::end_early(&tx, job, overdue(by)).await };
+    runner.update(end).await
+}
+
+fn overdue(by: Timestamp) -> Outcome {
+    Outcome::Failed(Error::Conflict(format!(
+        "the plan's deadline of {by:.0} came first, so the flock was left where it was; run the plan again"
+    )))
+}
+
+async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<()> {
+    let (ups, mut risen) = unbounded_channel();
+    let mut order = Order::default();
+    items.iter().enumerate().for_each(|(index, item)| order.add(index, item));
+    let (turns, unsaved) = (JoinSet::new(), Vec::new());
+    let mut driver =
+        Driver { runner, plan: plan.clone(), items, order, turns, ups, unsaved, save_at: None };
+    let empties = plan.task.each.is_some() && plan.task.ending.is_none();
+    let takes_all = empties && plan.task.purpose == Purpose::Evacuate;
+    let catalog = runner.flocks.catalog();
+    let mut seen = if takes_all { driver.look_for_newcomers().await? } else { None };
+    let watch = |seen: Option<Newcomer>| async move {
+        sleep(LOOK_PAUSE).await;
+        catalog.wait::<Newcomer>(Newcomer::KEY, |now| now != seen.as_ref()).await
+    };
+    let mut newcomer = Box::pin(watch(seen.clone()));
+    loop {
+        driver.begin_due();
+        if driver.turns.is_empty() {
+            driver.save().await?;
+        }
+        let drained =
+            async { if empties { site::drained(runner, &plan.task.scope).await } else { Ok(()) } };
+        tokio::select! {
+            biased;
+            () = at(driver.save_at) => driver.save().await?,
+            Some(index) = risen.recv() => driver.order.up(index, &driver.items[index]),
+            Some(ended) = driver.turns.join_next() => match ended {
+                Ok((index, item)) => driver.end(index, item),
+                Err(error) => return Err(Error::Unavailable(error.to_string())),
+            },
+            () = at(driver.order.wake_at()) => {}
+            changed = &mut newcomer, if takes_all => {
+                changed?;
+                seen = driver.look_for_newcomers().await?;
+                newcomer.set(watch(seen.clone()));
+            }
+            drained = drained, if driver.turns.is_empty() => {
+                drained?;
+                // A look passes over a flock that has taken the name of one whose turn is not over.
+                if takes_all {
+                    seen = driver.look_for_newcomers().await?;
+                }
+                let is_over = driver.items.iter().all(|item| item.end.is_some());
+                if is_over && driver.finish(takes_all.then_some(&seen)).await? {
+                    return Ok(());
+                }
+            }
+        }
+    }
+}
+
+async fn at(time: Option<Instant>) {
+    match time {
+        Some(time) => sleep_until(time).await,
+        None => pending().await,
+    }
+}
+
+impl Driver<'_> {
+    fn begin_due(&mut self) {
+        let task = &self.plan.task;
+        let late = task.by.filter(|by| task.purpose == Purpose::List && *by <= Timestamp::now());
+        let ending = task.ending.clone().or(late.map(overdue));
+        while let Some(next) = self.order.next(&self.items, ending.is_some(), Instant::now()) {
+            let (index, outcome) = match (next, &ending) {
+                (Next::Doomed(index, needed), _) => {
+                    let text = format!("it was not begun, since it needs {needed}, which failed");
+                    (index, Outcome::Failed(Error::Conflict(text)))
+                }
+                (Next::Begin(index), Some(ending)) if self.items[index].attempts == 0 => {
+                    (index, ending.clone())
+                }
+                (Next::Begin(index), _) => {
+                    let (item, ups) = (self.items[index].clone().into(), self.ups.clone());
+                    self.turns.spawn(Turn { plan: self.plan.clone(), index, item, ups }.take());
+                    continue;
+                }
+            };
+            let end = Some(End::Over(outcome));
+            self.end(index, Item { end, stalled: None, ..self.items[index].clone() });
+        }
+    }
+
+    fn end(&mut self, index: usize, item: Item) {
+        self.order.end(index, &item);
+        self.items[index] = item;
+        self.unsaved.push(index);
+        self.save_at.get_or_insert_with(|| Instant::now() + BATCH_TIME);
+    }
+
+    async fn save(&mut self) -> Result<()> {
+        if self.unsaved.is_empty() {
+            return Ok(());
+        }
+        let (items, unsaved) = (&self.items, &self.unsaved);
+        let progress = &report::progress(items);
+        let save = |tx: Txn, job: Job| async move {
+            unsaved.iter().for_each(|index| items[*index].save(&tx, &job.id));
+            tx.put::<Progress>(&job.id, progress);
+            Ok(())
+        };
+        self.runner.update(save).await?;
+        self.runner.noted(progress.clone()).await;
+        (self.unsaved, self.save_at) = Default::default();
+        Ok(())
+    }
+
+    /// Adds the flocks that live here and that the plan lacks, or has moved once already. Returns the mark as
+    /// it was before the look.
+    async fn look_for_newcomers(&mut self) -> Result<Option<Newcomer>> {
+        self.save().await?;
+        let flocks = &self.plan.flocks;
+        let seen = flocks.catalog().get(Newcomer::KEY).await?;
+        let paths = self.items.iter().enumerate().map(|(index, item)| (item.flock.path(), index));
+        let known = HashMap::<_, _>::from_iter(paths);
+        let mut found = site::residents(flocks, &self.plan.task).await?;
+        found.retain(|new| {
+            known.get(&new.flock.path()).map(|index| &self.items[*index]).is_none_or(|old| {
+                old.end.as_ref().is_some_and(|end| end.is_good() || old.lineage != new.lineage)
+            })
+        });
+        let new = &found;
+        let add = |tx: Txn, job: Job| async move {
+            new.iter().for_each(|item| item.save(&tx, &job.id));
+            Ok(())
+        };
+        self.runner.update(add).await?;
+        for item in found {
+            let index = known.get(&item.flock.path()).copied().unwrap_or(self.items.len());
+            self.order.add(index, &item);
+            match self.items.get_mut(index) {
+                Some(old) => *old = item,
+                None => self.items.push(item),
+            }
+        }
+        Ok(seen)
+    }
+
+    /// Returns false if a flock may have appeared since the mark was `seen`.
+    async fn finish(&self, seen: Option<&Option<Newcomer>>) -> Result<bool> {
+        let outcome = &report::outcome(&self.plan.task, &self.items);
+        let logical_bytes = self.items.iter().map(|item| item.figures.logical_bytes).sum();
+        let finish = |tx: Txn, job: Job| async move {
+            if let Some(seen) = seen
+                && tx.get(Newcomer::KEY).await? != *seen
+            {
+                return Ok(false);
+            }
+            tx.delete::<Closure>(&job.id);
+            Job { logical_bytes, ..job }.finish(&tx, None, outcome.clone());
+            Ok(true)
+        };
+        self.runner.update(finish).await
+    }
+}

@@ -1,0 +1,127 @@
+//! Which of a plan's flocks begin next. No I/O and no clock.
+
+use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::record::Item;
+use crate::Priority;
+
+/// Of flocks that have begun and are not up yet.
+pub const PLACES: usize = 128;
+/// One that takes longer goes on without its place, so that what is stuck holds up nothing for long.
+pub const PLACE_TIME_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Debug, PartialEq)]
+pub enum Next {
+    Begin(usize),
+    /// It needs the flock with this path, which will never be up.
+    Doomed(usize, String),
+}
+
+#[derive(Default)]
+pub struct Order {
+    waiting: BTreeSet<((Priority, usize), usize)>,
+    /// By path, once that is settled.
+    is_up: HashMap<String, bool>,
+    /// Each with the time at which it is lost.
+    places: HashMap<usize, Instant>,
+}
+
+impl Order {
+    pub fn add(&mut self, index: usize, item: &Item) {
+        match &item.end {
+            Some(_) => self.end(index, item),
+            None => _ = self.waiting.insert((item.rank(), index)),
+        }
+    }
+
+    pub fn up(&mut self, index: usize, item: &Item) {
+        self.places.remove(&index);
+        self.is_up.insert(item.flock.path(), true);
+    }
+
+    pub fn end(&mut self, index: usize, item: &Item) {
+        self.places.remove(&index);
+        self.is_up.insert(item.flock.path(), item.end.as_ref().is_some_and(|end| end.is_good()));
+    }
+
+    /// With `is_ending`, every flock is let through at once, to be wound up.
+    pub fn next(&mut self, items: &[Item], is_ending: bool, now: Instant) -> Option<Next> {
+        self.places.retain(|_, until| *until > now);
+        if self.places.len() >= PLACES && !is_ending {
+            return None;
+        }
+        let (entry, next) = self.waiting.iter().find_map(|entry @ &(_, index)| {
+            let item = &items[index];
+            let mut needs = item.after.iter().filter(|_| item.attempts == 0 && !is_ending);
+            match needs.clone().find(|path| self.is_up.get(*path) == Some(&false)) {
+                Some(path) => Some((*entry, Next::Doomed(index, path.clone()))),
+                None => (needs.all(|path| self.is_up.contains_key(path)))
+                    .then_some((*entry, Next::Begin(index))),
+            }
+        })?;
+        self.waiting.remove(&entry);
+        self.places.insert(entry.1, now + PLACE_TIME_MAX);
+        Some(next)
+    }
+
+    /// When [`Self::next`] may have more to say though nothing else has happened.
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.places.values().min().copied().filter(|_| !self.waiting.is_empty())
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use super::super::record::{Action, End};
+    use super::*;
+    use crate::records::Outcome;
+    use crate::samples::flock;
+
+    pub fn item(name: &str, priority: Priority, after: &[&str]) -> Item {
+        let after = after.iter().map(|name| format!("acme/{name}")).collect();
+        Item { after, priority, ..Item::new(&flock(name), Action::TakeOver) }
+    }
+
+    fn order(items: &[Item]) -> Order {
+        let mut order = Order::default();
+        items.iter().enumerate().for_each(|(index, item)| order.add(index, item));
+        order
+    }
+
+    fn due(order: &mut Order, items: &[Item], now: Instant) -> Vec<Next> {
+        std::iter::from_fn(|| order.next(items, false, now)).collect()
+    }
+
+    #[test]
+    fn a_flock_begins_by_priority_once_those_that_it_needs_are_up() {
+        let mut items = [
+            item("logs", Priority::Low, &[]),
+            item("web", Priority::High, &["db"]),
+            item("db", Priority::Normal, &[]),
+            item("search", Priority::High, &["db", "logs"]),
+        ];
+        let (order, now) = (&mut order(&items), Instant::now());
+        assert_eq!(due(order, &items, now), [Next::Begin(2), Next::Begin(0)]);
+        order.up(2, &items[2]);
+        assert_eq!(due(order, &items, now), [Next::Begin(1)]);
+        items[0].end = Some(End::Over(Outcome::Cancelled));
+        order.end(0, &items[0]);
+        assert_eq!(due(order, &items, now), [Next::Doomed(3, "acme/logs".into())]);
+    }
+
+    #[test]
+    fn flocks_that_are_stuck_lose_their_places() {
+        let names = (0..PLACES + 3).map(|index| format!("f{index}"));
+        let items = Vec::from_iter(names.map(|name| item(&name, Priority::Normal, &[])));
+        let (order, now) = (&mut order(&items), Instant::now());
+        assert_eq!(due(order, &items, now).len(), PLACES);
+        order.up(0, &items[0]);
+        assert_eq!(due(order, &items, now).len(), 1);
+        assert_eq!(order.wake_at(), Some(now + PLACE_TIME_MAX));
+        assert_eq!(due(order, &items, now + PLACE_TIME_MAX).len(), 2);
+        assert_eq!(order.wake_at(), None);
+    }
+}

@@ -1,0 +1,248 @@
+//! What a plan shows of itself: progress, a forecast, and a report by flock and project.
+
+use std::collections::BTreeMap;
+
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::record::{End, Item, PlanTask};
+use crate::records::{Job, Outcome, Progress};
+use crate::{Error, Flocks, JobState, JobView, Priority, Result};
+
+/// In a forecast, a flock's fixed costs count as much as this many of its bytes.
+const FLOCK_BYTES: u64 = 64 << 20;
+/// A plan's error names this many flocks at most.
+const NAMED_MAX: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum PlanFlockState {
+    Queued,
+    Running,
+    Stalled,
+    Done,
+    /// There was nothing to do for it, as its `note` says.
+    Skipped,
+    Failed,
+    Cancelled,
+    /// A site was restored from a backup, or unpaired, before its end.
+    Unknown,
+}
+
+/// One flock's part in a plan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PlanFlock {
+    pub project: String,
+    pub flock: String,
+    pub priority: Priority,
+    pub state: PlanFlockState,
+    /// Why it failed, is stalled or is unknown.
+    pub error: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub note: Option<String>,
+    /// Its latest move, copy or launch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub job: Option<String>,
+    pub attempts: u32,
+    /// The snapshot that was sent or promoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<String>,
+    /// As a move's. In a failover it counts from the command. Null for a flock that was not running.
+    pub downtime_s: Option<f64>,
+    /// In a failover, the age of the promoted copy at the time of the command.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub work_lost_s: Option<f64>,
+    /// Hidden from a credential that is limited to a project.
+    pub link_bytes: Option<u64>,
+}
+
+/// The sums and worst figures of some of a plan's flocks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PlanTotals {
+    pub flocks: usize,
+    pub done: usize,
+    pub skipped: usize,
+    /// With those that were cancelled or are unknown.
+    pub failed: usize,
+    pub downtime_s_max: Option<f64>,
+    pub work_lost_s_max: Option<f64>,
+    /// Hidden from a credential that is limited to a project.
+    pub link_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PlanSummary {
+    pub total: PlanTotals,
+    pub projects: BTreeMap<String, PlanTotals>,
+    /// This and `match` are what it was narrowed to.
+    pub project: Option<String>,
+    #[serde(rename = "match")]
+    pub pattern: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub at: Option<Timestamp>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub by: Option<Timestamp>,
+    /// When it will end if it goes on at its pace so far.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub forecast: Option<Timestamp>,
+    /// It ended after `by`, or is forecast to.
+    pub late: bool,
+}
+
+impl PlanTotals {
+    fn add(&mut self, flock: &PlanFlock) {
+        use PlanFlockState::*;
+        let worst = |one: Option<f64>, other| one.into_iter().chain(other).reduce(f64::max);
+        self.flocks += 1;
+        match flock.state {
+            Done => self.done += 1,
+            Skipped => self.skipped += 1,
+            Failed | Cancelled | Unknown => self.failed += 1,
+            Queued | Running | Stalled => {}
+        }
+        self.downtime_s_max = worst(self.downtime_s_max, flock.downtime_s);
+        self.work_lost_s_max = worst(self.work_lost_s_max, flock.work_lost_s);
+        *self.link_bytes.get_or_insert(0) += flock.link_bytes.unwrap_or(0);
+    }
+}
+
+impl Flocks {
+    /// Adds the report to the view of a plan's job.
+    pub(crate) async fn add_report(
+        &self,
+        view: &mut JobView,
+        job: &Job,
+        task: &PlanTask,
+    ) -> Result<()> {
+        // After the job, which ends only once its items have.
+        let items = &Item::all(self.catalog(), &job.id).await?;
+        let jobs = self.board.jobs().await?;
+        let (mut total, mut projects) = (PlanTotals::default(), BTreeMap::<_, PlanTotals>::new());
+        let (mut flocks, mut work, mut work_left, mut bytes_left) = (Vec::new(), 0, 0, 0);
+        for item in items {
+            let open = item.job.as_ref().filter(|_| item.end.is_none());
+            let open = open.and_then(|id| jobs.all.get(id)).map(|job| self.view_among(&jobs, job));
+            let row = row(item, open.as_ref());
+            total.add(&row);
+            projects.entry(row.project.clone()).or_default().add(&row);
+            let bytes = item.figures.logical_bytes;
+            let left = open.and_then(|job| job.bytes_remaining.filter(|_| job.offered));
+            let left = left.unwrap_or(bytes).min(bytes);
+            if item.end.is_none() {
+                (bytes_left, work_left) = (bytes_left + left, work_left + left + FLOCK_BYTES);
+            }
+            if item.end.as_ref().is_none_or(|end| *end == End::DONE) {
+                work += bytes + FLOCK_BYTES;
+            }
+            flocks.push(row);
+        }
+        let has = |state| flocks.iter().find(|flock| flock.state == state);
+        if let (JobState::Running, None, Some(stalled)) =
+            (view.state, has(PlanFlockState::Running), has(PlanFlockState::Stalled))
+        {
+            (view.state, view.stalled) = (JobState::Stalled, true);
+            view.error = stalled.error.as_ref().map(|cause| format!("{}: {cause}", stalled.flock));
+        }
+        let (now, began) =
+            (Timestamp::now(), task.at.map_or(job.created, |at| at.max(job.created)));
+        let forecast = forecast(began, now, work, work_left).filter(|_| job.ended.is_none());
+        let late = task.by.is_some_and(|by| job.ended.or(forecast).unwrap_or(now) > by);
+        (view.link_bytes, view.bytes_remaining) = (total.link_bytes.or(Some(0)), Some(bytes_left));
+        let (pattern, at, by) = (task.scope.pattern.clone(), task.at, task.by);
+        let project = task.scope.project.as_ref().map(ToString::to_string);
+        view.plan = Some(PlanSummary { total, projects, project, pattern, at, by, forecast, late });
+        view.flocks = Some(flocks);
+        Ok(())
+    }
+}
+
+fn forecast(began: Timestamp, now: Timestamp, work: u64, work_left: u64) -> Option<Timestamp> {
+    let spent_s = Some(now.duration_since(began).as_secs_f64()).filter(|seconds| *seconds > 0.)?;
+    let left_s = spent_s * work_left as f64 / (work - work_left) as f64;
+    now.checked_add(SignedDuration::try_from_secs_f64(left_s).ok()?).ok()
+}
+
+/// `open` is the job of an item that has not ended.
+fn row(item: &Item, open: Option<&JobView>) -> PlanFlock {
+    use PlanFlockState::*;
+    let (figures, mut note) = (&item.figures, item.note.clone());
+    let (state, error) = match (&item.end, open.map(|job| job.state)) {
+        (Some(End::Skipped(why)), _) => {
+            note = Some(why.clone());
+            (Skipped, None)
+        }
+        (Some(End::Over(Outcome::Done)), _) => (Done, None),
+        (Some(End::Over(Outcome::Cancelled)), _) => (Cancelled, None),
+        (Some(End::Over(Outcome::Failed(error))), _) => (Failed, Some(error.to_string())),
+        (Some(End::Over(Outcome::Unknown(why))), _) => (Unknown, Some(why.to_string())),
+        _ if item.stalled.is_some() => (Stalled, item.stalled.clone()),
+        (None, None | Some(JobState::Queued)) => (Queued, None),
+        (None, Some(JobState::Stalled)) => (Stalled, open.and_then(|job| job.error.clone())),
+        (None, Some(_)) => (Running, None),
+    };
+    let link_bytes = open.and_then(|job| job.link_bytes).unwrap_or(figures.link_bytes);
+    PlanFlock {
+        project: item.flock.project.to_string(),
+        flock: item.flock.to_string(),
+        priority: item.priority,
+        state,
+        error,
+        note,
+        job: item.job.clone(),
+        attempts: item.attempts,
+        snapshot: figures.snapshot.as_ref().map(ToString::to_string),
+        downtime_s: open
+            .map_or(figures.downtime_s, |job| job.downtime_s)
+            .filter(|_| item.was_running),
+        work_lost_s: figures.work_lost_s,
+        link_bytes: Some(figures.earlier_link_bytes + link_bytes),
+    }
+}
+
+/// For `job ls`, which reads no items.
+pub(super) fn progress(items: &[Item]) -> Progress {
+    let left =
+        items.iter().filter(|item| item.end.is_none()).map(|item| item.figures.logical_bytes);
+    let mut progress = Progress { bytes_remaining: Some(left.sum()), ..Progress::default() };
+    let sent = items.iter().map(|item| item.figures.earlier_link_bytes + item.figures.link_bytes);
+    progress.stats.link_bytes = sent.sum();
+    progress
+}
+
+/// Of a plan all of whose items have ended.
+pub(super) fn outcome(task: &PlanTask, items: &[Item]) -> Outcome {
+    let bad =
+        Vec::from_iter(items.iter().filter(|item| !item.end.as_ref().is_some_and(End::is_good)));
+    let describe = |item: &&Item| {
+        let cause = row(item, None).error.unwrap_or_else(|| "its job was cancelled".into());
+        format!("{}: {cause}", item.flock.path())
+    };
+    match &task.ending {
+        // Even with no flock left, since an evacuation has then skipped its last checks.
+        Some(ending @ (Outcome::Cancelled | Outcome::Unknown(_))) => ending.clone(),
+        _ if bad.is_empty() => Outcome::Done,
+        _ => Outcome::Failed(Error::Failed(format!(
+            "{} of {} flocks failed; mend the causes and run it again. {}{}",
+            bad.len(),
+            items.len(),
+            Vec::from_iter(bad.iter().take(NAMED_MAX).map(describe)).join(". "),
+            if bad.len() > NAMED_MAX { ". `job show` has the rest" } else { "" },
+        ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::time;
+
+    #[test]
+    fn a_forecast_needs_some_work_done_and_keeps_its_pace() {
+        let later = |seconds| time() + SignedDuration::from_secs(seconds);
+        assert_eq!(forecast(time(), later(10), 400, 300), Some(later(40)));
+        assert_eq!(forecast(time(), later(10), 400, 400), None);
+        assert_eq!(forecast(later(60), later(10), 400, 300), None);
+        assert_eq!(forecast(time(), later(10), 0, 0), None);
+    }
+}

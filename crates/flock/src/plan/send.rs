@@ -1,0 +1,202 @@
+//! A plan's moves and copies.
+
+use std::time::Duration;
+
+use catalog::Txn;
+use jiff::Timestamp;
+
+use super::record::{End, Item, Purpose};
+use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
+use crate::records::{Flock, Job, Move, Outcome, Progress, Run, Task};
+use crate::transfer::{self, live};
+use crate::{CopyRequest, Error, Flocks, MoveRequest, Quota, Result, Usage, When};
+
+/// Before the second attempt. The third waits twice as long.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// For the destination to hear that a job is done, since this site may be switched off next.
+const WORD_PATIENCE: Duration = Duration::from_secs(5);
+
+fn move_of(job: &Job) -> Option<&Move> {
+    if let Task::Send(task) = &job.task { task.moving.as_ref() } else { None }
+}
+
+pub async fn move_flock(turn: &Turn, request: &MoveRequest) -> Result<End> {
+    let (flocks, task) = (turn.flocks(), &turn.plan.task);
+    loop {
+        let last = settle(turn).await?;
+        let flock = turn.flock().await?;
+        if let Some((job, outcome)) = last {
+            if task.ending.is_some() || !is_worth_repeating(turn, &job, &outcome, flock.as_ref()) {
+                return Ok(End::Over(outcome));
+            }
+            tokio::time::sleep(RETRY_PAUSE * turn.item().attempts).await;
+        }
+        let Some(flock) = flock else { return Ok(nothing_to_move(turn, "it was deleted".into())) };
+        if let Some(cause) = hindrance(&flock) {
+            turn.stall(cause).await;
+            let is_free = |now: Option<&Flock>| now.and_then(hindrance).is_none();
+            flocks.catalog().wait(&flock.key.path(), is_free).await?;
+        } else if flock.standing.live {
+            begin_move(turn, request, &flock).await?;
+        } else if flock.standing.term.home.as_str() != request.to {
+            let home = &flock.standing.term.home;
+            return Ok(nothing_to_move(turn, format!("it lives at site {home}")));
+        } else if !adopt(turn, &flock).await? {
+            return Ok(End::Skipped(format!("it already lives at site {}", request.to)));
+        }
+    }
+}
+
+/// What must end before anyone can say where the flock lives.
+fn hindrance(flock: &Flock) -> Option<String> {
+    let doubt = (flock.unconfirmed && flock.standing.live).then(|| flock.own_disks().err());
+    let mover = flock.moving.as_ref().map(|job| format!("job {job} is already moving it"));
+    mover.or(doubt.flatten().map(|error| error.to_string()))
+}
+
+fn nothing_to_move(turn: &Turn, why: String) -> End {
+    match turn.plan.task.purpose {
+        Purpose::List => End::Over(Outcome::Failed(Error::Conflict(why))),
+        _ => End::Skipped(why),
+    }
+}
+
+fn is_worth_repeating(turn: &Turn, job: &Job, outcome: &Outcome, flock: Option<&Flock>) -> bool {
+    let (item, Some(flock), Some(moving)) = (turn.item(), flock, move_of(job)) else {
+        return false;
+    };
+    let is_running = flock.mode().is_some();
+    let has_cold_way = moving.live.is_some() && turn.plan.task.purpose != Purpose::List;
+    // A guest that would not shut down has cost the others of its flock one outage already.
+    let has_hurt = moving.live.is_none() && moving.stopped.is_some() && is_running;
+    flock.standing.live
+        && item.attempts < ATTEMPTS_MAX
+        && match outcome {
+            Outcome::Failed(_) if has_cold_way || is_running != item.was_running => true,
+            Outcome::Failed(_) if has_hurt => false,
+            outcome => may_pass(outcome),
+        }
+}
+
+/// The move that a site's plan makes of this flock, of the one that was asked for all.
+pub async fn fitted(
+    flocks: &Flocks,
+    asked: &MoveRequest,
+    flock: &Flock,
+    may_be_live: bool,
+) -> Result<MoveRequest> {
+    let live = asked.live
+        && may_be_live
+        && flock.mode().is_some()
+        && match live::require_hooks(flocks, &flock.key).await {
+            Err(error) if error.is_transient() => return Err(error),
+            hooked => hooked.is_ok(),
+        };
+    let has_bound = live || asked.when == When::Complete && !asked.live;
+    let max_pause_s = asked.max_pause_s.filter(|_| has_bound);
+    Ok(MoveRequest { live, max_pause_s, force: asked.force && !live, ..asked.clone() })
+}
+
+async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()> {
+    let (flocks, task) = (turn.flocks(), &turn.plan.task);
+    let mut request = asked.clone();
+    if task.purpose != Purpose::List {
+        request = fitted(flocks, asked, seen, turn.item().attempts + 1 < ATTEMPTS_MAX).await?;
+        // The other half of the time is for whatever then has yet to cross.
+        let half_left = |by: Timestamp| by.duration_since(Timestamp::now()).as_secs_f64() / 2.;
+        let within_s = task.by.map(half_left).filter(|seconds| *seconds > 0.);
+        request.within_s = within_s.filter(|_| request.when == When::Ready);
+    }
+    let request = &MoveRequest { priority: Some(turn.item().priority), ..request };
+    turn.begin(|tx, mut item| async move {
+        let is_as_seen = |flock: &Flock| {
+            flock.standing.live && hindrance(flock).is_none() && flock.mode() == seen.mode()
+        };
+        let flock = Flock::find_of(&tx, &item.flock, &item.lineage).await?.filter(is_as_seen);
+        let flock = flock.ok_or_else(|| Error::Unavailable("it has just changed".into()))?;
+        item.was_running = flock.mode().is_some();
+        item.note = (asked.live && !request.live && item.was_running)
+            .then(|| "its guests could not be moved live, so they boot".into());
+        let goes_back =
+            flock.displaced_from.as_ref().is_some_and(|site| site.as_str() == request.to);
+        let displaces = task.purpose == Purpose::Evacuate && !goes_back;
+        require_job_room(flocks, &tx, &item).await?;
+        let from = displaces.then(|| flocks.name.clone());
+        let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
+        flocks.enforce_quota(&tx).await.map(|()| (item, Some(job)))
+    })
+    .await
+}
+
+/// Fails in passing while the project's other jobs fill its quota.
+async fn require_job_room(flocks: &Flocks, tx: &Txn, item: &Item) -> Result<()> {
+    let project = &item.flock.project;
+    let Err(error) = flocks.require_room(tx, project, Usage::JOB).await else { return Ok(()) };
+    let is_lasting = tx.get::<Quota>(project).await?.is_some_and(|it| it.jobs == Some(0));
+    Err(if is_lasting { error } else { Error::Unavailable(error.to_string()) })
+}
+
+/// Makes another's move the item's job, if that has handed the flock over and is still sending it.
+async fn adopt(turn: &Turn, flock: &Flock) -> Result<bool> {
+    let jobs = turn.flocks().board.jobs().await?;
+    let is_it = |job: &Job| job.lineage == flock.lineage && job.outcome.is_none();
+    let Some(job) = jobs.running().find(|job| is_it(job) && move_of(job).is_some()) else {
+        return Ok(false);
+    };
+    turn.begin(|_, item| async move { Ok((item, Some(job.id.clone()))) }).await.map(|()| true)
+}
+
+pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
+    let flocks = turn.flocks();
+    loop {
+        if let Some((_, outcome)) = settle(turn).await? {
+            let attempts = turn.item().attempts;
+            if turn.plan.task.ending.is_some() || attempts >= ATTEMPTS_MAX || !may_pass(&outcome) {
+                return Ok(End::Over(outcome));
+            }
+            tokio::time::sleep(RETRY_PAUSE * attempts).await;
+        }
+        turn.begin(|tx, item| async move {
+            let flock = Flock::find_of(&tx, &item.flock, &item.lineage).await?;
+            flock.ok_or_else(|| Error::NotFound("it was deleted".into()))?;
+            require_job_room(flocks, &tx, &item).await?;
+            let job = flocks.begin_copy(&tx, &item.flock, request, None).await?;
+            flocks.enforce_quota(&tx).await.map(|()| (item, Some(job)))
+        })
+        .await?;
+    }
+}
+
+/// Follows the item's job to its end, which comes early if the plan has an ending and the job still can.
+async fn settle(turn: &Turn) -> Result<Option<(Job, Outcome)>> {
+    let (flocks, ending) = (turn.flocks(), &turn.plan.task.ending);
+    let Some(id) = &turn.item().job else { return Ok(None) };
+    if ending.is_some()
+        && let Some(job) = turn.follow(id, |_| true).await?.narrow()
+        && let Job { outcome: None, severed: None, .. } = job
+        && let Err(error) = transfer::cancel(flocks, &job).await
+        && error.is_transient()
+    {
+        return Err(error);
+    }
+    let mut job = turn.follow(id, |job| move_of(job).is_some_and(|it| it.launched)).await?;
+    if job.outcome.is_none() {
+        turn.up();
+        job = turn.follow(id, |_| false).await?;
+    }
+    if job.outcome == Some(Outcome::Done) {
+        let told = flocks.catalog().wait::<Run>(id, |run| run.is_none());
+        _ = tokio::time::timeout(WORD_PATIENCE, told).await;
+    }
+    let progress = flocks.catalog().get::<Progress>(id).await?.unwrap_or_default();
+    turn.note(|Item { figures, .. }| {
+        (figures.snapshot, figures.downtime_s) = (job.snapshot.clone(), job.downtime_s);
+        (figures.logical_bytes, figures.link_bytes) =
+            (job.logical_bytes, progress.stats.link_bytes);
+    });
+    let outcome = match (job.outcome.clone().expect("it was followed to its end"), ending) {
+        (Outcome::Cancelled, Some(ending)) => ending.clone(),
+        (outcome, _) => outcome,
+    };
+    Ok(Some((job, outcome)))
+}

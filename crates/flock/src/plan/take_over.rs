@@ -1,0 +1,234 @@
+//! `site failover`.
+
+use std::time::Duration;
+
+use catalog::{Role, Txn};
+use format::Name;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
+use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
+use super::{Draft, FailoverRequest, site};
+use crate::commands::unfolded::Unfoldable;
+use crate::records::{Flock, Outcome, Schedule};
+use crate::{Error, Flocks, Result};
+
+/// For a site to find out whether it works, and for the question's whole trip.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+const ASK_PAUSE: Duration = Duration::from_millis(500);
+const ASKS: u32 = 9;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Asks whether the receiver could hand its flocks over itself.
+#[derive(Serialize, Deserialize)]
+struct CanEvacuate;
+
+rpc::method!(CanEvacuate, "flock.can-evacuate.v1" -> Result<bool>);
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, _: Call, CanEvacuate| async move {
+        let commits = matches!(timeout(CHECK_TIMEOUT, flocks.catalog().tick()).await, Ok(Ok(_)));
+        // A write is confirmed by two storage nodes, so with two down some may be out of reach.
+        let members = flocks.members();
+        let (up, down): (Vec<_>, Vec<_>) =
+            members.with_role(Role::Storage).partition(|node| members.is_running(&node.name));
+        Ok(commits && !up.is_empty() && down.len() < 2)
+    });
+}
+
+/// `None` if the site is silent. The question is repeated meanwhile, since a link node may have just died.
+pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> Option<bool> {
+    let ask = |number| {
+        Box::pin(async move {
+            tokio::time::sleep(ASK_PAUSE * number).await;
+            flocks.ask(site, &CanEvacuate, ASK_TIMEOUT).await
+        })
+    };
+    let answer = timeout(ASK_TIMEOUT, futures::future::select_ok((0..ASKS).map(ask))).await;
+    Some(answer.ok()?.ok()?.0)
+}
+
+impl Flocks {
+    /// Every flock whose home is the lost site, of one `project` or of all. It needs no answer from there.
+    pub async fn draft_failover(
+        &self,
+        project: Option<&Name>,
+        request: &FailoverRequest,
+    ) -> Result<Draft> {
+        let from = &Name::new(&request.from)?;
+        if *from == self.name {
+            return Err(Error::Invalid(format!("this is site {from}; name the one that is lost")));
+        }
+        let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
+        let is_able = async {
+            request.force && !request.even_if_up && can_evacuate(self, from).await == Some(true)
+        };
+        let (found, is_able) = tokio::join!(site::flocks_in(self, &scope), is_able);
+        let (mut items, mut promotes) = (Vec::new(), false);
+        let found = found?;
+        for (flock, schedule) in &found {
+            if let Some(need) = need(flock, schedule.as_ref(), from, &self.name) {
+                promotes |= need == Need::Promotion;
+                let item = Item::new(flock, Action::TakeOver);
+                let end = if let Need::Nothing(end) = need { Some(end) } else { None };
+                items.push(Item { place: items.len(), end, ..item });
+            }
+        }
+        if items.is_empty() {
+            self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
+        }
+        let refusal = match () {
+            () if !request.force => Some(Error::Invalid(format!(
+                "a failover gives up the work since each flock's last copy; add --force if site {from} is lost"
+            ))),
+            () if is_able && (promotes || items.is_empty()) => Some(Error::Conflict(format!(
+                "site {from} is up and can still evacuate, which loses nothing: run `site evacuate {from} \
+                 {}`, with --force if its hosts are down. If that cannot work, add --even-if-up",
+                self.name
+            ))),
+            () => scope.misfit().filter(|_| found.is_empty()),
+        };
+        let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
+        Draft::new(task, items, request, refusal)
+    }
+}
+
+#[derive(Debug, PartialEq)]
+enum Need {
+    Promotion,
+    /// An earlier attempt or failover has promoted it, and could not start it.
+    Launch,
+    Nothing(End),
+}
+
+/// What a failover from site `lost` to site `me` has to do with the flock, if anything.
+fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> Option<Need> {
+    let skip = |why: String| Some(Need::Nothing(End::Skipped(why)));
+    if flock.standing.live {
+        // Either way out gives up confirmed writes or blocks, so the choice is an operator's.
+        if flock.arriving().is_some_and(|transfer| transfer.from == *lost) {
+            return Some(Need::Nothing(End::Over(Outcome::Failed(Error::Conflict(format!(
+                "it has moved here, but some of its data is only at site {lost}; `salvage` it to keep its \
+                 new writes, or `promote --force` its last complete copy"
+            ))))));
+        }
+        let is_owed = flock.failed_over_from.as_ref() == Some(lost) && !unstarted(flock).is_empty();
+        return is_owed.then_some(Need::Launch);
+    }
+    let plan = schedule.map(|schedule| &schedule.plan);
+    let standby = plan.and_then(|plan| plan.rule.as_ref()).map(|rule| rule.standby(flock));
+    match standby {
+        _ if flock.standing.term.home != *lost => None,
+        _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {
+            skip("it was deleted at its home".into())
+        }
+        Some(other) if other != me && other != lost => skip(format!("its standby is site {other}")),
+        _ => Some(Need::Promotion),
+    }
+}
+
+/// The VMs that ran before the flock was promoted, if it has not been launched since.
+fn unstarted(flock: &Flock) -> Vec<Name> {
+    let manner = flock.before_promotion.as_ref().filter(|_| flock.keeps_mode);
+    let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
+    vms.filter(|vm| manner.is_some_and(|manner| manner.runs(vm))).collect()
+}
+
+pub async fn run(turn: &Turn) -> Result<End> {
+    loop {
+        let Item { job, attempts, .. } = turn.item();
+        match job {
+            None if attempts > 0 => return Ok(End::DONE),
+            None => {}
+            Some(id) => {
+                let job = turn.follow(&id, |_| false).await?;
+                let outcome = job.outcome.expect("it was followed to its end");
+                let up = job.ended.filter(|_| outcome == Outcome::Done);
+                let downtime = up.map(|up| up.duration_since(turn.plan.job.created));
+                turn.note(|item| {
+                    item.figures.downtime_s = downtime.map(|it| it.as_secs_f64().max(0.))
+                });
+                if turn.plan.task.ending.is_some()
+                    || attempts >= ATTEMPTS_MAX
+                    || !may_pass(&outcome)
+                {
+                    return Ok(End::Over(outcome));
+                }
+                tokio::time::sleep(RETRY_PAUSE * attempts).await;
+            }
+        }
+        let unfoldable = &turn.flocks().fold_for_promotion(&turn.item().flock).await?;
+        let read =
+            |tx, item: Item| async move { Ok((item.clone(), look(turn, &tx, &item).await?.0)) };
+        if let Err(error) =
+            turn.begin(|tx, item| async move { act(turn, &tx, item, unfoldable).await }).await
+        {
+            return if let Need::Nothing(end) = turn.update(read).await? {
+                Ok(end)
+            } else {
+                Err(error)
+            };
+        }
+    }
+}
+
+async fn look(
+    turn: &Turn,
+    tx: &Txn,
+    item: &Item,
+) -> Result<(Need, Option<(Flock, Option<Schedule>)>)> {
+    let path = item.flock.path();
+    let (flock, schedule) =
+        tokio::join!(Flock::find_of(tx, &item.flock, &item.lineage), tx.get::<Schedule>(&path));
+    let (Some(flock), schedule) = (flock?, schedule?) else {
+        return Ok((Need::Nothing(End::Skipped("it was deleted".into())), None));
+    };
+    let need = need(&flock, schedule.as_ref(), &turn.plan.task.from, &turn.flocks().name);
+    let moved = End::Skipped(format!("it lives at site {} by now", flock.standing.term.home));
+    Ok((need.unwrap_or(Need::Nothing(moved)), Some((flock, schedule))))
+}
+
+/// Promotes the flock and records its launch together. So one that lacks a quota or a network here stays a
+/// copy, and loses nothing if its home returns.
+async fn act(
+    turn: &Turn,
+    tx: &Txn,
+    mut item: Item,
+    unfoldable: &Unfoldable,
+) -> Result<(Item, Option<String>)> {
+    let flocks = turn.flocks();
+    let (need @ (Need::Promotion | Need::Launch), Some((mut flock, schedule))) =
+        look(turn, tx, &item).await?
+    else {
+        return Err(Error::Unavailable("it has just changed".into()));
+    };
+    if need == Need::Promotion {
+        let is_back = flock.displaced_from.as_ref() == Some(&flocks.name);
+        let term = flock.standing.term.clone();
+        let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
+        let name = Name::new(taken.snapshot)?;
+        let label = &flock.entry(&name)?.label;
+        let unchanged = schedule.and_then(|it| it.unchanged).filter(|(id, _)| *id == label.id);
+        let as_of = unchanged.map_or(label.created, |(_, time)| time.max(label.created));
+        let age_s = turn.plan.job.created.duration_since(as_of).as_secs_f64();
+        (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), Some(age_s.max(0.)));
+
+        flock = Flock::load(tx, &item.flock).await?;
+        item.note = (flock.before_promotion.is_none())
+            .then(|| "its copy does not say whether it ran; `launch` it if it did".into());
+        flock.failed_over_from = Some(turn.plan.task.from.clone());
+        flock.displaced_from = flock.failed_over_from.clone().filter(|_| !is_back);
+        flock.save(tx);
+    }
+    let mut job = None;
+    let vms = unstarted(&flock);
+    if !vms.is_empty() {
+        let disks_only = flock.is_disks_only();
+        job = Some(flocks.begin_launch(tx, flock, disks_only, false, &vms).await?);
+        item.was_running = true;
+    }
+    Ok((item, job))
+}

@@ -1,0 +1,120 @@
+//! Dry runs of plans.
+
+use futures::{StreamExt, stream};
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::record::{Action, End, Item, PlanTask, Purpose};
+use super::{Draft, send};
+use crate::records::Outcome;
+use crate::{EstimateRequest, Estimated, Flocks, Priority, Result};
+
+/// Each folds a flock's disks, and has the destination look its pages up.
+const ESTIMATES_AT_ONCE: usize = 32;
+
+/// What a plan would do, and what would fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PlanTrial {
+    pub ready: bool,
+    /// Each begins with its flock's `PROJECT/NAME`, if it concerns one.
+    pub problems: Vec<String>,
+    /// In the order in which they would begin.
+    pub flocks: Vec<TrialFlock>,
+    /// At most about this much, since what flocks share is counted for each. This and `seconds` are hidden
+    /// from a credential that is limited to a project.
+    pub link_bytes: Option<u64>,
+    /// On the link. Absent until a transfer has shown how fast that is.
+    pub seconds: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TrialFlock {
+    pub project: String,
+    pub flock: String,
+    pub priority: Priority,
+    /// Why it would be passed over.
+    pub note: Option<String>,
+    /// Why it would fail.
+    pub error: Option<String>,
+}
+
+impl Flocks {
+    /// Changes nothing. Costs show what the destination holds, which may be another project's.
+    pub async fn try_draft(&self, draft: Draft, shows_costs: bool) -> Result<PlanTrial> {
+        let Draft { ref task, mut items, refusal, .. } = draft;
+        // A failover is tried while the other site is well.
+        let refusal = refusal.filter(|_| task.purpose != Purpose::Failover);
+        let mut problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
+        let is_refused = refusal.is_some();
+        items.sort_by_key(Item::rank);
+        let trials = items.into_iter().map(|mut item| async move {
+            let mut cost = None;
+            if item.end.is_none() && !is_refused {
+                match Box::pin(self.cost(task, &mut item)).await {
+                    Ok(estimated) => cost = estimated,
+                    Err(error) => item.end = Some(End::Over(Outcome::Failed(error))),
+                }
+            }
+            (item, cost)
+        });
+        let tried: Vec<_> =
+            stream::iter(Vec::from_iter(trials)).buffered(ESTIMATES_AT_ONCE).collect().await;
+        let costs = Vec::from_iter(tried.iter().filter_map(|(_, cost)| cost.as_ref()));
+        let link_bytes: Option<u64> = costs.iter().map(|cost| cost.link_bytes).sum();
+        let seconds: Option<f64> = costs.iter().map(|cost| cost.seconds).sum();
+        let (link_bytes, seconds) = if shows_costs { (link_bytes, seconds) } else { (None, None) };
+        let flocks = Vec::from_iter(tried.iter().map(|(item, _)| row(item)));
+        problems.extend(
+            flocks.iter().filter_map(|it| {
+                Some(format!("{}/{}: {}", it.project, it.flock, it.error.as_ref()?))
+            }),
+        );
+        if task.purpose == Purpose::Failover {
+            problems.push("this site's quotas, networks and hosts have not been checked".into());
+        }
+        let start = Timestamp::now().max(task.at.unwrap_or(Timestamp::MIN));
+        if let Some((by, seconds)) = task.by.zip(seconds)
+            && by.duration_since(start).as_secs_f64() < seconds
+        {
+            problems.push(format!(
+                "the data would take about {seconds:.0} s, which ends after {by:.0}; begin sooner, or copy \
+                 the largest flocks first"
+            ));
+        }
+        Ok(PlanTrial { ready: problems.is_empty(), problems, flocks, link_bytes, seconds })
+    }
+
+    async fn cost(&self, task: &PlanTask, item: &mut Item) -> Result<Option<Estimated>> {
+        let request = match &item.action {
+            Action::Move(asked) => {
+                let flock = self.flock(&item.flock).await?;
+                if flock.standing.term.home.as_str() == asked.to {
+                    item.end = Some(End::Skipped(format!("it already lives at site {}", asked.to)));
+                    return Ok(None);
+                }
+                match task.purpose {
+                    Purpose::List => asked.trial(),
+                    _ => send::fitted(self, asked, &flock, true).await?.trial(),
+                }
+            }
+            Action::Copy(copy) => EstimateRequest {
+                to: copy.to.clone(),
+                snapshot: copy.snapshot.clone(),
+                ..Default::default()
+            },
+            _ => return Ok(None),
+        };
+        self.estimate(&item.flock.project, &item.flock.name, request).await.map(Some)
+    }
+}
+
+fn row(item: &Item) -> TrialFlock {
+    let (note, error) = match &item.end {
+        Some(End::Skipped(why)) => (Some(why.clone()), None),
+        Some(End::Over(Outcome::Failed(error))) => (None, Some(error.to_string())),
+        _ => (None, None),
+    };
+    let (project, flock) = (item.flock.project.to_string(), item.flock.to_string());
+    TrialFlock { project, flock, priority: item.priority, note, error }
+}

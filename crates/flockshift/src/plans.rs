@@ -1,0 +1,235 @@
+//! `plan run`, and the `site` commands that are plans.
+
+mod file;
+pub mod report;
+
+use std::path::PathBuf;
+
+use api::{ClientError, Code};
+use flock::{FailoverRequest, JobView, PlanRequest, PlanTrial, SiteMoveRequest, Until, When};
+use format::Name;
+use jiff::Timestamp;
+
+use crate::args;
+use crate::jobs::{self, Sites};
+use crate::launch::Shutdown;
+use crate::session::{Session, spin};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a file's moves and copies as one job, in order of priority
+    Run {
+        file: PathBuf,
+        /// Begin then: 22:00 in this machine's zone, 2027-01-31T22:00Z, or 2h from now
+        #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
+        at: Option<Moment>,
+        /// Then give up the copies, and the moves that have not handed over
+        #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
+        by: Option<Moment>,
+        #[command(flatten)]
+        common: Common,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub enum SiteCommand {
+    /// Move every flock to another site, losing nothing. Stopped flocks stay stopped
+    Evacuate(SiteMove),
+    /// Promote every flock of a lost site at SITE2, and launch those that were running
+    Failover {
+        /// The lost site
+        #[arg(value_parser = args::site)]
+        site: Name,
+        /// The site that takes over
+        #[arg(value_parser = args::site)]
+        site2: Name,
+        /// Give up the work since each flock's last copy
+        #[arg(long, required_unless_present = "dry_run")]
+        force: bool,
+        /// Go ahead though SITE says that it could be evacuated
+        #[arg(long)]
+        even_if_up: bool,
+        #[command(flatten)]
+        common: Common,
+    },
+    /// Move back to SITE2 the flocks that were evacuated or failed over from there
+    Failback(SiteMove),
+}
+
+#[derive(clap::Args)]
+pub struct SiteMove {
+    /// Where the flocks are
+    #[arg(value_parser = args::site)]
+    site: Name,
+    /// The destination
+    #[arg(value_parser = args::site)]
+    site2: Name,
+    /// Aim to be done then, and send data while the guests run for up to half of the time: 05:00 in this machine's zone, 2027-01-31T05:00Z, or 2h from now
+    #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
+    by: Option<Moment>,
+    /// Launch each flock as soon as it can boot, or copy all of it first while it runs
+    #[arg(long, default_value = "ready", value_parser = args::when())]
+    when: When,
+    /// Move guests with their memory where that can be done, and boot the others
+    #[arg(long)]
+    live: bool,
+    /// With --live or --when complete: as for `move`
+    #[arg(long, value_name = "TIME", value_parser = args::duration)]
+    max_pause: Option<std::time::Duration>,
+    #[command(flatten)]
+    shutdown: Shutdown,
+    #[command(flatten)]
+    common: Common,
+}
+
+/// The options of every plan.
+#[derive(clap::Args)]
+pub struct Common {
+    /// Only the flocks whose name, or PROJECT/NAME, fits this. It may hold * and ?
+    #[arg(long = "match", value_name = "PATTERN")]
+    pub pattern: Option<String>,
+    /// Return once the job is recorded
+    #[arg(long)]
+    pub detach: bool,
+    /// Only say what would be done and what would fail. Fails unless all is ready
+    #[arg(long)]
+    pub dry_run: bool,
+}
+
+/// A time to come.
+#[derive(Clone, Copy)]
+pub enum Moment {
+    Exactly(Timestamp),
+    /// The next such time of day in this machine's zone.
+    Daily(jiff::civil::Time),
+}
+
+impl Moment {
+    fn parse(text: &str) -> Result<Self, &'static str> {
+        // 2200 is likelier to mean ten at night than so many seconds.
+        let wait = args::duration(text).ok().filter(|_| text.parse::<f64>().is_err());
+        let exact = wait.map(|wait| Timestamp::now() + wait).or(text.parse().ok());
+        // A date with no zone would be taken for its time of day alone.
+        let daily = text.parse().ok().filter(|_| !text.contains('-')).map(Self::Daily);
+        exact.map(Self::Exactly).or(daily).ok_or("write 22:00, 2h or 2027-01-31T22:00Z")
+    }
+
+    fn after(self, start: Timestamp, zone: jiff::tz::TimeZone) -> Result<Timestamp, jiff::Error> {
+        let time = match self {
+            Self::Exactly(time) => return Ok(time),
+            Self::Daily(time) => time,
+        };
+        let day = zone.to_datetime(start).date();
+        let today = zone.to_timestamp(day.to_datetime(time))?;
+        if today > start { Ok(today) } else { zone.to_timestamp(day.tomorrow()?.to_datetime(time)) }
+    }
+}
+
+fn resolve(time: Option<Moment>, start: Option<Timestamp>) -> anyhow::Result<Option<Timestamp>> {
+    let start = start.unwrap_or_else(Timestamp::now);
+    Ok(time.map(|time| time.after(start, jiff::tz::TimeZone::system())).transpose()?)
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self::Run { file, at, by, common } = self;
+        let ((site, steps), at) = (file::read(&file)?, resolve(at, None)?);
+        let (by, pattern) = (resolve(by, at)?, common.pattern.clone());
+        let request = PlanRequest { steps, at, by, pattern, request_id: None };
+        common.run(session, &site, "/v1/plans", &request).await
+    }
+}
+
+impl SiteCommand {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Self::Evacuate(moves) => moves.run(session, "/v1/site/evacuate").await,
+            Self::Failback(moves) => moves.run(session, "/v1/site/failback").await,
+            Self::Failover { site, site2, force, even_if_up, common } => {
+                let (from, pattern) = (site.to_string(), common.pattern.clone());
+                let request =
+                    FailoverRequest { from, force, even_if_up, pattern, request_id: None };
+                common.run(session, &site2, "/v1/site/failover", &request).await
+            }
+        }
+    }
+}
+
+impl SiteMove {
+    async fn run(self, session: &Session, route: &str) -> anyhow::Result<()> {
+        let request = SiteMoveRequest {
+            to: self.site2.to_string(),
+            when: self.when,
+            live: self.live,
+            max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
+            force: self.shutdown.force,
+            timeout_s: self.shutdown.timeout_s(),
+            by: resolve(self.by, None)?,
+            pattern: self.common.pattern.clone(),
+            detach: self.common.detach,
+            request_id: None,
+        };
+        self.common.run(session, &self.site, route, &request).await
+    }
+}
+
+impl Common {
+    /// Starts the plan or tries it, and prints the result.
+    pub async fn run(
+        &self,
+        session: &Session,
+        site: &Name,
+        route: &str,
+        request: &impl serde::Serialize,
+    ) -> anyhow::Result<()> {
+        if !self.dry_run {
+            return jobs::report(session, &self.start(session, site, route, request).await?);
+        }
+        let (client, route) = (session.client(site)?, format!("{route}/estimate"));
+        let trial: PlanTrial = spin("checking", client.post(&route, request)).await?;
+        match trial.problems.first() {
+            None => session.print(&trial, report::trial(&trial)),
+            Some(first) => {
+                session.print_failure(&trial, report::trial(&trial), format!("not ready: {first}"))
+            }
+        }
+    }
+
+    /// Returns the plan's job once it has ended, or with `--detach` at once.
+    pub async fn start(
+        &self,
+        session: &Session,
+        site: &Name,
+        route: &str,
+        request: &impl serde::Serialize,
+    ) -> anyhow::Result<JobView> {
+        let client = session.client(site)?;
+        let job: JobView = spin("planning", client.change(route, request)).await?;
+        if self.detach {
+            return Ok(job);
+        }
+        let id = &job.job;
+        Sites(vec![client]).follow(id, Until::Ended, None).await.map_err(|error| {
+            let lost = format!("{error}. The job goes on: follow it with `job wait {id}`");
+            ClientError::from(Code::Unavailable.because(lost)).into()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_of_day_is_the_next_after_the_start() {
+        let zone = jiff::tz::TimeZone::fixed(jiff::tz::offset(2));
+        let after = |text, start: &str| {
+            let time = Moment::parse(text).unwrap().after(start.parse().unwrap(), zone.clone());
+            time.unwrap().to_string()
+        };
+        assert_eq!(after("22:00", "2027-01-31T01:00Z"), "2027-01-31T20:00:00Z");
+        assert_eq!(after("05:00", "2027-01-31T20:00Z"), "2027-02-01T03:00:00Z");
+        assert_eq!(after("2027-03-01T05:00Z", "2027-01-31T20:00Z"), "2027-03-01T05:00:00Z");
+        assert!(Moment::parse("2027-03-01T05:00").is_err());
+    }
+}
