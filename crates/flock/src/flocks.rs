@@ -69,7 +69,7 @@ pub fn start(
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
     crate::unpair::serve(&flocks, wan);
-    crate::plan::take_over::serve(&flocks, wan);
+    crate::plan::probe::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
     outages::serve(&flocks, wan);

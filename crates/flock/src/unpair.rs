@@ -298,6 +298,8 @@ async fn end_schedules(tx: &Txn, other: &Name) -> Result<Vec<String>> {
         let Some((flock, rule)) = flock.zip(plan.rule.as_ref()) else { continue };
         if flock.standing.live && rule.standby(&flock) == other {
             tx.put(&path, &Schedule::new(Plan::after(Some(&plan), &flock, None)));
+        } else if flock.standing.term.home == *other && plan.says_deleted(&flock) {
+            tx.put(&path, &Schedule::new(Plan { rule: None, ..plan }));
         } else if flock.standing.term.home == *other {
             // Only a home may change the plan. If the two are paired again, that sends it anew.
             tx.delete::<Schedule>(&path);

@@ -29,16 +29,16 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(list_plan_flocks))
 }
 
-pub async fn start(api: &Api, caller: &Caller, draft: Draft) -> Reply<JobView> {
+async fn start(api: &Api, caller: &Caller, draft: Draft) -> Reply<JobView> {
     reply(api.flocks.start_plan(draft).await.map(|job| job_for(caller, job)))
 }
 
-pub async fn trial(api: &Api, caller: &Caller, draft: Draft) -> Reply<PlanTrial> {
+async fn trial(api: &Api, caller: &Caller, draft: Draft) -> Reply<PlanTrial> {
     reply(api.flocks.try_draft(draft, !caller.is_limited()).await)
 }
 
 /// The one project that a command on the whole site has been narrowed to.
-pub fn site_scope(caller: &Caller, needed: Role) -> Result<Option<&Name>, Problem> {
+fn site_scope(caller: &Caller, needed: Role) -> Result<Option<&Name>, Problem> {
     caller.whole_site(needed).map(|()| caller.named_project())
 }
 
@@ -110,7 +110,7 @@ async fn try_failover(
     Extension(caller): Extension<Caller>,
     Json(request): Json<FailoverRequest>,
 ) -> Reply<PlanTrial> {
-    let project = site_scope(&caller, Role::ReadOnly)?;
+    let project = site_scope(&caller, Role::Operator)?;
     // It is tried while the other site is well.
     let request = FailoverRequest { force: true, even_if_up: true, ..request };
     trial(&api, &caller, api.flocks.draft_failover(project, &request).await?).await

@@ -7,12 +7,13 @@
 pub mod driver;
 mod list;
 mod order;
+pub mod probe;
 pub mod record;
 pub mod report;
 mod request;
 mod send;
 pub mod site;
-pub mod take_over;
+mod take_over;
 mod trial;
 pub mod turn;
 

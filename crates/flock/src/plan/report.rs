@@ -146,6 +146,10 @@ impl Flocks {
         }
         let (now, began) =
             (Timestamp::now(), task.at.map_or(job.created, |at| at.max(job.created)));
+        if task.at.is_some_and(|at| now < at) && job.outcome.is_none() && task.ending.is_none() {
+            (view.state, view.step) =
+                (JobState::Queued, format!("waiting for its start at {began:.0}"));
+        }
         let forecast = forecast(began, now, work, work_left).filter(|_| job.ended.is_none());
         let late = task.by.is_some_and(|by| job.ended.or(forecast).unwrap_or(now) > by);
         (view.link_bytes, view.bytes_remaining) = (total.link_bytes.or(Some(0)), Some(bytes_left));

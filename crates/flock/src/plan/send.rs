@@ -7,9 +7,9 @@ use jiff::Timestamp;
 
 use super::record::{End, Item, Purpose};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use crate::records::{Flock, Job, Move, Outcome, Progress, Run, Task};
+use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
 use crate::transfer::{self, live};
-use crate::{CopyRequest, Error, Flocks, MoveRequest, Quota, Result, Usage, When};
+use crate::{CopyRequest, Error, Flocks, MoveRequest, Result, When};
 
 /// Before the second attempt. The third waits twice as long.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -120,20 +120,20 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         let goes_back =
             flock.displaced_from.as_ref().is_some_and(|site| site.as_str() == request.to);
         let displaces = task.purpose == Purpose::Evacuate && !goes_back;
-        require_job_room(flocks, &tx, &item).await?;
+        flocks.put_off_if_busy(&tx, &item.flock.project).await?;
         let from = displaces.then(|| flocks.name.clone());
         let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
-        flocks.enforce_quota(&tx).await.map(|()| (item, Some(job)))
+        claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
     })
     .await
 }
 
-/// Fails in passing while the project's other jobs fill its quota.
-async fn require_job_room(flocks: &Flocks, tx: &Txn, item: &Item) -> Result<()> {
-    let project = &item.flock.project;
-    let Err(error) = flocks.require_room(tx, project, Usage::JOB).await else { return Ok(()) };
-    let is_lasting = tx.get::<Quota>(project).await?.is_some_and(|it| it.jobs == Some(0));
-    Err(if is_lasting { error } else { Error::Unavailable(error.to_string()) })
+/// Marks a move or a copy that has just been recorded as a plan's, and holds it to the quota.
+async fn claim(flocks: &Flocks, tx: &Txn, id: &str) -> Result<()> {
+    let mut job = Job::<Outgoing>::load(tx, id).await?;
+    job.task.is_planned = true;
+    job.save(tx);
+    flocks.enforce_quota(tx).await
 }
 
 /// Makes another's move the item's job, if that has handed the flock over and is still sending it.
@@ -159,9 +159,9 @@ pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
         turn.begin(|tx, item| async move {
             let flock = Flock::find_of(&tx, &item.flock, &item.lineage).await?;
             flock.ok_or_else(|| Error::NotFound("it was deleted".into()))?;
-            require_job_room(flocks, &tx, &item).await?;
+            flocks.put_off_if_busy(&tx, &item.flock.project).await?;
             let job = flocks.begin_copy(&tx, &item.flock, request, None).await?;
-            flocks.enforce_quota(&tx).await.map(|()| (item, Some(job)))
+            claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
         })
         .await?;
     }

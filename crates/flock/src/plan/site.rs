@@ -4,7 +4,7 @@ use catalog::Txn;
 use format::Name;
 
 use super::record::{Action, Closure, Item, PlanTask, Purpose, Scope};
-use super::{Draft, SiteMoveRequest, take_over};
+use super::{Draft, SiteMoveRequest, probe};
 use crate::handover::Departure;
 use crate::records::{Flock, Job, Key, Outcome, Schedule, Step, Task};
 use crate::runner::Runner;
@@ -46,7 +46,7 @@ impl Flocks {
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
         let task = PlanTask::new(purpose, &self.name, Some(to.clone()), scope);
         let task = PlanTask { by, each: Some(each), ..task };
-        let answers = async { request.detach || take_over::can_evacuate(self, to).await.is_some() };
+        let answers = async { request.detach || probe::answers(self, to).await };
         let (items, answers) = tokio::join!(residents(self, &task), answers);
         let silence = Error::Unreachable(format!(
             "site {to} does not answer; check the link and its link nodes, or add --detach to wait for it"

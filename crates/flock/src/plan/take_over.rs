@@ -2,54 +2,17 @@
 
 use std::time::Duration;
 
-use catalog::{Role, Txn};
+use catalog::Txn;
 use format::Name;
-use rpc::{Call, Router};
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use super::{Draft, FailoverRequest, site};
+use super::{Draft, FailoverRequest, probe, site};
 use crate::commands::unfolded::Unfoldable;
 use crate::records::{Flock, Outcome, Schedule};
 use crate::{Error, Flocks, Result};
 
-/// For a site to find out whether it works, and for the question's whole trip.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
-const ASK_TIMEOUT: Duration = Duration::from_secs(5);
-const ASK_PAUSE: Duration = Duration::from_millis(500);
-const ASKS: u32 = 9;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// Asks whether the receiver could hand its flocks over itself.
-#[derive(Serialize, Deserialize)]
-struct CanEvacuate;
-
-rpc::method!(CanEvacuate, "flock.can-evacuate.v1" -> Result<bool>);
-
-pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, _: Call, CanEvacuate| async move {
-        let commits = matches!(timeout(CHECK_TIMEOUT, flocks.catalog().tick()).await, Ok(Ok(_)));
-        // A write is confirmed by two storage nodes, so with two down some may be out of reach.
-        let members = flocks.members();
-        let (up, down): (Vec<_>, Vec<_>) =
-            members.with_role(Role::Storage).partition(|node| members.is_running(&node.name));
-        Ok(commits && !up.is_empty() && down.len() < 2)
-    });
-}
-
-/// `None` if the site is silent. The question is repeated meanwhile, since a link node may have just died.
-pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> Option<bool> {
-    let ask = |number| {
-        Box::pin(async move {
-            tokio::time::sleep(ASK_PAUSE * number).await;
-            flocks.ask(site, &CanEvacuate, ASK_TIMEOUT).await
-        })
-    };
-    let answer = timeout(ASK_TIMEOUT, futures::future::select_ok((0..ASKS).map(ask))).await;
-    Some(answer.ok()?.ok()?.0)
-}
 
 impl Flocks {
     /// Every flock whose home is the lost site, of one `project` or of all. It needs no answer from there.
@@ -63,9 +26,8 @@ impl Flocks {
             return Err(Error::Invalid(format!("this is site {from}; name the one that is lost")));
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
-        let is_able = async {
-            request.force && !request.even_if_up && can_evacuate(self, from).await == Some(true)
-        };
+        let is_able =
+            async { request.force && !request.even_if_up && probe::can_evacuate(self, from).await };
         let (found, is_able) = tokio::join!(site::flocks_in(self, &scope), is_able);
         let (mut items, mut promotes) = (Vec::new(), false);
         let found = found?;
@@ -160,6 +122,11 @@ pub async fn run(turn: &Turn) -> Result<End> {
                 tokio::time::sleep(RETRY_PAUSE * attempts).await;
             }
         }
+        if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
+            let silent = probe::seek_later_home(turn.flocks(), &copy, &turn.plan.task.from).await?;
+            let doubt = |site| format!("site {site} did not say whether it had moved there");
+            turn.note(|item| item.note = silent.first().map(doubt));
+        }
         let unfoldable = &turn.flocks().fold_for_promotion(&turn.item().flock).await?;
         let read =
             |tx, item: Item| async move { Ok((item.clone(), look(turn, &tx, &item).await?.0)) };
@@ -217,8 +184,9 @@ async fn act(
         (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), Some(age_s.max(0.)));
 
         flock = Flock::load(tx, &item.flock).await?;
-        item.note = (flock.before_promotion.is_none())
-            .then(|| "its copy does not say whether it ran; `launch` it if it did".into());
+        if flock.before_promotion.is_none() {
+            item.note = Some("its copy does not say whether it ran; `launch` it if it did".into());
+        }
         flock.failed_over_from = Some(turn.plan.task.from.clone());
         flock.displaced_from = flock.failed_over_from.clone().filter(|_| !is_back);
         flock.save(tx);

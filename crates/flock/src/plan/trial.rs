@@ -43,8 +43,6 @@ impl Flocks {
     /// Changes nothing. Costs show what the destination holds, which may be another project's.
     pub async fn try_draft(&self, draft: Draft, shows_costs: bool) -> Result<PlanTrial> {
         let Draft { ref task, mut items, refusal, .. } = draft;
-        // A failover is tried while the other site is well.
-        let refusal = refusal.filter(|_| task.purpose != Purpose::Failover);
         let mut problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         let is_refused = refusal.is_some();
         items.sort_by_key(Item::rank);

@@ -192,6 +192,17 @@ impl Flocks {
         self.refusal(project, quota, used, gain).map_or(Ok(()), Err)
     }
 
+    /// Fails in passing while the project's other jobs fill its quota.
+    pub(crate) async fn put_off_if_busy(&self, tx: &Txn, project: &Name) -> Result<()> {
+        if tx.get::<Quota>(project).await?.and_then(|quota| quota.jobs).is_none_or(|jobs| jobs == 0)
+        {
+            return Ok(());
+        }
+        self.require_room(tx, project, Usage::JOB)
+            .await
+            .map_err(|error| Error::Unavailable(error.to_string()))
+    }
+
     /// Why the transaction may not add `gain` to the project. If it may, no other can take that room.
     pub(crate) async fn lack_of_room(
         &self,

@@ -91,6 +91,7 @@ fn the_first_releases_records_open() {
         round: 2,
         round_heard: 1,
         is_unoffered: false,
+        is_planned: false,
         ending: Some(failure.clone()),
     };
     let incoming = Incoming {

@@ -31,6 +31,9 @@ pub struct Outgoing {
     /// No offer has left, and none may until this is cleared. So the destination needs none of the data.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_unoffered: bool,
+    /// A plan has begun it, so it waits while other jobs fill its project's quota at the destination.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_planned: bool,
     /// How the job will end once the flock is running here again.
     pub ending: Option<Outcome>,
 }
@@ -46,6 +49,7 @@ impl Outgoing {
             round: 0,
             round_heard: 0,
             is_unoffered: false,
+            is_planned: false,
             ending: None,
         }
     }

@@ -223,7 +223,11 @@ async fn open(
             flocks.name
         )))),
         Some(cargo) => {
-            obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?.map(Outcome::Failed)
+            let refusal = obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?;
+            if refusal.is_some() && asked.is_planned {
+                flocks.put_off_if_busy(tx, &letter.flock.project).await?;
+            }
+            refusal.map(Outcome::Failed)
         }
     };
     let arrival = asked

@@ -105,6 +105,7 @@ impl West {
     ) -> Result<Report> {
         let asked = JobLetter {
             landing: Default::default(),
+            is_planned: false,
             memory_bytes: None,
             id: id.into(),
             created: time(),
@@ -131,6 +132,7 @@ impl West {
     async fn tell_again(&self, id: &str, ask: Ask, outcome: Option<Outcome>) -> (Report, JobView) {
         let asked = JobLetter {
             landing: Default::default(),
+            is_planned: false,
             memory_bytes: None,
             id: id.into(),
             created: time(),
@@ -196,6 +198,7 @@ async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
     {
         let asked = JobLetter {
             landing: Default::default(),
+            is_planned: false,
             memory_bytes: None,
             id: "east-1".into(),
             created: time(),

@@ -62,6 +62,7 @@ pub async fn letter(
         priority: job.priority,
         disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
         landing: task.moving.as_ref().map(|it| landing(it, flock.as_ref())).unwrap_or_default(),
+        is_planned: task.is_planned,
         ask,
         round: task.round,
         cargo: if may_be_news { Some(job.cargo(tx).await?) } else { None },

@@ -118,6 +118,9 @@ pub struct JobLetter {
     /// In an offer, as things stand. The hand-over has the last word.
     #[serde(flatten)]
     pub landing: Landing,
+    /// See [`crate::records::Outgoing::is_planned`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_planned: bool,
     pub ask: Ask,
     pub round: u32,
     /// Left out of an offer once the destination has recorded this round.

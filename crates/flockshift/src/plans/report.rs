@@ -55,7 +55,7 @@ pub fn job(job: &JobView, plan: &PlanSummary) -> String {
         && plan.project.is_none()
     {
         lines.push(format!(
-            "No flock lives at {from} or needs its data, so it can be switched off."
+            "It has left no flock that lives at {from} or needs its data. That site can be switched off."
         ));
     }
     lines.join("\n")
