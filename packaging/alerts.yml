@@ -86,6 +86,14 @@ groups:
           description: "`flockshift show` at the flock's home gives the cause. If that site is lost, `promote` the copy."
           runbook: docs/runbooks.md#a-protected-copy-is-late
 
+      - alert: FlockshiftStandbyNotReady
+        expr: max by (site) (flockshift_status_unready_flocks) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} protected flocks would not come up at {{ $labels.site }} in a failover."
+          description: "`flockshift status {{ $labels.site }}` names them, and what they lack."
+
       - alert: FlockshiftCopiesMissing
         expr: max by (site) (flockshift_status_repair_chunks + flockshift_status_repair_partitions) > 0
         for: 1h

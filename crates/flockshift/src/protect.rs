@@ -26,7 +26,7 @@ pub struct Protect {
     every: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
-    /// The flock's priority, which its copies carry [default: as it is, at first normal]
+    /// Orders the flock's copies, moves and failover [default: as it is, at first normal]
     #[arg(long, value_parser = priority())]
     priority: Option<Priority>,
     /// End the schedule, and leave its snapshots

@@ -43,7 +43,7 @@ pub struct Move {
     /// Send all that can cross while the guests run, and hand over in time to be running this long from now
     #[arg(long, value_name = "TIME", value_parser = args::duration)]
     within: Option<Duration>,
-    /// The priority that its job records [default: the flock's]
+    /// Its place in the queues and on the link [default: the flock's]
     #[arg(long, value_parser = crate::protect::priority())]
     priority: Option<flock::Priority>,
     /// Serve the disks there for someone else's hypervisor

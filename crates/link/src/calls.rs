@@ -117,6 +117,15 @@ impl Method for Task {
     type Reply = Result<Done, LinkError>;
 }
 
+/// Tells a link node of a transfer's precedence, which is otherwise normal.
+#[derive(Serialize, Deserialize)]
+pub struct Precede(pub Transfer, pub crate::Precedence);
+
+impl Method for Precede {
+    const NAME: &str = "link.precede.v1";
+    type Reply = ();
+}
+
 /// Asks how a transfer stands at one link node.
 #[derive(Serialize, Deserialize)]
 pub struct Poll {

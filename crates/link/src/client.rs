@@ -12,11 +12,11 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::calls::{GetUsage, Poll, Relay};
+use crate::calls::{GetUsage, Poll, Precede, Relay};
 use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
-use crate::{
+use crate::{Precedence, 
     Class, Estimate, Lead, LinkError, LinkSource, Progress, Stats, Transfer, Tuning, Usage, Wanted,
     estimate,
 };
@@ -26,6 +26,8 @@ pub struct Link {
     pub(crate) crew: Crew,
     pub(crate) plans: Arc<Plans>,
 }
+
+const PRECEDENCE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Link {
     pub fn connect(site: Site) -> Link {
@@ -91,6 +93,20 @@ impl Link {
         progress: watch::Sender<Progress>,
     ) -> Result<(), LinkError> {
         walk::pull(self, transfer, wanted, progress).await
+    }
+
+    /// Gives a transfer the precedence that `now` says, until this is dropped. It is said again and
+    /// again, for link nodes that restart.
+    pub async fn keep_precedence(&self, transfer: &Transfer, now: impl Fn() -> Precedence) {
+        let mut was_told = false;
+        loop {
+            let precedence = now();
+            was_told |= precedence != Precedence::Normal;
+            if was_told {
+                self.crew.call_all(&Precede(transfer.clone(), precedence)).await;
+            }
+            tokio::time::sleep(PRECEDENCE_PERIOD).await;
+        }
     }
 
     /// What pulling `wanted` from the site `from` would cost. Stores nothing.

@@ -70,6 +70,16 @@ impl Class {
     }
 }
 
+/// Whose bulk crosses first when the link is short.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Precedence {
+    High,
+    #[default]
+    Normal,
+    Low,
+    Last,
+}
+
 /// How well its profile has served a guest that reads something that the profile does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Guide {

@@ -131,6 +131,13 @@ impl Gauges {
         self.one("stalled_flocks", "Flocks with a read or a write that has stalled", stalled);
         self.one("hostless_flocks", "Flocks with a VM whose host is down or removed", hostless);
         self.each("protection_late", "The flock's copy is late", flocks(&setbacks.late_flocks));
+        let help = "The last snapshot or copy of the flock's schedule failed";
+        self.each("protection_failing", help, flocks(&setbacks.failing_flocks));
+        let help = "The flock changes faster than the link can carry";
+        self.each("protection_outrunning", help, flocks(&setbacks.outrunning_flocks));
+        let unready = BTreeSet::from_iter(setbacks.unready.iter().map(|it| it.flock.clone()));
+        self.each("flock_unready", "The flock would not come up here in a failover", flocks(&unready));
+        self.one("unready_flocks", "Flocks that would not come up here in a failover", unready.len() as u64);
         let partners = link.paired.iter().map(|pair| {
             (
                 vec![("partner", pair.site.clone())],

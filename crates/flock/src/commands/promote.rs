@@ -263,7 +263,7 @@ async fn end_move(tx: &Txn, id: &str, outcome: Outcome) -> Result<()> {
     Ok(())
 }
 
-async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
+pub async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
     let damage = tx.get::<Damage>(&flock.key.path()).await?.unwrap_or_default();
     let mut names = flock.history().map(|entry| &entry.label.name);
     Ok(names.rfind(|name| !damage.snapshots.contains(name)).cloned())

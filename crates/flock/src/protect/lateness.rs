@@ -29,7 +29,7 @@ impl Protection {
     }
 
     /// It must have been read `now`.
-    fn exposure(&self, now: Timestamp) -> Exposure {
+    pub(super) fn exposure(&self, now: Timestamp) -> Exposure {
         Exposure { age_s: self.exposure_s(now), every_s: self.every_s }
     }
 }
@@ -42,7 +42,7 @@ pub struct Exposure {
 }
 
 impl Exposure {
-    fn is_late(&self) -> bool {
+    pub(super) fn is_late(&self) -> bool {
         self.age_s >= self.every_s + self.every_s.max(GRACE_S_MIN)
     }
 }

@@ -1,9 +1,12 @@
 //! `protect`: keeping a recent copy of a flock at another site. The [`scheduler`] does the work.
 
 pub mod deletion;
+pub mod faults;
 pub mod idle;
 pub mod lateness;
 pub mod notice;
+pub mod pace;
+pub mod readiness;
 pub mod scheduler;
 pub mod stock;
 #[cfg(test)]
@@ -109,6 +112,13 @@ impl Flocks {
             } else if before.is_some() {
                 schedule.plan.standby_since = Some(first_term);
             }
+            // Or a failure whose cause has been mended would stand until the next interval.
+            for id in Vec::from_iter(schedule.jobs().cloned()) {
+                if let Some(Job { outcome: Some(Outcome::Failed(_)), .. }) = Job::<Task>::find(&tx, &id).await? {
+                    schedule.cut = None;
+                    schedule.copy.take_if(|(_, job)| *job == id);
+                }
+            }
             tx.put(&key.path(), &schedule);
             Ok(Protected {
                 flock: key.to_string(),
@@ -121,10 +131,8 @@ impl Flocks {
     pub(crate) async fn protection(&self, tx: &Txn, flock: &Flock) -> Result<Option<Protection>> {
         let Some(schedule) = Schedule::find(tx, flock).await? else { return Ok(None) };
         let Some(protection) = view(&schedule, flock, &self.name) else { return Ok(None) };
-        let cut = schedule.cut.and_then(|(_, job)| job);
-        let jobs = cut.into_iter().chain(schedule.copy.map(|(_, job)| job));
-        for id in jobs.filter(|_| flock.standing.live) {
-            if let Some(cause) = trouble(tx, &id).await? {
+        for id in Vec::from_iter(schedule.jobs().filter(|_| flock.standing.live)) {
+            if let Some(cause) = trouble(tx, id).await? {
                 return Ok(Some(Protection {
                     error: Some(format!("job {id}: {cause}")),
                     ..protection

@@ -151,6 +151,9 @@ pub struct Run {
     pub fence: u64,
     /// The limit that the job counts against, and its place in that queue.
     pub queue: Option<(Lane, Timestamp)>,
+    /// The job's. It comes before the time in a queue's order.
+    #[serde(default, skip_serializing_if = "Priority::is_normal")]
+    pub priority: Priority,
 }
 
 impl Record for Run {

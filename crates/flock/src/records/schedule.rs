@@ -42,6 +42,9 @@ pub struct Schedule {
     /// When this site took the schedule over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub promoted: Option<Timestamp>,
+    /// At the standby: the last copy [outran the link](crate::protect::pace).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub outruns: bool,
 }
 
 impl Record for Schedule {
@@ -137,8 +140,14 @@ impl Schedule {
             early: None,
             unchanged: None,
             copied_as: None,
-            promoted: None,
+            promoted: None, outruns: false,
         }
+    }
+
+    /// The jobs of the last snapshot and the last copy.
+    pub fn jobs(&self) -> impl Iterator<Item = &String> {
+        let cut = self.cut.iter().flat_map(|(_, job)| job);
+        cut.chain(self.copy.iter().map(|(_, job)| job))
     }
 
     pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {

@@ -95,12 +95,13 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
     Supervised { fence: run.fence, is_due, _task: AbortOnDropHandle::new(task) }
 }
 
-/// The jobs that have fewer than their lane's limit ahead of them.
+/// The jobs that have fewer than their lane's limit ahead of them. One that has had its turn goes on
+/// when it is passed, so no job waits for one of a lower priority to end.
 fn heads(runs: &BTreeMap<String, Run>, limits: Limits) -> BTreeSet<&String> {
     let head = |(lane, limit): (Lane, u32)| {
-        let queued = runs.iter().filter_map(|(id, run)| Some((run.queue?, id)));
+        let queued = runs.iter().filter_map(|(id, run)| Some((run.queue?, run.priority, id)));
         let mut queue =
-            Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), id)| (since, id)));
+            Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), priority, id)| ((priority, since), id)));
         if queue.len() > limit as usize {
             queue.select_nth_unstable(limit as usize);
         }
@@ -115,6 +116,7 @@ fn heads(runs: &BTreeMap<String, Run>, limits: Limits) -> BTreeSet<&String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Priority;
     use crate::samples::{name, time};
 
     #[test]
@@ -125,11 +127,15 @@ mod tests {
             ("c", Lane::Moves, 1),
             ("d", Lane::Moves, 2),
         ];
-        let runs = BTreeMap::from(runs.map(|(id, lane, second)| {
+        let mut runs = BTreeMap::from(runs.map(|(id, lane, second)| {
             let queue = Some((lane, time() + Duration::from_secs(second)));
-            (id.to_owned(), Run { runner: name("w1"), fence: 0, queue })
+            (id.to_owned(), Run { runner: name("w1"), fence: 0, queue, priority: Priority::Normal })
         }));
         assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 2, copies: 0 })), ["c", "d"]);
         assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 1, copies: 9 })), ["b", "c"]);
+        runs.get_mut("a").unwrap().priority = Priority::High;
+        runs.get_mut("c").unwrap().priority = Priority::Low;
+        assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 1, copies: 0 })), ["a"]);
+        assert_eq!(Vec::from_iter(heads(&runs, Limits { moves: 2, copies: 0 })), ["a", "d"]);
     }
 }

@@ -17,6 +17,7 @@ use super::shortage::{self, Shortage};
 use super::{blur, dependents, hold, word};
 use crate::handover::Arrival;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
+use crate::protect::pace::Pace;
 use crate::runner::Runner;
 use crate::{Description, Error, Result};
 
@@ -97,7 +98,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
             tracing::debug!(job = job.id, "the walk begins");
         }
-        Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
+        let pace = Box::pin(Pace::of(runner, job, cargo)).await?;
+        Box::pin(pace.govern(transfer, Box::pin(link.pull(transfer, &cargo.wanted, sender)))).await
     };
     let reporting = async {
         let (pacer, mut was_stalled, mut is_needed) = (Pacer::start(), false, is_in_use);

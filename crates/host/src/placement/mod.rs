@@ -2,6 +2,7 @@
 //! read nothing from the catalog.
 
 mod ledger;
+mod prospect;
 mod room;
 mod rule;
 

@@ -160,6 +160,11 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             () = node.is_abandoned(&call, transfer) => Err(LinkError::Unavailable("the caller has gone".into())),
         }
     });
+    handle(router, node, |node, _, Precede(transfer, precedence)| async move {
+        if let Ok(job) = node.job(&transfer).await {
+            job.pairing.dispatcher.change(|schedule, _| schedule.set_precedence(job.number, precedence));
+        }
+    });
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
         job.map_or(Standing { unasked_bytes: Some(0), ..Standing::default() }, |job| job.poll(poll))

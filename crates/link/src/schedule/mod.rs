@@ -29,7 +29,7 @@ use self::queue::Queue;
 pub use self::rate::Reading;
 use self::wants::{Fate, Wants};
 pub use self::wants::{Outcome, Want, total_bytes};
-use crate::{Class, Tuning};
+use crate::{Class, Precedence, Tuning};
 
 /// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
 const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
@@ -371,6 +371,11 @@ impl Schedule {
     /// Of two jobs in one class, the one with less left goes first.
     pub fn set_remaining(&mut self, job: u64, class: Class, bytes: u64) {
         self.queues[index(class)].set_remaining(job, bytes);
+    }
+
+    /// It comes before what is left of a job. Boot sets keep their own order, since guests wait for them.
+    pub fn set_precedence(&mut self, job: u64, precedence: Precedence) {
+        self.queues[index(Class::Bulk)].set_precedence(job, precedence);
     }
 
     pub fn forget(&mut self, job: u64) {

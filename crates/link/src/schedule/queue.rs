@@ -10,12 +10,13 @@ use foldhash::HashMap;
 
 use super::wants::{Want, Wants};
 use super::{Rank, Tier};
+use crate::Precedence;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
 /// For each class. Each in use costs the source up to 20 MiB, and carries what one core codes.
 pub const LANES: usize = 16;
 const LEAD_LANE: usize = 0;
-/// One pick in this many goes to the job that has waited longest, whatever its size.
+/// One pick in this many goes to the job that has waited longest, whatever its size or precedence.
 const LONGEST_WAITING_TURN: u64 = 8;
 /// A lane takes this many runs before the next is used, since each lane costs memory.
 const RUNS_USUAL: usize = 4;
@@ -53,6 +54,7 @@ pub struct Choice {
 
 #[derive(Clone, Copy)]
 struct Job {
+    precedence: Precedence,
     remaining_bytes: u64,
     last_pick: u64,
 }
@@ -73,7 +75,7 @@ impl Queue {
             strands: Vec::new(),
             lanes: [Lane { pieces: 0, raw_bytes: 0, ratios: [3.0; 2] }; LANES],
             jobs: HashMap::default(),
-            new_job: Job { remaining_bytes: unknown_job_bytes, last_pick: 0 },
+            new_job: Job { precedence: Precedence::Normal, remaining_bytes: unknown_job_bytes, last_pick: 0 },
             picks: 0,
             picked_scattered: false,
         }
@@ -105,6 +107,10 @@ impl Queue {
 
     pub fn set_remaining(&mut self, job: u64, bytes: u64) {
         self.jobs.entry(job).or_insert(self.new_job).remaining_bytes = bytes;
+    }
+
+    pub fn set_precedence(&mut self, job: u64, precedence: Precedence) {
+        self.jobs.entry(job).or_insert(self.new_job).precedence = precedence;
     }
 
     pub fn forget(&mut self, job: u64) {
@@ -160,10 +166,11 @@ impl Queue {
                 }
             };
             let (Rank { job, tier, .. }, next) = (strand.rank, &strand.wants[0]);
-            let Job { remaining_bytes, last_pick } = *self.jobs.get(&job).unwrap_or(&self.new_job);
+            let Job { precedence, remaining_bytes, last_pick } = *self.jobs.get(&job).unwrap_or(&self.new_job);
             // Scattered chunks need the processors and the others the link, so the two take turns.
             let within_job = (strain, next.due, next.is_scattered == self.picked_scattered);
-            let key = (is_fair_turn.then_some(last_pick), tier, remaining_bytes, job, within_job);
+            let urgency = (!tier.leads(), precedence, tier);
+            let key = (is_fair_turn.then_some(last_pick), urgency, remaining_bytes, job, within_job);
             Some((key, Choice { strand: index, lane, splits: strain == 1 }))
         };
         Some(self.strands.iter().enumerate().filter_map(place).min_by_key(|(key, _)| *key)?.1)

@@ -398,3 +398,14 @@ fn a_chunk_that_was_put_back_does_not_end_with_its_run_while_another_waits() {
     assert_eq!([Vec::from_iter(landed.into_iter().map(id)), later].concat(), [id(2)]);
     rig.assert_empty();
 }
+
+#[test]
+fn precedence_comes_before_size_and_starves_nobody() {
+    let mut rig = Rig::new();
+    for (job, precedence, bytes) in [(0, Precedence::Low, 1), (1, Precedence::High, 1 << 40)] {
+        rig.run(bulk(job, Tier::Sweep), wants(job * 100..job * 100 + 50));
+        rig.schedule.set_remaining(job, Class::Bulk, bytes);
+        rig.schedule.set_precedence(job, precedence);
+    }
+    assert_eq!(rig.land_all()[..32].iter().filter(|due| **due >= 100).count(), 28);
+}

@@ -10,7 +10,9 @@ use site::Trouble;
 use utoipa::ToSchema;
 
 use super::describe_silence;
+use crate::protect::faults::{self, Faults};
 use crate::protect::lateness;
+use crate::protect::readiness::{self, Unready};
 use crate::records::Flock;
 use crate::{Flocks, Result};
 
@@ -24,6 +26,12 @@ pub struct Setbacks {
     pub hostless_flocks: BTreeSet<String>,
     /// Protected flocks whose newest copy is over two intervals old.
     pub late_flocks: BTreeSet<String>,
+    /// Late flocks that change faster than the link can carry. Their copies go last.
+    pub outrunning_flocks: BTreeSet<String>,
+    /// Flocks whose schedule's last snapshot or copy failed.
+    pub failing_flocks: BTreeSet<String>,
+    /// What would fail if this site had to run all the flocks whose standby it is. It can be a minute old.
+    pub unready: Vec<Unready>,
     /// Paired sites that none of this site's link nodes reaches.
     pub cut_off_sites: BTreeSet<String>,
 }
@@ -31,11 +39,13 @@ pub struct Setbacks {
 impl Flocks {
     /// With the problems that name them.
     pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
-        let (stalled, lost, (late_flocks, mut silent), cut_off) = tokio::join!(
+        let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready) = tokio::join!(
             host::stalled_disks(self.catalog()),
             host::lost_hosts(self.catalog()),
             lateness::late(self),
-            self.cut_off_sites()
+            self.cut_off_sites(),
+            Box::pin(faults::all(self)),
+            readiness::kept(self)
         );
         let (lost, cut_off, members) = (lost?, cut_off?, self.members());
         silent.extend(stalled.iter().filter(|it| it.1.is_none()).map(|(host, _)| host.clone()));
@@ -76,6 +86,21 @@ impl Flocks {
                 ),
             ));
         }
+        let (Faults { failing, outrunning }, unready) = (faults?, unready?);
+        let outrunning_flocks = &outrunning & &late_flocks;
+        if !outrunning_flocks.is_empty() {
+            problems.push(Trouble::new("outrunning", format!(
+                "{}: changes faster than the link can carry, so its copies go last; lengthen its \
+                 interval, or give the link more capacity",
+                list(&outrunning_flocks)
+            )));
+        }
+        let failing_flocks = BTreeSet::from_iter(failing.keys().cloned());
+        problems.extend(failing.values().next().map(|cause| {
+            let flocks = list(&failing_flocks);
+            Trouble::new("failing schedules", format!("{flocks}: the schedule's last snapshot or copy failed; {cause}"))
+        }));
+        problems.extend(describe_unready(&unready));
         if !silent.is_empty() {
             problems.push(Trouble::of(
                 "silent",
@@ -90,7 +115,7 @@ impl Flocks {
         let setbacks = Setbacks {
             stalled_flocks,
             hostless_flocks: lost.into_values().flatten().collect(),
-            late_flocks,
+            late_flocks, outrunning_flocks, failing_flocks, unready,
             cut_off_sites: cut_off.iter().map(Name::to_string).collect(),
         };
         Ok((setbacks, problems))
@@ -124,6 +149,20 @@ impl Flocks {
         }
         Ok(owners)
     }
+}
+
+/// One problem for each kind, with the first flock's cause.
+fn describe_unready(all: &[Unready]) -> Vec<Trouble> {
+    let mut kinds = BTreeMap::new();
+    for it in all {
+        kinds.entry(it.kind).or_insert((it, BTreeSet::new())).1.insert(&it.flock);
+    }
+    let describe = |(first, flocks): (&Unready, BTreeSet<_>)| {
+        let cause = if flocks.len() == 1 { first.cause.clone() } else { first.to_string() };
+        let text = format!("{}: not ready for a failover to this site; {cause}", list(&flocks));
+        Trouble::of("unready", format!("{:?}", first.kind), text)
+    };
+    kinds.into_values().map(describe).collect()
 }
 
 fn list(names: &BTreeSet<impl ToString>) -> String {

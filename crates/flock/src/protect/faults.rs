@@ -1,0 +1,93 @@
+//! What is wrong with schedules whose copies may not be late yet.
+//!
+//! Only a home knows that a snapshot or a copy failed, and only a standby that a flock
+//! [outruns the link](super::pace). Each asks the other, so `status` says the same at both.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use format::Name;
+use futures::future::join_all;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::records::{Flock, Outcome, Rule, Schedule};
+use crate::{Flocks, Result};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+/// By `PROJECT/FLOCK`.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Faults {
+    /// Why the last snapshot or copy failed.
+    pub failing: BTreeMap<String, String>,
+    pub outrunning: BTreeSet<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListFaults;
+
+rpc::method!(ListFaults, "flock.schedule-faults.v1" -> Result<Faults>);
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, ListFaults| async move {
+        own(&flocks, Some(&flocks.caller(&call).await?)).await
+    });
+}
+
+/// Those that this site knows of, and those that its partners tell in time.
+pub async fn all(flocks: &Flocks) -> Result<Faults> {
+    let schedules = flocks.board.schedules.now().await?;
+    let mut partners = BTreeSet::from_iter(schedules.values().flat_map(|it| sites(it)));
+    partners.retain(|site| **site != flocks.name && !flocks.link.is_cut(site));
+    let asks = Vec::from_iter(partners.iter().map(|site| flocks.link.call(site, &ListFaults, TIMEOUT)));
+    let (faults, answers) = tokio::join!(own(flocks, None), join_all(asks));
+    let mut faults = faults?;
+    for (site, answer) in partners.into_iter().zip(answers) {
+        let Ok(Ok(Faults { failing, outrunning })) = answer else { continue };
+        let is_shared = |path: &String| schedules.get(path).is_some_and(|it| involves(it, site));
+        faults.failing.extend(failing.into_iter().filter(|(path, _)| is_shared(path)));
+        faults.outrunning.extend(outrunning.into_iter().filter(is_shared));
+    }
+    Ok(faults)
+}
+
+fn sites(schedule: &Schedule) -> impl Iterator<Item = &Name> {
+    let rule = schedule.plan.rule.iter().filter(|_| !schedule.plan.is_homeless);
+    rule.flat_map(|Rule { from, to, .. }| [from, to])
+}
+
+fn involves(schedule: &Schedule, site: &Name) -> bool {
+    sites(schedule).any(|it| it == site)
+}
+
+async fn own(flocks: &Flocks, partner: Option<&Name>) -> Result<Faults> {
+    let (schedules, jobs) = (flocks.board.schedules.now().await?, flocks.board.jobs().await?);
+    let failure = |id: &String| match &jobs.all.get(id)?.outcome {
+        Some(Outcome::Failed(error)) => Some(format!("job {id}: {error}")),
+        _ => None,
+    };
+    let failure = |schedule: &Schedule| schedule.jobs().find_map(failure);
+    let mut suspects = Vec::new();
+    for (path, it) in schedules.iter() {
+        if involves(it, partner.unwrap_or(&flocks.name)) && (it.outruns || failure(it).is_some()) {
+            suspects.push(path.clone());
+        }
+    }
+    let mut faults = Faults::default();
+    if suspects.is_empty() {
+        return Ok(faults);
+    }
+    let paths = &suspects;
+    let found = flocks.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) }).await?;
+    // A schedule's record keeps what this site noted in its other role, before the flock moved.
+    for flock in found.into_iter().flatten() {
+        let path = flock.key.path();
+        if flock.standing.live {
+            faults.failing.extend(failure(&schedules[&path]).map(|cause| (path, cause)));
+        } else if schedules[&path].outruns {
+            faults.outrunning.insert(path);
+        }
+    }
+    Ok(faults)
+}
