@@ -18,7 +18,7 @@ def protect(s: Sites, flock: str, priority: str, mib: int = 64) -> None:
     )
     s.run("import", file, "east")
     s.run("protect", f"east:{flock}", "west", "--every", "300d", "--priority", priority)
-    need(lambda: s.run("show", f"west:{flock}")["protection"]["snapshot"], 60, "a copy")
+    need(lambda: s.run("show", f"east:{flock}")["protection"]["snapshot"], 60, "a copy")
 
 
 def finds(s: Sites, **kinds: str) -> bool:

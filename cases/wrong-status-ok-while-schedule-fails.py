@@ -23,7 +23,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:  # In the control no quo
                     return False, seen(s, site)
             s.run("project", "set", full, "default", "--snapshots", "none")
         s.run(*protect)
-        if not until(lambda: s.run("show", f"west:{flock}")["protection"]["snapshot"], 60):
+        if not until(lambda: s.run("show", f"east:{flock}")["protection"]["snapshot"], 60):
             return False, f"`protect` did not try {flock} again"
         for site in "east", "west":
             if not becomes_ok(s, site):

@@ -77,7 +77,11 @@ pub fn start(
     mend::stuck::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);
     protect::stock::serve(&flocks, wan);
+    protect::faults::serve(&flocks, wan);
+    protect::recap::serve(&flocks, wan);
     protect::lateness::serve(&flocks, router);
+    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::recap::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::readiness::keep(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
@@ -260,7 +264,12 @@ impl Flocks {
         job.save(tx);
         tx.put(
             &job.id,
-            &Run { runner, fence: 0, queue: lane.map(|lane| (lane, Timestamp::now())) },
+            &Run {
+                runner,
+                fence: 0,
+                queue: lane.map(|lane| (lane, Timestamp::now())),
+                priority: job.priority,
+            },
         );
         job.id.clone()
     }

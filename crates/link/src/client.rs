@@ -16,9 +16,9 @@ use crate::calls::{GetUsage, Poll, Precede, Relay};
 use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
-use crate::{Precedence, 
-    Class, Estimate, Lead, LinkError, LinkSource, Progress, Stats, Transfer, Tuning, Usage, Wanted,
-    estimate,
+use crate::{
+    Class, Estimate, Lead, LinkError, LinkSource, Precedence, Progress, Stats, Transfer, Tuning,
+    Usage, Wanted, estimate,
 };
 
 #[derive(Clone)]

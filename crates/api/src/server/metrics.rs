@@ -136,8 +136,16 @@ impl Gauges {
         let help = "The flock changes faster than the link can carry";
         self.each("protection_outrunning", help, flocks(&setbacks.outrunning_flocks));
         let unready = BTreeSet::from_iter(setbacks.unready.iter().map(|it| it.flock.clone()));
-        self.each("flock_unready", "The flock would not come up here in a failover", flocks(&unready));
-        self.one("unready_flocks", "Flocks that would not come up here in a failover", unready.len() as u64);
+        self.each(
+            "flock_unready",
+            "The flock would not come up here in a failover",
+            flocks(&unready),
+        );
+        self.one(
+            "unready_flocks",
+            "Flocks that would not come up here in a failover",
+            unready.len() as u64,
+        );
         let partners = link.paired.iter().map(|pair| {
             (
                 vec![("partner", pair.site.clone())],

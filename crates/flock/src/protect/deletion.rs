@@ -23,6 +23,16 @@ impl Record for LastPlan {
     const TABLE: &str = "job_last_plan";
 }
 
+/// The last plan of a flock that other sites may hold, keyed by its lineage. Only this proves a
+/// deletion: a home that was restored from a backup can lack a flock too.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Tombstone(pub Plan);
+
+impl Record for Tombstone {
+    const TABLE: &str = "flock_tombstone";
+}
+
 /// The jobs that are sending a flock. In a transaction, this would conflict with every job's start.
 pub async fn open_copies(flocks: &Flocks, key: &Key) -> Result<Vec<Job>> {
     let runs = flocks.catalog().list::<Run>("").await?;
@@ -48,6 +58,9 @@ pub async fn announce(tx: &Txn, flock: &Flock, copies: &[Job]) -> Result<()> {
         sites.extend(tx.list::<PairedSite>("").await?.into_iter().map(|(_, site)| site.name));
     }
     notice::post(tx, flock, Some(&last), &sites);
+    if !sites.is_empty() {
+        tx.put(&flock.lineage, &Tombstone(last));
+    }
     Ok(())
 }
 

@@ -40,7 +40,8 @@ pub async fn all(flocks: &Flocks) -> Result<Faults> {
     let schedules = flocks.board.schedules.now().await?;
     let mut partners = BTreeSet::from_iter(schedules.values().flat_map(|it| sites(it)));
     partners.retain(|site| **site != flocks.name && !flocks.link.is_cut(site));
-    let asks = Vec::from_iter(partners.iter().map(|site| flocks.link.call(site, &ListFaults, TIMEOUT)));
+    let asks =
+        Vec::from_iter(partners.iter().map(|site| flocks.link.call(site, &ListFaults, TIMEOUT)));
     let (faults, answers) = tokio::join!(own(flocks, None), join_all(asks));
     let mut faults = faults?;
     for (site, answer) in partners.into_iter().zip(answers) {

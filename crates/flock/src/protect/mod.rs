@@ -7,6 +7,7 @@ pub mod lateness;
 pub mod notice;
 pub mod pace;
 pub mod readiness;
+pub mod recap;
 pub mod scheduler;
 pub mod stock;
 #[cfg(test)]
@@ -114,7 +115,9 @@ impl Flocks {
             }
             // Or a failure whose cause has been mended would stand until the next interval.
             for id in Vec::from_iter(schedule.jobs().cloned()) {
-                if let Some(Job { outcome: Some(Outcome::Failed(_)), .. }) = Job::<Task>::find(&tx, &id).await? {
+                if let Some(Job { outcome: Some(Outcome::Failed(_)), .. }) =
+                    Job::<Task>::find(&tx, &id).await?
+                {
                     schedule.cut = None;
                     schedule.copy.take_if(|(_, job)| *job == id);
                 }

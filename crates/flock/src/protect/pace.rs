@@ -36,8 +36,11 @@ pub struct Pace<'a> {
 impl<'a> Pace<'a> {
     pub async fn of(runner: &'a Runner, job: &Job<Incoming>, cargo: &Cargo) -> Result<Self> {
         let (flocks, path) = (&runner.flocks, &job.flock.path());
-        let read = |tx: Txn| async move { Ok(tokio::try_join!(tx.get::<Schedule>(path), tx.get::<Flock>(path))?) };
-        let (schedule, flock) = if is_scheduled(&job.id) { flocks.transact(read).await? } else { (None, None) };
+        let read = |tx: Txn| async move {
+            Ok(tokio::try_join!(tx.get::<Schedule>(path), tx.get::<Flock>(path))?)
+        };
+        let (schedule, flock) =
+            if is_scheduled(&job.id) { flocks.transact(read).await? } else { (None, None) };
         let last_outran = schedule.as_ref().is_some_and(|it| it.outruns);
         let allowance = schedule.zip(flock).and_then(|(schedule, flock)| {
             let Protection { every_s, age_s, .. } = view(&schedule, &flock, &flocks.name)?;
@@ -65,7 +68,11 @@ impl<'a> Pace<'a> {
     }
 
     /// Runs `pull` at its precedence, and keeps the verdict for the flock's next copy.
-    pub async fn govern(&self, transfer: &Transfer, pull: impl Future<Output = Result<(), LinkError>>) -> Result<()> {
+    pub async fn govern(
+        &self,
+        transfer: &Transfer,
+        pull: impl Future<Output = Result<(), LinkError>>,
+    ) -> Result<()> {
         let watch = async {
             if let Some(allowance) = self.allowance {
                 until_used(&self.runner.flocks, &self.runner.id, allowance).await;

@@ -19,7 +19,7 @@ use utoipa::ToSchema;
 use super::view;
 use crate::commands::promote::newest_complete;
 use crate::flocks::heir;
-use crate::records::{Flock, Key, Schedule};
+use crate::records::{Flock, Schedule};
 use crate::{Error, Flocks, Result, Usage, vms};
 
 const READ_AT_ONCE: usize = 16;
@@ -83,18 +83,27 @@ struct Demand<'a> {
 }
 
 impl Flocks {
-    /// Checks the copies here of the flocks that live at `home`, or `only` some, but for those deleted
+    /// Checks the copies here of the flocks that live at `home`, or `only` these paths, but for those deleted
     /// there. It asks no other site. An empty list means ready.
-    pub(crate) async fn readiness(&self, home: &Name, only: Option<&BTreeSet<Key>>) -> Result<Vec<Unready>> {
+    pub async fn readiness(
+        &self,
+        home: &Name,
+        only: Option<&BTreeSet<String>>,
+    ) -> Result<Vec<Unready>> {
         let is_meant = |flock: &Flock, _: Option<&Schedule>| {
-            flock.standing.term.home == *home && only.is_none_or(|only| only.contains(&flock.key))
+            flock.standing.term.home == *home
+                && only.is_none_or(|only| only.contains(&flock.key.path()))
         };
         Box::pin(check(self, is_meant)).await
     }
 }
 
-async fn check(flocks: &Flocks, is_meant: impl Fn(&Flock, Option<&Schedule>) -> bool) -> Result<Vec<Unready>> {
-    let (all, schedules) = tokio::try_join!(flocks.catalog().list::<Flock>(""), flocks.board.schedules.now())?;
+async fn check(
+    flocks: &Flocks,
+    is_meant: impl Fn(&Flock, Option<&Schedule>) -> bool,
+) -> Result<Vec<Unready>> {
+    let (all, schedules) =
+        tokio::try_join!(flocks.catalog().list::<Flock>(""), flocks.board.schedules.now())?;
     let (mut copies, mut found) = (Vec::new(), Vec::new());
     for (path, flock) in all {
         let schedule = schedules.get(&path).map(|it| &**it);
@@ -113,7 +122,10 @@ async fn check(flocks: &Flocks, is_meant: impl Fn(&Flock, Option<&Schedule>) -> 
     for (flock, demand) in copies.iter().zip(read) {
         match demand {
             Some(demand) => demands.push(demand),
-            None => found.push(Hindrance::NoCopy.of(flock, "this site has no complete copy that is undamaged; see `job ls`")),
+            None => found.push(
+                Hindrance::NoCopy
+                    .of(flock, "this site has no complete copy that is undamaged; see `job ls`"),
+            ),
         }
     }
     found.extend(over_quota(flocks, &demands).await?);
@@ -135,9 +147,11 @@ async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
     let Some(now) = now else { return Ok(None) };
     let Some(name) = newest_complete(tx, &now).await? else { return Ok(None) };
     let description = now.contents(tx, now.entry(&name)?).await?;
-    let mode = if now.is_disks_only() { Mode::DisksOnly } else { Mode::Qemu { network: !now.isolated } };
+    let mode =
+        if now.is_disks_only() { Mode::DisksOnly } else { Mode::Qemu { network: !now.isolated } };
     let manner = now.manner();
-    let running = description.specs().filter(|vm| manner.as_ref().is_none_or(|it| it.runs(&vm.name)));
+    let running =
+        description.specs().filter(|vm| manner.as_ref().is_none_or(|it| it.runs(&vm.name)));
     let vms = match vms::as_run(tx, &now, mode, Vec::from_iter(running).into_iter()).await {
         Err(error) if error.is_transient() => return Err(error),
         vms => vms,
@@ -225,7 +239,8 @@ async fn renew(flocks: &Flocks) -> Result<usize> {
     let is_protected = |flock: &Flock, schedule: Option<&Schedule>| {
         schedule.is_some_and(|it| it.rule_at(flock, &flocks.name).is_some())
     };
-    let count = flocks.board.schedules.now().await?.values().filter(|it| it.plan.rule.is_some()).count();
+    let count =
+        flocks.board.schedules.now().await?.values().filter(|it| it.plan.rule.is_some()).count();
     let mut found = if count > 0 { check(flocks, is_protected).await? } else { Vec::new() };
     // `status` has fresher word of these, and gives a first copy its time.
     found.retain(|it| !matches!(it.kind, Hindrance::Late | Hindrance::NoCopy));

@@ -47,6 +47,10 @@ impl Priority {
 pub struct Manner {
     /// It is launched, or stopped only for the length of a move.
     pub running: bool,
+    /// The VMs that are launched. An older copy may have others, which have been removed since.
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
+    pub running_vms: BTreeSet<Name>,
     /// The VMs that are stopped while the others run.
     #[schema(value_type = Vec<String>)]
     pub stopped_vms: BTreeSet<Name>,
@@ -58,7 +62,7 @@ pub struct Manner {
 
 impl Manner {
     pub fn runs(&self, vm: &Name) -> bool {
-        self.running && !self.stopped_vms.contains(vm)
+        self.running_vms.contains(vm)
     }
 }
 
@@ -83,6 +87,12 @@ impl Flock {
         }
         Some(Manner {
             running: self.mode().is_some(),
+            running_vms: self
+                .disks
+                .iter()
+                .flat_map(|it| it.launched())
+                .map(|vm| vm.name.clone())
+                .collect(),
             stopped_vms: self.off(),
             disks_only: self.is_disks_only(),
             isolated: self.isolated,

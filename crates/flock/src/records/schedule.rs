@@ -140,7 +140,8 @@ impl Schedule {
             early: None,
             unchanged: None,
             copied_as: None,
-            promoted: None, outruns: false,
+            promoted: None,
+            outruns: false,
         }
     }
 

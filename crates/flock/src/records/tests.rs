@@ -127,8 +127,15 @@ fn the_first_releases_records_open() {
     golden.holds("flock", shop.clone());
     golden.holds("remnant", Remnant(term.clone()));
     golden.holds("snapshot", Contents(cargo.description.clone()));
-    golden
-        .holds("run", Run { runner: name("link-1"), fence: 4, queue: Some((Lane::Moves, time())) });
+    golden.holds(
+        "run",
+        Run {
+            runner: name("link-1"),
+            fence: 4,
+            queue: Some((Lane::Moves, time())),
+            priority: Priority::Normal,
+        },
+    );
     golden.holds("limits", Limits { moves: 1, copies: 2 });
     golden.holds("placed", Placed(vec![idle_view(&vm("db").spec)]));
     golden.holds("horizon", Horizon { created: time(), prunings: 0 });

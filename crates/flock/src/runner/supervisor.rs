@@ -100,8 +100,11 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
 fn heads(runs: &BTreeMap<String, Run>, limits: Limits) -> BTreeSet<&String> {
     let head = |(lane, limit): (Lane, u32)| {
         let queued = runs.iter().filter_map(|(id, run)| Some((run.queue?, run.priority, id)));
-        let mut queue =
-            Vec::from_iter(queued.filter(|it| it.0.0 == lane).map(|((_, since), priority, id)| ((priority, since), id)));
+        let mut queue = Vec::from_iter(
+            queued
+                .filter(|it| it.0.0 == lane)
+                .map(|((_, since), priority, id)| ((priority, since), id)),
+        );
         if queue.len() > limit as usize {
             queue.select_nth_unstable(limit as usize);
         }

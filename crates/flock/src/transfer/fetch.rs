@@ -16,8 +16,8 @@ use super::prepare::prewarm;
 use super::shortage::{self, Shortage};
 use super::{blur, dependents, hold, word};
 use crate::handover::Arrival;
-use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::protect::pace::Pace;
+use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::runner::Runner;
 use crate::{Description, Error, Result};
 

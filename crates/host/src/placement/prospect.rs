@@ -27,7 +27,12 @@ impl Hosts {
         let looked = self.placing("").decide(&[], |hosts, _| Err(hosts)).await?;
         let mut candidates = looked.err().unwrap_or_default();
         candidates.sort_by(|a, b| a.name.cmp(&b.name));
-        Ok(Prospect { hosts: self, candidates, obstacles: BTreeMap::new(), silent: BTreeSet::new() })
+        Ok(Prospect {
+            hosts: self,
+            candidates,
+            obstacles: BTreeMap::new(),
+            silent: BTreeSet::new(),
+        })
     }
 }
 
@@ -84,10 +89,13 @@ impl Prospect<'_> {
         let known = self.obstacles.entry(needs).or_default();
         if !known.contains_key(&index) {
             // After one refusal more are likely, so the rest are asked at once.
-            let end = if known.values().any(Option::is_some) { self.candidates.len() } else { index + 1 };
+            let end =
+                if known.values().any(Option::is_some) { self.candidates.len() } else { index + 1 };
             let (hosts, candidates) = (self.hosts, &self.candidates);
             let check = &wire::CheckStart::new(&[vm], network);
-            let ask = |at: usize| async move { (at, hosts.call(&candidates[at].name, check, SHORT_PATIENCE).await) };
+            let ask = |at: usize| async move {
+                (at, hosts.call(&candidates[at].name, check, SHORT_PATIENCE).await)
+            };
             let asks = Vec::from_iter((index..end).filter(|at| !self.silent.contains(at)).map(ask));
             for (at, answer) in join_all(asks).await {
                 match answer {

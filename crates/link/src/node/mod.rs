@@ -162,7 +162,9 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
     handle(router, node, |node, _, Precede(transfer, precedence)| async move {
         if let Ok(job) = node.job(&transfer).await {
-            job.pairing.dispatcher.change(|schedule, _| schedule.set_precedence(job.number, precedence));
+            job.pairing
+                .dispatcher
+                .change(|schedule, _| schedule.set_precedence(job.number, precedence));
         }
     });
     handle(router, node, |node, _, poll: Poll| async move {

@@ -75,7 +75,11 @@ impl Queue {
             strands: Vec::new(),
             lanes: [Lane { pieces: 0, raw_bytes: 0, ratios: [3.0; 2] }; LANES],
             jobs: HashMap::default(),
-            new_job: Job { precedence: Precedence::Normal, remaining_bytes: unknown_job_bytes, last_pick: 0 },
+            new_job: Job {
+                precedence: Precedence::Normal,
+                remaining_bytes: unknown_job_bytes,
+                last_pick: 0,
+            },
             picks: 0,
             picked_scattered: false,
         }
@@ -166,11 +170,13 @@ impl Queue {
                 }
             };
             let (Rank { job, tier, .. }, next) = (strand.rank, &strand.wants[0]);
-            let Job { precedence, remaining_bytes, last_pick } = *self.jobs.get(&job).unwrap_or(&self.new_job);
+            let Job { precedence, remaining_bytes, last_pick } =
+                *self.jobs.get(&job).unwrap_or(&self.new_job);
             // Scattered chunks need the processors and the others the link, so the two take turns.
             let within_job = (strain, next.due, next.is_scattered == self.picked_scattered);
             let urgency = (!tier.leads(), precedence, tier);
-            let key = (is_fair_turn.then_some(last_pick), urgency, remaining_bytes, job, within_job);
+            let key =
+                (is_fair_turn.then_some(last_pick), urgency, remaining_bytes, job, within_job);
             Some((key, Choice { strand: index, lane, splits: strain == 1 }))
         };
         Some(self.strands.iter().enumerate().filter_map(place).min_by_key(|(key, _)| *key)?.1)

@@ -98,7 +98,10 @@ impl Flocks {
         let failing_flocks = BTreeSet::from_iter(failing.keys().cloned());
         problems.extend(failing.values().next().map(|cause| {
             let flocks = list(&failing_flocks);
-            Trouble::new("failing schedules", format!("{flocks}: the schedule's last snapshot or copy failed; {cause}"))
+            Trouble::new(
+                "failing schedules",
+                format!("{flocks}: the schedule's last snapshot or copy failed; {cause}"),
+            )
         }));
         problems.extend(describe_unready(&unready));
         if !silent.is_empty() {
@@ -115,7 +118,10 @@ impl Flocks {
         let setbacks = Setbacks {
             stalled_flocks,
             hostless_flocks: lost.into_values().flatten().collect(),
-            late_flocks, outrunning_flocks, failing_flocks, unready,
+            late_flocks,
+            outrunning_flocks,
+            failing_flocks,
+            unready,
             cut_off_sites: cut_off.iter().map(Name::to_string).collect(),
         };
         Ok((setbacks, problems))
