@@ -93,6 +93,7 @@ groups:
         annotations:
           summary: "{{ $value }} protected flocks would not come up at {{ $labels.site }} in a failover."
           description: "`flockshift status {{ $labels.site }}` names them, and what they lack."
+          runbook: docs/runbooks.md#a-standby-is-not-ready
 
       - alert: FlockshiftCopiesMissing
         expr: max by (site) (flockshift_status_repair_chunks + flockshift_status_repair_partitions) > 0
