@@ -104,7 +104,7 @@ In the fast case a miss takes 1.5 round trips for 1.3, and the copy ends sooner,
 
 Both cases have all nodes of both sites on eight cores. On separate machines the same build runs sooner than 0.5.0.
 
-Most of the gap in twenty moves was [a forecast that stopped guests too soon](boot-set-wait.md#twenty-moves-stopped-their-guests-too-soon), found later. [The manual](../docs/performance.md#moves) has the figures after that.
+Most of the gap in twenty moves was [a forecast that stopped guests too soon](boot-set-wait.md#twenty-moves-stopped-their-guests-too-soon), found later. [A later entry](moves-0.8.0.md#the-figures-of-060) has the figures after that.
 
 The gap is not closed. These are three new seeds on `331ce55`, in turn with 0.5.0, with the first case on 8 cores beside the others on 24. The VM's processors waited for its host for a tenth to a quarter of their time.
 
