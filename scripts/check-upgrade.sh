@@ -4,7 +4,8 @@
 #
 # At each site a real guest runs and an NBD client writes and reads throughout, and a flock is still
 # arriving. No guest may boot again, no disk may wait a minute, and the flock must arrive whole.
-# Between the two upgrades, every refusal must name both protocols. A failed check keeps its folder.
+# Between the two upgrades, every refusal must name both protocols. Afterwards each guest must move live.
+# A failed check keeps its folder.
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "$2")
@@ -128,7 +129,12 @@ for pid in "${clients[@]}"; do wait "$pid"; done
 for sites in "east west" "west east"; do
   read -r site other <<<"$sites"
   (($(lines "$site" FLOCK-READY) == 1))
-  at "$site" stop "$site:guest-$site"
+  moved=$(at "$site" move "$site:guest-$site" "$other" --live --max-pause ${disk_wait_max}s)
+  console[$site]=$(jq -er '.vms[0].console' <<<"$moved")
+  at "$site" job wait "$(jq -er .job <<<"$moved")" --timeout ${patience}s
+  await has_written_since "$site" 5
+  (($(lines "$site" FLOCK-READY) == 0))
+  at "$other" stop "$other:guest-$site"
   at "$site" move "$site:client-$site" "$other" --disks-only --when complete
   writes=$(<"writes-$site")
   for ((n = writes - 256; n < writes; n++)); do
