@@ -1,4 +1,3 @@
-# Expected to fail: see docs/known-issues.md.
 """A project with a small quota cannot fill the site for others by importing and deleting faster than collection runs."""
 
 from cluster import cluster, noise

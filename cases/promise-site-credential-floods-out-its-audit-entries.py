@@ -1,4 +1,3 @@
-# Expected to fail: see docs/known-issues.md.
 # Takes 4 minutes
 """An operator of the whole site cannot push the record of what it has just deleted out of the audit log."""
 

@@ -14,6 +14,8 @@ pub enum Role {
     Admin,
     /// Imports, exports, runs, moves and deletes flocks.
     Operator,
+    /// Lists, snapshots, copies and verifies. It deletes nothing, and cannot read a disk's bytes.
+    Backup,
     /// Lists and describes. It cannot read a disk's bytes.
     ReadOnly,
     /// Enrols nodes, and nothing else.
@@ -50,7 +52,13 @@ pub struct Token {
 impl Role {
     /// Whether this role may do what `needed` may.
     pub(crate) fn covers(self, needed: Self) -> bool {
-        self == needed || self == Self::Admin || (self, needed) == (Self::Operator, Self::ReadOnly)
+        self == needed
+            || matches!(
+                (self, needed),
+                (Self::Admin, _)
+                    | (Self::Operator, Self::Backup)
+                    | (Self::Operator | Self::Backup, Self::ReadOnly)
+            )
     }
 }
 
@@ -59,6 +67,7 @@ impl fmt::Display for Role {
         f.write_str(match self {
             Self::Admin => "admin",
             Self::Operator => "operator",
+            Self::Backup => "backup",
             Self::ReadOnly => "read-only",
             Self::Join => "join",
         })

@@ -19,6 +19,7 @@ mod memory;
 mod mend;
 mod network;
 pub mod partner;
+mod partner_deletion;
 mod plan;
 mod project;
 mod protect;
@@ -54,6 +55,7 @@ pub use holes::{SalvageRequest, Salvaged, Shortfall};
 pub use lock::clock::Clock as LockClock;
 pub use lock::{LockRequest, Locked, Pledge};
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
+pub use partner_deletion::PartnerDeletion;
 pub use plan::report::{PlanFlock, PlanFlockState, PlanSummary, PlanTotals};
 pub use plan::{
     Draft, FailoverRequest, PlanRequest, PlanStep, PlanTrial, SiteMoveRequest, TrialFlock,

@@ -19,7 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::commands::import::Import;
 use crate::commands::lease::Lease;
-use crate::project::uploads;
+use crate::project::{turnover, uploads};
 use crate::transfer::room;
 use crate::{Error, Flocks, Result};
 
@@ -115,7 +115,7 @@ impl Tally {
         };
         let hold = flocks.transact(open).await?.into();
         // Its size is not known, so an import stops once only reserved room is left.
-        room::require(flocks, 0).await?;
+        tokio::try_join!(room::require(flocks, 0), turnover::require_modest(flocks, project))?;
         let (waiting, writing, refusal) = Default::default();
         Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing, refusal })
     }

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Priority, Txn};
+use catalog::{Priority, Record, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use tokio::time::Instant;
 
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::flocks::heir;
+use crate::partner_deletion::{self, PartnerDeletion};
+use crate::project::turnover::{self, Turnover};
 use crate::protect::deletion::LastPlan;
 use crate::records::{
     Horizon, Job, Outcome, Placed, Progress, Receipt, SCHEDULED, Task, is_scheduled,
@@ -58,13 +60,10 @@ impl Flocks {
         // Receipts go first, so that none names a job or an import that is gone.
         let mut receipts = catalog.list::<Receipt>("").await?;
         receipts.retain(|(_, receipt)| is_old(receipt.at));
-        for some in receipts.chunks(DELETIONS_PER_COMMIT) {
-            self.transact(|tx| async move {
-                some.iter().for_each(|(key, _)| tx.delete::<Receipt>(key));
-                Ok(())
-            })
+        self.delete_all::<Receipt>(receipts.into_iter().map(|(key, _)| key).collect()).await?;
+        self.delete_all::<PartnerDeletion>(partner_deletion::surplus(self, now, KEEP).await?)
             .await?;
-        }
+        self.delete_all::<Turnover>(turnover::spent(self).await?).await?;
         let leases = catalog.list::<Lease>("").await?;
         let sighted = Instant::now();
         let sightings = self.sight(&leases, sighted);
@@ -83,6 +82,17 @@ impl Flocks {
         }
         self.prune_jobs(now, KEEP).await?;
         self.prune_twins(now).await
+    }
+
+    async fn delete_all<R: Record>(&self, keys: Vec<String>) -> Result<()> {
+        for some in keys.chunks(DELETIONS_PER_COMMIT) {
+            self.transact(|tx| async move {
+                some.iter().for_each(|key| tx.delete::<R>(key));
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
     }
 
     /// `keep` is for all but a schedule's jobs that went well.

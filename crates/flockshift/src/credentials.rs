@@ -19,7 +19,7 @@ pub enum Command {
         site: Name,
         name: Name,
         /// What it may do
-        #[arg(long, value_parser = PossibleValuesParser::new(["admin", "operator", "read-only"])
+        #[arg(long, value_parser = PossibleValuesParser::new(["admin", "operator", "backup", "read-only"])
             .try_map(|role| serde_json::from_value::<Role>(role.into())))]
         role: Role,
         /// How long it works [default: until revoked]

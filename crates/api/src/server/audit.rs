@@ -7,7 +7,7 @@ mod entry;
 mod retention;
 pub mod writer;
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
@@ -19,6 +19,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use catalog::{CatalogError, Record};
+use flock::PartnerDeletion;
 use jiff::Timestamp;
 use serde_json::Value;
 use utoipa_axum::router::OpenApiRouter;
@@ -197,20 +198,34 @@ async fn search(
     tokio::time::sleep(2 * writer::LINGER).await;
     let limit = search.limit.map_or(PAGE_ENTRIES_DEFAULT, Into::into);
     let find = |tx: catalog::Txn| async move {
-        let (mut found, mut has_more) = (VecDeque::new(), false);
-        let keep = |key: String, entry: AuditEntry| {
+        let (mut found, mut has_more) = (BTreeMap::new(), false);
+        let is_wanted = |entry: &AuditEntry| {
+            (project.is_none() || entry.project.as_deref() == project) && entry.matches(search)
+        };
+        let mut keep = |key: String, entry: AuditEntry| {
             if search.before.as_ref().is_some_and(|before| key >= *before) {
                 return ControlFlow::Break(());
             }
-            if (project.is_none() || entry.project.as_deref() == project) && entry.matches(search) {
-                found.push_back((key, entry));
-                has_more |= found.len() > limit && found.pop_front().is_some();
+            if is_wanted(&entry) {
+                found.insert(key, entry);
+                has_more |= found.len() > limit && found.pop_first().is_some();
             }
             ControlFlow::Continue(())
         };
-        tx.scan("", keep).await?;
-        let next = found.front().filter(|_| has_more).map(|(key, _)| key.clone());
-        let entries = found.into_iter().map(|(_, entry)| entry).collect();
+        tx.scan("", &mut keep).await?;
+        // These are not in order of time.
+        tx.scan("", |key, deletion: PartnerDeletion| {
+            let key = format!(
+                "{}.{}",
+                time_key(deletion.at),
+                &blake3::hash(key.as_bytes()).to_hex()[..8]
+            );
+            _ = keep(key, deletion.into());
+            ControlFlow::Continue(())
+        })
+        .await?;
+        let next = found.first_key_value().filter(|_| has_more).map(|(key, _)| key.clone());
+        let entries = found.into_values().collect();
         Ok::<_, Problem>(AuditLog { entries, next })
     };
     Ok(api.site.catalog().transact(find).await?.into())

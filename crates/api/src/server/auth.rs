@@ -42,8 +42,9 @@ impl Caller {
     pub fn projects(&self, needed: Role) -> Result<Option<&Name>, Problem> {
         let Credential { name, role, project, .. } = &self.credential;
         if !role.covers(needed) {
+            let other = if needed == Role::Backup { "operator or " } else { "" };
             return Err(Code::Forbidden.because(format!(
-                "credential {name} has the role {role}, and this needs {needed}; ask an admin"
+                "credential {name} has the role {role}, and this needs {other}{needed}; ask an admin"
             )));
         }
         match (project, &self.asked) {

@@ -78,9 +78,9 @@ impl Action for EstimateRequest {
     }
 }
 
-/// An operator's route that calls the method of the same name.
+/// A route that needs a role, and calls the method of the same name.
 macro_rules! action {
-    ($(#[doc = $doc:tt] $method:ident $path:tt $request:ident -> $reply:ident $(, $filter:ident)?;)*) => {$(
+    ($(#[doc = $doc:tt] $role:ident $method:ident $path:tt $request:ident -> $reply:ident $(, $filter:ident)?;)*) => {$(
         #[doc = $doc]
         #[utoipa::path(post, path = $path, tag = "flocks",
             params(("flock" = String, Path), Scope), request_body = $request,
@@ -91,7 +91,7 @@ macro_rules! action {
             Path(flock): Path<Name>,
             Json(request): Json<$request>,
         ) -> Reply<$reply> {
-            let project = &caller.project(Role::Operator)?;
+            let project = &caller.project(Role::$role)?;
             let attempt = attempt(project, &flock, request.id());
             let command = || api.flocks.$method(project, &flock, request.clone());
             let done = api.flocks.conclusively(attempt, command).await;
@@ -102,29 +102,29 @@ macro_rules! action {
 
 action! {
     /// Cuts all of a flock's disks at one instant.
-    snapshot "/v1/flocks/{flock}/snapshot" SnapshotRequest -> Committed;
+    Backup snapshot "/v1/flocks/{flock}/snapshot" SnapshotRequest -> Committed;
     /// Starts a flock's VMs, or those of a clone.
-    launch "/v1/flocks/{flock}/launch" LaunchRequest -> Launched;
+    Operator launch "/v1/flocks/{flock}/launch" LaunchRequest -> Launched;
     /// Shuts a flock's VMs down and keeps their writes.
-    stop "/v1/flocks/{flock}/stop" StopRequest -> Stopped;
+    Operator stop "/v1/flocks/{flock}/stop" StopRequest -> Stopped;
     /// Sets a stopped flock back to a snapshot.
-    restore "/v1/flocks/{flock}/restore" RestoreRequest -> Restored;
+    Operator restore "/v1/flocks/{flock}/restore" RestoreRequest -> Restored;
     /// Makes a complete copy the live flock.
-    promote "/v1/flocks/{flock}/promote" PromoteRequest -> Restored;
+    Operator promote "/v1/flocks/{flock}/promote" PromoteRequest -> Restored;
     /// Gives up the source of a flock that is still arriving. What never came then reads as errors.
-    salvage "/v1/flocks/{flock}/salvage" SalvageRequest -> Salvaged;
+    Operator salvage "/v1/flocks/{flock}/salvage" SalvageRequest -> Salvaged;
     /// Deletes a snapshot, or a stopped flock.
-    remove "/v1/flocks/{flock}/remove" RemoveRequest -> Removed;
+    Operator remove "/v1/flocks/{flock}/remove" RemoveRequest -> Removed;
     /// Thins out snapshots.
-    prune "/v1/flocks/{flock}/prune" PruneRequest -> Removed;
+    Operator prune "/v1/flocks/{flock}/prune" PruneRequest -> Removed;
     /// Sets or ends a schedule of snapshots, copies and pruning.
-    protect "/v1/flocks/{flock}/protect" ProtectRequest -> Protected;
+    Operator protect "/v1/flocks/{flock}/protect" ProtectRequest -> Protected;
     /// Queues a copy to another site.
-    copy "/v1/flocks/{flock}/copy" CopyRequest -> JobView, job_for;
+    Backup copy "/v1/flocks/{flock}/copy" CopyRequest -> JobView, job_for;
     /// Queues a move to another site.
-    move_to "/v1/flocks/{flock}/move" MoveRequest -> JobView, job_for;
+    Operator move_to "/v1/flocks/{flock}/move" MoveRequest -> JobView, job_for;
     /// Says what a copy or a move would send.
-    estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated, estimate_for;
+    Backup estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated, estimate_for;
 }
 
 #[derive(Serialize, ToSchema)]
@@ -176,7 +176,7 @@ async fn verify(
     Path(flock): Path<Name>,
     Json(which): Json<Which>,
 ) -> Reply<Verified> {
-    let project = caller.project(Role::Operator)?;
+    let project = caller.project(Role::Backup)?;
     super::withdrawn::require_storage(&api)?;
     reply(api.flocks.verify(&project, &flock, which.snapshot.as_ref()).await)
 }

@@ -7,6 +7,7 @@ pub(crate) mod ledger;
 mod settings;
 #[cfg(test)]
 mod tests;
+pub(crate) mod turnover;
 pub(crate) mod uploads;
 mod usage;
 

@@ -9,12 +9,12 @@ use catalog::{Dump, Record, Txn};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use super::{Quota, iec};
+use super::{Quota, iec, turnover};
 use crate::{Error, Flocks, Result};
 
 /// Open imports may hold this many times the disk quota. An import that fills the quota can then
 /// carry kernels too, and can be repeated beside one whose client was killed.
-const QUOTA_MULTIPLE: u64 = 2;
+pub(super) const QUOTA_MULTIPLE: u64 = 2;
 
 /// The bytes that are not zero, whether or not the site had them. Keyed by project and tally.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,7 +45,9 @@ impl Flocks {
         let key = format!("{project}/{tally}");
         let (before, refusal) =
             tokio::join!(tx.get::<Uploaded>(&key), self.upload_refusal(tx, project, bytes));
-        tx.put(&key, &Uploaded(before?.unwrap_or_default().0 + bytes));
+        let total = before?.unwrap_or_default().0 + bytes;
+        tx.put(&key, &Uploaded(total));
+        turnover::note(tx, project, &key, total).await?;
         refusal
     }
 

@@ -320,10 +320,10 @@ async fn prune(
     let own = Vec::from_iter(own_snapshots(flock));
     let mut doomed = rule.keep.doomed(&own, &schedule.vital(flock, me));
     lock::spare(tx, flock, &mut doomed).await?;
-    flock.remove_snapshots(tx, |entry| {
+    let removed = flock.remove_snapshots(tx, |entry| {
         doomed.contains(&entry.label.id) && !schedule.plan.spares(&entry.label)
     });
-    Ok(())
+    crate::partner_deletion::note(tx, me, flock, &schedule.plan, &removed).await
 }
 
 /// Prunes in the transaction that lists a scheduled snapshot, so that a quota need have no room for

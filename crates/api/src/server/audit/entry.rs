@@ -1,10 +1,11 @@
 //! What an entry keeps of a request and its reply: only the words listed here, so never a secret.
 
+use flock::PartnerDeletion;
 use format::Name;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
-use crate::{AuditEntry, AuditSearch};
+use crate::{AuditEntry, AuditSearch, Role};
 
 /// Of an entry's path, and of its details.
 const TEXT_CHARS_MAX: usize = 320;
@@ -75,6 +76,25 @@ fn clipped(text: &str) -> String {
     let plain =
         |char: char| if Name::may_hold(char) || matches!(char, ' '..='~') { char } else { '?' };
     text.chars().take(TEXT_CHARS_MAX).map(plain).collect()
+}
+
+impl From<PartnerDeletion> for AuditEntry {
+    fn from(deletion: PartnerDeletion) -> Self {
+        let PartnerDeletion { at, site, flock, keep, count, first, last } = deletion;
+        let rules = words(&serde_json::json!(keep)).into_iter().filter(|it| !it.ends_with("=0"));
+        let rules = String::from_iter(rules.map(|rule| format!(" keep_{rule}")));
+        Self {
+            at,
+            credential: format!("(site {site})"),
+            role: Role::Operator,
+            credential_project: None,
+            address: site.to_string(),
+            project: Some(flock.project.to_string()),
+            path: format!("/v1/flocks/{flock}/prune"),
+            details: format!("deleted={count} first={first} last={last}{rules}"),
+            outcome: Some("ok".into()),
+        }
+    }
 }
 
 impl AuditEntry {

@@ -3,8 +3,10 @@
 //! No request can push out an entry that a project's credential made in the last week. Such
 //! credentials are held to a rate instead: once they pass it, their requests are refused until
 //! they are under it again. Each role counts apart, so that an admin can revoke a runaway operator.
+//!
+//! The site's own credentials have no rate. No request can push out their [`Deeds`] of the last week.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use catalog::{Catalog, CatalogError, Priority, Record, Txn};
@@ -54,6 +56,34 @@ impl Author {
     }
 }
 
+/// The first and the last time that each credential has used each route on each thing. Repeats and
+/// refusals add none, so a flood makes these no more numerous than the things that it creates.
+#[derive(Default)]
+struct Deeds(HashMap<(String, Option<String>, String), [String; 2]>);
+
+impl Deeds {
+    /// Takes entries oldest first.
+    fn note(&mut self, key: &str, entry: AuditEntry, now: Timestamp) {
+        let may_have_acted = match entry.outcome.as_deref() {
+            Some("ok") => true,
+            None | Some("unavailable") => entry.role.covers(Role::Operator),
+            Some(_) => false,
+        };
+        // These end what another entry began, each under an id of its own.
+        let is_sequel =
+            ["/v1/imports/", "/v1/exports/"].iter().any(|it| entry.path.starts_with(it));
+        let is_young = now <= entry.at + KEPT_AT_LEAST;
+        if entry.credential_project.is_none() && is_young && may_have_acted && !is_sequel {
+            let deed = self.0.entry((entry.credential, entry.project, entry.path));
+            deed.or_insert_with(|| [key.into(), String::new()])[1] = key.into();
+        }
+    }
+
+    fn keys(self) -> HashSet<String> {
+        self.0.into_values().flatten().collect()
+    }
+}
+
 /// Adds an entry, unless its author has passed its rate.
 pub async fn append(api: &Api, key: &str, entry: &AuditEntry) -> Result<(), Problem> {
     if let Some(author) = Author::of(entry).key()
@@ -78,20 +108,20 @@ pub async fn trim_sometimes(catalog: &Catalog) -> Result<(), CatalogError> {
 
 async fn trim(tx: Txn) -> Result<(), CatalogError> {
     let mut authors = HashMap::<Author, Entries>::new();
-    let sort = |key, entry: AuditEntry| {
-        authors.entry(Author::of(&entry)).or_default().push((key, entry.at));
+    let (mut deeds, now) = (Deeds::default(), Timestamp::now());
+    let sort = |key: String, entry: AuditEntry| {
+        authors.entry(Author::of(&entry)).or_default().push((key.clone(), entry.at));
+        deeds.note(&key, entry, now);
         ControlFlow::Continue(())
     };
     tx.scan("", sort).await?;
-    let now = Timestamp::now();
     for (author, entries) in &authors {
         if let Some((key, until)) = author.key().zip(refused_until(entries, now)) {
             tx.put(&key, &Refused { until });
         }
     }
-    for key in surplus(Vec::from_iter(authors), ENTRIES_MAX, now) {
-        tx.delete::<AuditEntry>(&key);
-    }
+    let (surplus, deeds) = (surplus(Vec::from_iter(authors), ENTRIES_MAX, now), deeds.keys());
+    surplus.iter().filter(|key| !deeds.contains(*key)).for_each(|key| tx.delete::<AuditEntry>(key));
     Ok(())
 }
 
@@ -149,6 +179,24 @@ mod tests {
         let project = vec![hourly(Some("acme"), 0..200)];
         assert_eq!(dropped(project, 10, 200), Vec::from_iter(0..200 - week));
         assert_eq!(dropped(vec![hourly(None, 0..200)], 10, 200), Vec::from_iter(0..190));
+    }
+
+    #[test]
+    fn a_flood_of_repeats_or_refusals_neither_hides_a_deed_nor_adds_any() {
+        let mut deeds = Deeds::default();
+        let mut note = |key: &str, at, flock: &str, outcome: &str| {
+            let entry = serde_json::json!({
+                "at": hour(at), "credential": "ops", "role": "operator", "address": "", "details": "",
+                "path": format!("/v1/flocks/{flock}/remove"), "outcome": outcome,
+            });
+            deeds.note(key, serde_json::from_value(entry).unwrap(), hour(200));
+        };
+        note("old", 1, "shop", "ok");
+        for number in 0..100 {
+            note(&format!("like {number}"), 199, if number == 50 { "shop" } else { "decoy" }, "ok");
+            note("refused", 199, &number.to_string(), "not_found");
+        }
+        assert_eq!(deeds.keys(), ["like 0", "like 50", "like 99"].map(String::from).into());
     }
 
     #[test]
