@@ -40,7 +40,8 @@ impl Policy {
     pub fn set(&mut self, length_ms: u64, now_ms: u64, start_ms: u64) {
         // A restore sets the clock back.
         self.set_ms = self.set_ms.max(start_ms);
-        let since_ms = self.present().map_or(self.set_ms, |it| it.since_ms);
+        let unchanged = self.present().filter(|it| it.length_ms == length_ms);
+        let since_ms = unchanged.map_or(self.set_ms, |it| it.since_ms);
         self.periods.retain_mut(|it| {
             let replaced_ms = *it.replaced_ms.get_or_insert(self.set_ms);
             (it.length_ms > length_ms || it.since_ms > since_ms) && now_ms < it.end_ms(replaced_ms)
@@ -90,6 +91,9 @@ mod tests {
                     policy.end_ms(now + 50).filter(|end| *end > now + 50).is_some(),
                     length > 0
                 );
+                if length > 0 && before.length_ms() != Some(length) {
+                    assert!(policy.end_ms(0) >= Some(now + length), "old ones count from now");
+                }
                 assert_eq!(before.merged(policy.clone()), policy);
             }
         }
