@@ -37,3 +37,9 @@ An author is a project and a role. By project alone, a leaked read-only token co
 project's admin could make new ones without end. The trim runs by chance, so a flood overshoots by 500 entries on average.
 One author can hold about 75,000 entries. The site's own credentials are never refused, since a provider's own automation may
 rightly be that busy, and so a site's admin or operator can still push out the entries of its own role.
+[The first and last of each deed stay](bugs/promise-site-credential-floods-out-its-audit-entries.md).
+
+## What a partner deletes
+
+A standby prunes by its partner's rule, with no request of its own. An entry for each turn would be 96,000 a day for 1,000 flocks at 15 minutes, and would bury
+the one that matters. So one record sums up a flock's day under one version of its schedule, in the transaction that deletes. A search merges that table with the requests.

@@ -20,11 +20,13 @@ The options against were weighed by reasoning, and not built, except where a dra
 - The ticking clock makes every log newer than every backup, so `site restore` would always have asked for `--force`. It now overlooks that record.
 - An admin's token could destroy the data without deleting anything, by removing storage nodes with `--force`. A running one is now refused.
 - A partner could replace a whole snapshot by sending other contents under its id. That is wrong with or without a lock, so it is not the locks' job.
+- A longer lock kept the start of the one before, so raising 1 day to 30 left older snapshots unlocked. A model that tested the first version found that.
 
 ## Left open
 
 - A long lock on a short schedule reaches `SNAPSHOTS_MAX`, and protection then stops. A thief at the home can cause that, though he deletes nothing.
   Refusing such a lock would let him keep the standby's admin from setting any.
+- A damaged snapshot cannot be deleted while it is locked, and a damaged map stops collection. Damage can be passing, so it lifts no lock.
 - Each link node checks only its own maximum.
 - Any node can write the catalog. Roles in certificates would close that.
 

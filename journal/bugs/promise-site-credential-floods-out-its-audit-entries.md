@@ -1,11 +1,11 @@
 # A credential of the whole site can flood its own entries out of the audit log
 
-A developer, a model, noted it when [projects' floods were bounded](../audit-log.md). It is still open. An operator deleted a
+A developer, a model, noted it when [projects' floods were bounded](../audit-log.md). An operator deleted a
 flock and then made 56,000 requests, after which `audit` no longer showed the deletion.
 
 **Cause.** The log keeps about 50,000 entries, and only a project's credentials are held to a rate.
 
-**Why it is not fixed.** A log of bounded size that takes requests at any rate must lose some, so one of these has to give.
+**Options.** A log of bounded size that takes requests at any rate must lose some, so one of these has to give.
 
 | Option | Why not |
 |---|---|
@@ -13,6 +13,7 @@ flock and then made 56,000 requests, after which `audit` no longer showed the de
 | Keep a week whatever its size | Every voter holds the log in memory, so a read-only token could then stop the site |
 | Drop refused requests first, or the commonest kind | It would pass the case, and not a flood of requests that are like the deed |
 
-The fix is a place for entries outside the catalog, which is a new feature. Link nodes already log each entry.
+**Fix.** For a week, the trim spares the first and last entry of each credential on each path that was not refused. A read-only token adds none, and an operator only
+as many as the flocks that it makes. Repeats between the two can still be flooded out, so the log may not name every snapshot that was deleted. Link nodes log each entry.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
