@@ -13,7 +13,8 @@ def trial(s, control):
     s.site("east", {"e1": ALL, "e2": "storage", "e3": "storage"})
     disks = {"db": os.urandom(1 << 20)}
     s.load("east", "shop", disks)
-    s.run("lock", "east:shop@one", "--until", "1d")
+    for _ in range(2):
+        s.run("lock", "east:shop@one", "--until", "1d", "--request-id", "once")
     if not control:
         if s.attempt("node", "remove", "east", "e3", "--force")[0]:
             return False, "a running storage node was removed by force"

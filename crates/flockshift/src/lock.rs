@@ -13,18 +13,28 @@ pub struct Lock {
     target: Target,
     /// A date in UTC, a time with its zone, or a length of time from now
     #[arg(long, value_name = "TIME", value_parser = end)]
-    until: Timestamp,
+    until: End,
 }
 
-fn end(text: &str) -> Result<Timestamp, &'static str> {
-    args::duration(text).map(|length| Timestamp::now() + length).or_else(|_| args::past_time(text))
+/// A length is sent as it is, so that a repeated command is the same request.
+#[derive(Clone)]
+struct End {
+    until: Option<Timestamp>,
+    for_s: Option<u64>,
+}
+
+fn end(text: &str) -> Result<End, &'static str> {
+    Ok(match args::duration(text) {
+        Ok(length) => End { until: None, for_s: Some(length.as_secs_f64().ceil() as u64) },
+        Err(_) => End { until: Some(args::past_time(text)?), for_s: None },
+    })
 }
 
 impl Lock {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Self { target, until } = self;
+        let Self { target, until: End { until, for_s } } = self;
         let snapshot = target.snapshot().unwrap_or_default();
-        let request = LockRequest { snapshot, until, request_id: None };
+        let request = LockRequest { snapshot, until, for_s, request_id: None };
         let done: Locked = session.act(&target, "lock", &request).await?;
         session.print(&done, format!("{target} is locked until {:.0}.", done.locked_until))
     }

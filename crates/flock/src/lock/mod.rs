@@ -35,8 +35,10 @@ const LATENESS_UNSHOWN: SignedDuration = SignedDuration::from_secs(5);
 #[serde(deny_unknown_fields)]
 pub struct LockRequest {
     pub snapshot: String,
-    #[schema(value_type = String, format = DateTime)]
-    pub until: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub until: Option<Timestamp>,
+    /// Seconds from now, in place of `until`.
+    pub for_s: Option<u64>,
     #[serde(default)]
     pub request_id: Option<String>,
 }
@@ -158,14 +160,24 @@ impl Flocks {
 
     pub async fn lock(&self, project: &Name, flock: &Name, request: LockRequest) -> Result<Locked> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
-        let (once, until) =
-            (Once::new("lock", key, &request, request.request_id.as_ref())?, request.until);
+        let once = Once::new("lock", key, &request, request.request_id.as_ref())?;
+        let end = (request.until, request.for_s);
         self.once(&once.despite_quota(), |tx| async move {
             let asked = Timestamp::now();
-            let length = Duration::try_from(until.duration_since(asked)).map_err(|_| {
-                Error::Invalid(format!("it is {asked:.0} at site {}; give a later time", self.name))
-            })?;
+            let length = match end {
+                (Some(until), None) => {
+                    Duration::try_from(until.duration_since(asked)).map_err(|_| {
+                        Error::Invalid(format!(
+                            "it is {asked:.0} at site {}; give a later time",
+                            self.name
+                        ))
+                    })?
+                }
+                (None, Some(seconds)) => Duration::from_secs(seconds),
+                _ => return Err(Error::Invalid("give either `until` or `for_s`".into())),
+            };
             let length_ms = self.grant_ms(length)?;
+            let until = asked + length;
             let mut flock = Flock::load(&tx, key).await?;
             let id = flock.whole(Some(name))?.label.id.clone();
             flock.retain(&id);
