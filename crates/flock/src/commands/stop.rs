@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Record, Txn};
 use format::Name;
+use serde::{Deserialize, Serialize};
 
 use super::unfolded;
 use crate::flocks::{Once, names};
@@ -16,6 +17,16 @@ use crate::{Error, Flocks, Result, StopRequest, Stopped, recover, vms};
 const FOLD_PATIENCE: Duration = Duration::from_secs(10);
 /// How long it keeps such a flock's lock meanwhile. Any other's it keeps for [`FOLD_PATIENCE`].
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The last stop to have given up a flock's lock, while it has folds left. Keyed by the flock.
+#[derive(Clone, Serialize, Deserialize)]
+struct Folding {
+    job: String,
+}
+
+impl Record for Folding {
+    const TABLE: &str = "stop_folding";
+}
 
 impl Flocks {
     /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock,
@@ -132,6 +143,7 @@ async fn halt_and_fold(runner: &Runner, halt: Halt, only: Option<&[Name]>) -> Re
         flock.set_off(stopped.chain(flock.off()).collect());
         if failure.is_none() {
             job.task = Task::StopVms(halt, Vec::new());
+            tx.put(&job.flock.path(), &Folding { job: job.id.clone() });
             job.unlock(&tx, Some(&mut flock));
             job.save(&tx);
         }
@@ -144,24 +156,61 @@ async fn halt_and_fold(runner: &Runner, halt: Halt, only: Option<&[Name]>) -> Re
 
 /// Finishes the folds beside any other job. If no VM has been launched since, the flock is then stopped.
 async fn fold_unlocked(runner: &Runner) -> Result<()> {
-    vms::release(runner, &[]).await?;
-    let is_off = |flock: &Flock| flock.live().is_ok_and(|disks| disks.launched().next().is_none());
-    let read = |tx: Txn, job: Job| async move { job.load_flock(&tx).await };
-    if is_off(&runner.update(read).await?) {
-        runner.lock().await?;
-    }
+    let fold = async {
+        vms::release(runner, &[]).await?;
+        let read = |tx: Txn, job: Job| async move { job.load_flock(&tx).await };
+        if is_off(&runner.update(read).await?) {
+            runner.lock().await?;
+        }
+        Ok::<_, Error>(())
+    };
+    let outcome = &match fold.await {
+        Ok(()) => Outcome::Done,
+        Err(error) if error.is_transient() => return Err(error),
+        Err(error) => Outcome::Failed(error),
+    };
     let finish = |tx: Txn, mut job: Job| async move {
-        let mut flock = job.load_flock(&tx).await?;
-        if flock.busy.as_ref() == Some(&job.id)
-            && is_off(&flock)
-            && unfolded::unsettled(&tx, &flock).await?.is_empty()
+        let (mut flock, path) = (job.find_flock(&tx).await?, job.flock.path());
+        if let Some(flock) = &mut flock
+            && flock.busy.as_ref() == Some(&job.id)
+            && is_at_rest(&tx, flock).await?
         {
             flock.set_mode(None);
         }
-        job.finish(&tx, Some(flock), Outcome::Done);
+        if tx.get::<Folding>(&path).await?.is_some_and(|folding| folding.job == job.id) {
+            tx.delete::<Folding>(&path);
+        }
+        job.finish(&tx, flock, outcome.clone());
         Ok(())
     };
     runner.update(finish).await
+}
+
+/// Ends a stop that lacks only the flock's lock, for the job that has that. Until then the flock
+/// looks like one whose guests have all powered off, which a move leaves off.
+pub async fn end_if_folded(tx: &Txn, flock: &mut Flock) -> Result<()> {
+    let path = flock.key.path();
+    if is_off(flock)
+        && let Some(Folding { job }) = tx.get(&path).await?
+        && let Some(mut job) = Job::<Task>::find(tx, &job).await?
+        && job.outcome.is_none()
+        && job.lineage == flock.lineage
+        && is_at_rest(tx, flock).await?
+    {
+        tx.delete::<Folding>(&path);
+        job.finish(tx, None, Outcome::Done);
+        flock.set_mode(None);
+        flock.save(tx);
+    }
+    Ok(())
+}
+
+fn is_off(flock: &Flock) -> bool {
+    flock.live().is_ok_and(|disks| disks.launched().next().is_none())
+}
+
+async fn is_at_rest(tx: &Txn, flock: &Flock) -> Result<bool> {
+    Ok(is_off(flock) && unfolded::unsettled(tx, flock).await?.is_empty())
 }
 
 /// Its transits would keep the guests, paused, for as long as the other site does not answer.

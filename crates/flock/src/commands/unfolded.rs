@@ -54,7 +54,8 @@ pub async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
         && host::assignments(tx, &flock.key.path()).await?.is_empty())
 }
 
-/// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link.
+/// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link, and a
+/// stop for none that waits for room.
 pub async fn lock(runner: &Runner) -> Result<()> {
     let try_to_pass = async |last_seen: &Option<String>| {
         if last_seen.is_some() {
@@ -62,7 +63,11 @@ pub async fn lock(runner: &Runner) -> Result<()> {
         }
         let pass = |tx: Txn, mut job: Job| async move {
             let mut flock = job.load_flock(&tx).await?;
-            if !job.locked && flock.busy == *last_seen && end_cut(&tx, &mut job, &mut flock).await?
+            if !job.locked
+                && flock.busy == *last_seen
+                && (end_cut(&tx, &mut job, &mut flock).await?
+                    || Box::pin(end_wait_for_room(&runner.flocks, &tx, &mut job, &mut flock))
+                        .await?)
             {
                 job.save(&tx);
                 flock.save(&tx);
@@ -132,6 +137,44 @@ async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
     // In this transaction, so that a launch that is refused ends nothing.
     if let Task::Launch { disks_only, network, vms } = &job.task {
         super::launch::turn_on(tx, flock, vms, *disks_only, *network).await?;
+    }
+    job.seize(flock);
+    Ok(true)
+}
+
+/// Gives a stop the lock of a launch, or of a move to this site, whose VMs no host has room for. That
+/// job fails, and leaves them stopped.
+async fn end_wait_for_room(
+    flocks: &Flocks,
+    tx: &Txn,
+    job: &mut Job,
+    flock: &mut Flock,
+) -> Result<bool> {
+    let (Task::Stop(_) | Task::StopVms(..), Some(id), Ok(disks)) =
+        (&job.task, &flock.busy, flock.live())
+    else {
+        return Ok(false);
+    };
+    let (mut holder, path) = (Job::<Task>::load(tx, id).await?, flock.key.path());
+    if !matches!(holder.task, Task::Launch { .. } | Task::Receive(_))
+        || !host::transits(tx, id).await?.is_empty()
+    {
+        return Ok(false);
+    }
+    let assigned = host::assignments(tx, &path).await?;
+    let mut homeless = Vec::from_iter(disks.launched().cloned());
+    homeless.retain(|vm| assigned.iter().all(|other| other.spec.name != vm.name));
+    if homeless.is_empty() {
+        return Ok(false);
+    }
+    let Err(cause) = flocks.hosts.placing(&path).require_room(&homeless, &flock.hosts).await else {
+        return Ok(false);
+    };
+    flock.set_off(homeless.into_iter().map(|vm| vm.name).chain(flock.off()).collect());
+    // A move still has data to fetch, and finds by itself that it has lost the lock.
+    if let Task::Launch { .. } = holder.task {
+        let cause = format!("the launch gave way to the stop {}, since {cause}", job.id);
+        holder.finish(tx, None, Outcome::Failed(Error::Conflict(cause)));
     }
     job.seize(flock);
     Ok(true)

@@ -9,7 +9,7 @@ use site::Pin;
 
 use super::source::Event;
 use super::{live, outgoing};
-use crate::commands::snapshot;
+use crate::commands::{snapshot, stop};
 use crate::records::{Cargo, Flock, Halt, Job, Key, Label, Move, Outgoing, Step};
 use crate::runner::Runner;
 use crate::{Description, Error, Result, When, relief, vms};
@@ -68,6 +68,7 @@ pub async fn round(runner: &Runner, moving: Option<&Move>) -> Result<Duration> {
     let record = |tx: Txn, mut job: Sent| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.require_whole()?;
+        stop::end_if_folded(&tx, &mut flock).await?;
         let (description, as_of) = match cut {
             Some(vms::Cut { description, began, hold: Some(hold) }) => {
                 hold.require(&tx).await.map(|()| (description.clone(), *began))?

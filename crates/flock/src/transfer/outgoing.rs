@@ -13,6 +13,7 @@ use super::source::{Effect, Event};
 use super::timing::{FINISH_PATIENCE, between};
 use super::wire::Report;
 use super::{begin, live};
+use crate::commands::stop::end_if_folded;
 use crate::records::{
     Cargo, Flock, Job, Move, Outcome, Outgoing, Placed, Reached, Run, Severed, Step,
 };
@@ -147,6 +148,7 @@ async fn stop(exchange: &Exchange<'_>, moving: &Move) -> Result<()> {
     let stopped_there = &exchange.stopped_there(moving);
     let halted = |tx: Txn, mut job: Sent| async move {
         let (mut flock, sent) = tokio::try_join!(job.locked_flock(&tx), job.cargo(&tx))?;
+        end_if_folded(&tx, &mut flock).await?;
         let description = flock.live()?.describe(&tx).await?;
         let is_kept = sent.snapshot.is_some_and(|label| flock.entry_by_id(&label.id).is_some());
         let is_sent =

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::flocks::heir;
-use crate::records::{Evacuation, Flock, Job};
+use crate::records::{Flock, Job, Step, Task};
 use crate::{Error, Flocks, Result};
 
 /// The first pause leaves an ordinary launch to its job.
@@ -81,10 +81,10 @@ impl Wants for Unattended {
                 tx.delete::<Waiting>(&self.path);
             }
             let Some(Flock { busy, disks: Some(disks), .. }) = flock else { return Ok(Vec::new()) };
-            // A launch may be taking a leader to another host, and a drain holds VMs back to move them.
+            // A launch may be taking a leader to another host.
             if let Some(job) = &busy
                 && (vms.len() < disks.launched().count()
-                    || Job::<Evacuation>::find(&tx, job).await?.is_some())
+                    || Job::find(&tx, job).await?.is_some_and(|job| holds_guests_back(&job)))
             {
                 return Ok(Vec::new());
             }
@@ -92,5 +92,14 @@ impl Wants for Unattended {
             Ok(host::change_wants(&tx, vms, change))
         };
         self.flocks.transact(body).boxed().await
+    }
+}
+
+/// Whether the job that has a flock's lock is stopping its guests, or moving them off a host.
+fn holds_guests_back(job: &Job) -> bool {
+    match &job.task {
+        Task::Stop(_) | Task::StopVms(..) | Task::Evacuate(_) => true,
+        Task::Send(task) => task.step == Step::Stopping,
+        _ => false,
     }
 }

@@ -102,11 +102,13 @@ impl Attempt {
 
 impl Machine {
     pub fn new(vm: &Assignment, abilities: Abilities, state: State, now: Time) -> Self {
+        // Up to 0.7.0 a stop wrote no want, so only a link node knows whether it has been given up.
+        let is_stopping = vm.want == Want::default() && state.obeys_until == Some(Time::MAX);
         Self {
             names: (vm.spec.name.clone(), vm.host.clone()),
             abilities,
             took_over: vm.guest.is_some(),
-            want: vm.want,
+            want: Want { power: if is_stopping { Power::Wait } else { vm.want.power }, ..vm.want },
             state,
             doing: None,
             fault: None,

@@ -161,3 +161,17 @@ fn a_guest_that_is_off_keeps_no_error_of_disks_that_are_served() {
     assert_eq!(world.machine.outcome(), Some(&Ok(Stage::Begun)));
     assert_eq!((world.machine.fault, world.machine.disk_fault), (None, None));
 }
+
+#[test]
+fn a_guest_that_obeyed_an_earlier_releases_stop_boots_only_once_it_is_wanted() {
+    let mut world = World::new();
+    let obeyed = State { is_shut: true, obeys_until: Some(Time::MAX), ..State::default() };
+    world.machine = World::agent(&world.vm, obeyed, world.now);
+    for event in [Event::Wanted(world.vm.want), Event::Seen(Seen::Off), Event::Done] {
+        world.send(event);
+    }
+    assert_eq!((world.machine.doing, world.machine.outcome()), (None, Some(&Ok(Stage::Waiting))));
+    world.want(|want| want.power = Power::Run);
+    world.send(Event::Seen(Seen::Off));
+    assert_eq!(world.machine.doing, Some(Action::Load { is_patient: false }));
+}
