@@ -200,8 +200,14 @@ pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result
     flock.isolated &= !network;
     let mode = if disks_only { Mode::DisksOnly } else { Mode::Qemu { network: !flock.isolated } };
     if flock.mode().is_some_and(|now| now != mode) {
+        let cure = match (flock.is_disks_only(), disks_only) {
+            (true, _) => "add --disks-only",
+            (false, true) => "leave out --disks-only",
+            (false, false) => "leave out --network",
+        };
         return Err(Error::Conflict(format!(
-            "{} is already launched with other options; `stop` it first",
+            "{} is already launched with other options; {cure} to start only the VMs that are down, \
+             or `stop` it first",
             flock.key
         )));
     }

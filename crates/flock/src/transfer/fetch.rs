@@ -25,6 +25,9 @@ use crate::{Description, Error, Result};
 const WALK_LEAD: Duration = Duration::from_millis(300);
 /// How often a transfer that nothing depends on looks for clones, however seldom its figures are stored.
 const CLONE_PERIOD: Duration = Duration::from_secs(1);
+const STAGE_RETRY_PAUSE: Duration = Duration::from_secs(2);
+/// How soon after it is here a boot set is reported, however seldom the figures are stored.
+const STAGED_DELAY: Duration = Duration::from_secs(1);
 
 type Received = Job<Incoming>;
 
@@ -74,13 +77,12 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         if is_in_use {
             let wanted = &cargo.wanted;
             let staging = async {
-                _ = Box::pin(link.stage_with_notice(
-                    transfer,
-                    wanted,
-                    |_| WALK_LEAD,
-                    &nearly_staged,
-                ))
-                .await;
+                let stage =
+                    || link.stage_with_notice(transfer, wanted, |_| WALK_LEAD, &nearly_staged);
+                while Box::pin(stage()).await.is_err() {
+                    nearly_staged.cancel();
+                    tokio::time::sleep(STAGE_RETRY_PAUSE).await;
+                }
                 nearly_staged.cancel();
                 staged.cancel();
             };
@@ -104,7 +106,13 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let reporting = async {
         let (pacer, mut was_stalled, mut is_needed) = (Pacer::start(), false, is_in_use);
         let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
+        let mut was_staged = false;
         loop {
+            // Most small moves are whole by then, and need no commit for it.
+            let newly_staged = async {
+                staged.cancelled().await;
+                tokio::time::sleep(STAGED_DELAY).await;
+            };
             let changed = async {
                 pulled.wait_for(|now| now.stalled.is_some() != was_stalled).await.map(drop)
             };
@@ -118,11 +126,12 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             };
             tokio::select! {
                 () = pacer.tick() => {}
+                () = newly_staged, if !was_staged => {}
                 () = cloned, if !is_needed => {}
                 Ok(()) = changed => {}
             }
             let now = pulled.borrow().clone();
-            was_stalled = now.stalled.is_some();
+            (was_stalled, was_staged) = (now.stalled.is_some(), staged.is_cancelled());
             let left =
                 (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
             let is_depended_on = runner.update(read).await;
@@ -131,7 +140,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
                 progress.is_depended_on = is_depended_on.unwrap_or(progress.is_depended_on);
                 progress.source_lacks = matches!(now.stalled, Some(LinkError::SourceLacks(_)));
                 progress.stalled = now.stalled.map(|cause| cause.to_string());
-                progress.boot_set_here = staged.is_cancelled();
+                progress.boot_set_here = was_staged;
                 // Both are upper bounds. A zero is the round before's.
                 let known = progress.bytes_remaining.filter(|known| *known > 0);
                 progress.bytes_remaining =

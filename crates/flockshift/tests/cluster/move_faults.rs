@@ -377,3 +377,32 @@ async fn what_is_left_falls_while_a_boot_set_crosses() -> Result<()> {
     lab.set_rate("10gbit").await?;
     finish(lab, &job).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_boot_set_that_a_cut_link_has_held_up_is_not_here() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let disk = crate::user::noise(1, 32 << 20);
+    lab.json(&["import", &crate::user::flock_of(lab.dir(), "f", &disk)?, "east"]).await?;
+    // A repeat move does not wait for its boot set.
+    run(lab, "copy east:f west").await?;
+    let guest = nbd::Client::connect(&served(lab, "launch east:f --disks-only").await?[0]).await?;
+    for at in (0..8 << 20).step_by(1 << 20) {
+        guest.read(at, 1 << 20).await?;
+    }
+    for at in (0..32 << 20).step_by(1 << 20) {
+        guest.write(at, crate::user::noise(at + 2, 1 << 20).into(), true).await?;
+    }
+    drop(guest);
+    lab.set_rate("1mbit").await?;
+    let job = &field(&run(lab, "move east:f west").await?, "job");
+    lab.cut().await?;
+    job_when(lab, "west", job, |job| job["stalled"] == true).await?;
+    for _ in 0..20 {
+        let seen = job_when(lab, "west", job, |_| true).await?;
+        assert_eq!(seen["boot_set_here"], false, "{seen}");
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    lab.set_rate("10gbit").await?;
+    lab.heal().await?;
+    finish(lab, job).await.map(drop)
+}

@@ -78,10 +78,11 @@ pub fn choose(jobs: Vec<JobView>, wanted: &Wanted, now: Timestamp) -> (Vec<JobVi
         let is_wanted = (states.is_empty() || states.contains(&job.state))
             && search.split_whitespace().all(|word| text(job).contains(word));
         let urgency = match job.state {
-            JobState::Running => 0,
-            JobState::Stalled | JobState::Failed | JobState::Unknown => 1,
-            JobState::Queued => 2,
-            JobState::Done | JobState::Cancelled => 3,
+            JobState::Stalled => 0,
+            JobState::Failed | JobState::Unknown => 1,
+            JobState::Running => 2,
+            JobState::Queued => 3,
+            JobState::Done | JobState::Cancelled => 4,
         };
         (!is_drawn(job), !is_wanted, urgency, Reverse(index))
     };
@@ -97,4 +98,27 @@ pub fn choose(jobs: Vec<JobView>, wanted: &Wanted, now: Timestamp) -> (Vec<JobVi
         }
     }
     (rows, unlisted)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_jobs_crowd_out_none_that_is_stalled_or_failed() {
+        let now = Timestamp::now();
+        let job = |state: &str| {
+            let job = serde_json::json!({
+                "job": "", "kind": "move", "project": "", "flock": "", "from": "east", "to": "west",
+                "state": state, "step": "", "offered": true, "launched": false, "vms": [],
+                "depends_on_source": false, "logical_bytes": 0, "created": now,
+                "ended": (state == "failed").then_some(now),
+            });
+            serde_json::from_value::<JobView>(job).unwrap()
+        };
+        let states = ["stalled", "failed"].into_iter().chain(["running"; ROWS_MAX]);
+        let (rows, unlisted) = choose(states.map(job).collect(), &Wanted::default(), now);
+        assert_eq!(rows[..3], ["stalled", "failed", "running"].map(job));
+        assert_eq!(unlisted, Unlisted { jobs: 2, under_way: 2, ..Unlisted::default() });
+    }
 }
