@@ -17,7 +17,8 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
-    EpochError, Taken, Takeover, can_serve_without, forget_epochs, keepers, partners, take_epoch,
+    Enrolment, EpochError, Taken, Takeover, can_serve_without, forget_epochs, keepers, partners,
+    take_epoch,
 };
 pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::{CHANGE_BYTES_MAX, Priority};

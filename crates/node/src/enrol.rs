@@ -1,7 +1,8 @@
 //! Joining a site: the new node's side, and the site's.
 
 use api::{Access, Code, Problem};
-use catalog::{Catalog, CatalogError, Node, Record, Role, Txn, keepers};
+pub(crate) use catalog::Enrolment;
+use catalog::{Catalog, CatalogError, Node, Role, Txn, keepers};
 use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -14,23 +15,14 @@ use crate::{Folder, Options, Settings, data};
 const KEY_REVOKED: &str =
     "this node's key was revoked when it was removed; delete key.pem in its folder and join again";
 
-/// The key that a node's name is bound to for as long as the node is in the site.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Enrolment {
-    pub public_pem: String,
-}
-
-impl Record for Enrolment {
-    const TABLE: &'static str = "enrolment";
-}
-
-impl Enrolment {
-    /// Only a restored backup binds a name to a key that has been revoked.
-    pub async fn is_revoked(tx: &Txn, enrolment: Option<&Self>) -> Result<bool, CatalogError> {
-        match enrolment.map(|enrolment| KeyId::of_pem(&enrolment.public_pem)) {
-            Some(Ok(key)) => Revoked::includes(tx, &key).await,
-            _ => Ok(false),
-        }
+/// Only a restored backup binds a name to a key that has been revoked.
+pub(crate) async fn is_revoked(
+    tx: &Txn,
+    enrolment: Option<&Enrolment>,
+) -> Result<bool, CatalogError> {
+    match enrolment.map(|enrolment| KeyId::of_pem(&enrolment.public_pem)) {
+        Some(Ok(key)) => Revoked::includes(tx, &key).await,
+        _ => Ok(false),
     }
 }
 
@@ -144,7 +136,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         flock::ForgottenSite::note_new_machine(&tx, name).await?;
     }
     if let Some(known) = known {
-        if !is_same && !Enrolment::is_revoked(&tx, enrolment.as_ref()).await? {
+        if !is_same && !is_revoked(&tx, enrolment.as_ref()).await? {
             return Err(Code::Conflict.because(format!(
                 "another machine is node {name}; choose another --name, or `node remove` it"
             )));

@@ -11,7 +11,7 @@ use rpc::{Peer, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::enrol::Enrolment;
+use crate::enrol::{self, Enrolment};
 use crate::revoke::Refused;
 
 pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
@@ -198,7 +198,7 @@ async fn revoke_again(
         }
     }
     // It was removed and joined again since the backup. Its next removal must revoke its present key.
-    if Enrolment::is_revoked(&tx, tx.get(me).await?.as_ref()).await? {
+    if enrol::is_revoked(&tx, tx.get(me).await?.as_ref()).await? {
         tx.put(me, own);
     }
     Ok(())

@@ -6,6 +6,7 @@ use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
+use super::witness::key_in;
 use crate::{Node, Record, Role};
 
 /// In a large site this many serve in place of a majority, which bounds what a commit costs.
@@ -16,7 +17,7 @@ pub struct Member {
     pub address: String,
     pub rack: String,
     /// From the node's key, beside which it keeps its promise. A machine that has taken over the name
-    /// has another, and knows nothing. `None` if the node has yet to say.
+    /// has another, and knows nothing. `None` if the node has no enrolment, and has yet to say.
     pub key: Option<u64>,
 }
 
@@ -85,6 +86,14 @@ impl Roster {
         let members = BTreeMap::from_iter(storage.map(member));
         let keepers = members.keys().cloned().collect();
         Self { version: Version { epoch, number: 0 }, members, keepers, ..Self::default() }
+    }
+
+    /// Gives each member that lacks a key the one that it has `enrolled`, as PEM. Otherwise any machine
+    /// could vouch in the name of a node that is down.
+    pub fn bind(&mut self, enrolled: impl Fn(&Name) -> Option<String>) {
+        for (name, member) in &mut self.members {
+            member.key = member.key.or_else(|| enrolled(name).map(|pem| key_in(&pem)));
+        }
     }
 
     /// The roster that is due, if it is another. A node enters once it has `announced` its address

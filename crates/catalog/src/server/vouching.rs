@@ -21,7 +21,7 @@ use crate::epoch::rounds::Panel;
 use crate::epoch::witness::Announce;
 use crate::protocol::{Ballot, CATCH_UP_WAIT, Commit, NotLeader, Outcome};
 use crate::record::{decode, encode, path};
-use crate::{Catalog, Epoch, Node, Record, Restored};
+use crate::{Catalog, Enrolment, Epoch, Node, Record, Restored};
 
 /// Every node copies each roster, so a large site gathers its changes for longer.
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(10);
@@ -130,7 +130,8 @@ impl Voter {
         }
         let warn = |error: &_| tracing::error!(%error, "cannot read this node's roster");
         let restores = client.first_roster(epoch).await.inspect_err(warn).ok()?;
-        let roster = restores.unwrap_or(Roster::of_all(epoch, &self.all_nodes()?));
+        let mut roster = restores.unwrap_or(Roster::of_all(epoch, &self.all_nodes()?));
+        roster.bind(|name| Some(self.record::<Enrolment>(name)?.1.public_pem));
         self.write_vouchers(version, &roster.into()).await
     }
 
