@@ -13,6 +13,7 @@ use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
 use crate::census::Gap;
+use crate::records::{Flock, Key};
 use crate::{Flocks, ForgottenSite, Withdrawal};
 
 type Result<T> = std::result::Result<T, CatalogError>;
@@ -102,9 +103,17 @@ impl Record for PastHomes {
 }
 
 /// [`all`], with those of a flock's homes that this site was never paired with.
-pub async fn with_homes(tx: &Txn, lineage: &str) -> Result<Vec<Acquaintance>> {
-    let (met, homes) = tokio::try_join!(all(tx), tx.get::<PastHomes>(lineage))?;
+pub async fn with_homes(tx: &Txn, key: &Key, lineage: &str) -> Result<Vec<Acquaintance>> {
+    let path = key.path();
+    let (met, homes, flock) =
+        tokio::try_join!(all(tx), tx.get::<PastHomes>(lineage), tx.get::<Flock>(&path))?;
     let mut homes = homes.unwrap_or_default().sites;
+    if let Some(flock) = flock.filter(|it| it.lineage == lineage && may_be_second_hand(it, &met))
+        && homes.values().all(|it| it.site != flock.standing.term.home)
+    {
+        let unknown = Acquaintance::known_by(flock.standing.term.home, UNKNOWN.into());
+        homes.insert(unknown.key(), unknown);
+    }
     homes.retain(|key, _| met.iter().all(|it| it.key() != *key));
     for home in homes.values_mut() {
         home.is_given_up |= met.iter().any(|it| it.site == home.site);
@@ -112,8 +121,23 @@ pub async fn with_homes(tx: &Txn, lineage: &str) -> Result<Vec<Acquaintance>> {
     Ok(met.into_iter().chain(homes.into_values()).collect())
 }
 
+/// Whether an earlier release may have heard of this copy's home from another site than that.
+fn may_be_second_hand(flock: &Flock, met: &[Acquaintance]) -> bool {
+    let home = &flock.standing.term.home;
+    let holders = BTreeSet::from_iter(flock.snapshots.iter().flat_map(|entry| &entry.shared));
+    !flock.knows_home
+        && flock.disks.is_none()
+        && met.iter().any(|it| it.site != *home)
+        && holders != [home].into()
+}
+
 /// The sites that a term may mean by `home`, for whoever is told of that term to [`note_homes`].
-pub async fn homes_named(flocks: &Flocks, lineage: &str, home: &Name) -> Result<Vec<Acquaintance>> {
+pub async fn homes_named(
+    flocks: &Flocks,
+    key: &Key,
+    lineage: &str,
+    home: &Name,
+) -> Result<Vec<Acquaintance>> {
     let read = |tx: Txn| async move {
         let known = match *home == flocks.name {
             true => tx
@@ -123,7 +147,7 @@ pub async fn homes_named(flocks: &Flocks, lineage: &str, home: &Name) -> Result<
                 .sites
                 .into_values()
                 .collect(),
-            false => Box::pin(with_homes(&tx, lineage)).await?,
+            false => Box::pin(with_homes(&tx, key, lineage)).await?,
         };
         let named = known.into_iter().filter(|it| it.site == *home);
         Ok(named.map(|it| Acquaintance { pairing: 0, gap: Gap::None, ..it }).collect())

@@ -87,7 +87,7 @@ impl View {
             tx.get::<Trace>(lineage),
             tx.get::<Succession>(lineage),
             tx.list::<PairedSite>(""),
-            acquaintance::with_homes(tx, lineage),
+            acquaintance::with_homes(tx, key, lineage),
         )?;
         let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
         let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));
@@ -288,8 +288,8 @@ impl Inquiry<'_> {
             }
             Obstacle::Has(site, _) => format!("{key} lives at site {site}"),
             Obstacle::HomeLost(site) => format!(
-                "{key} last lived at site {site}, which was lost, so nobody can say whether it moved \
-                 on, and only `promote --force` takes it"
+                "{key} last lived at site {site}, which was lost or is known only by its name, so nobody \
+                 can say whether it moved on, and only `promote --force` takes it"
             ),
             Obstacle::PartnerLost(site) => partner_lost(me, &site, key),
             Obstacle::Changed => return changed(key),
@@ -329,7 +329,7 @@ mod tests {
 
     use super::*;
     use crate::handover::Standing;
-    use crate::samples::{West, flock, name};
+    use crate::samples::{West, cargo, flock, label, name};
 
     #[derive(Serialize, Deserialize)]
     struct Stored(Value);
@@ -366,6 +366,38 @@ mod tests {
         let stored = Stored(json!({ "overruled": overruled, "unsettled": [promoted] }));
         west.flocks.catalog().put(&shop.lineage, &stored).await.unwrap();
         assert_eq!(judge().await, Err(Obstacle::Unheard(name("north"))));
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_an_earlier_release_made_of_a_copy_takes_no_site_for_its_home() {
+        for (knows_home, sender, is_taken) in
+            [(false, "south", false), (false, "east", true), (true, "south", true)]
+        {
+            let west = West::start().await;
+            let store = |tx: Txn| async move {
+                let (mut shop, south) =
+                    (Flock { knows_home, ..flock("shop") }, Acquaintance::new(&name("south"), ""));
+                shop.standing.live = false;
+                let entry = shop.put_snapshot(&tx, &label("s1"), &cargo(0, None).description, None);
+                entry.shared.insert(name(sender));
+                shop.save(&tx);
+                tx.put(&south.key(), &south);
+                Ok(())
+            };
+            west.flocks.transact(store).await.unwrap();
+            let own = view(&west).await;
+            let east =
+                Reply::new(Epoch(0), Role::Away, own.reply.term.clone(), &own.trace, [].into());
+            let here = Reply { lost: own.lost_among(&own.known), ..own.reply };
+            let replies = [(name("west"), here), (name("east"), east)].into();
+            let verdict =
+                Census { me: name("west"), replies, epochs: [].into() }.judge(&Claim::Operator);
+            assert_eq!(
+                verdict.err(),
+                (!is_taken).then(|| Obstacle::HomeLost(name("east"))),
+                "{sender}"
+            );
+        }
     }
 
     #[tokio::test]

@@ -101,6 +101,9 @@ pub struct Flock {
     pub moving: Option<String>,
     /// The record is from a backup, and the flock may have moved away since.
     pub unconfirmed: bool,
+    /// The standing is not one that 0.7.0 or earlier stored, which passed on only a home's name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub knows_home: bool,
     /// A move to this site, and what the flock counts for against a quota while that is `moving`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub awaited: Option<(String, Usage)>,
@@ -324,6 +327,7 @@ impl Flock {
             busy: None,
             moving: None,
             unconfirmed: false,
+            knows_home: true,
             awaited: None,
         }
     }
@@ -489,6 +493,7 @@ impl Flock {
     pub async fn remove_disks(&mut self, tx: &Txn) -> Result<()> {
         self.unconfirmed = false;
         if let Some(disks) = self.disks.take() {
+            self.knows_home = true;
             let ids: Vec<_> = disks.vms.iter().flat_map(|vm| disks.ids(vm)).collect();
             try_join_all(ids.iter().map(|id| disk::remove(tx, id))).await?;
             tx.delete::<Pin>(&disks.pin_key());

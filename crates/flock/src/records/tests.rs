@@ -32,7 +32,7 @@ fn the_first_releases_records_open() {
     let hold = Hold { id: "east-1".into(), floor: 3 };
     let transfer = Transfer { id: "east-1".into(), from: name("east"), hold: hold.clone() };
     let origin = SnapshotRef { flock: name("golden"), id: "s0".into() };
-    let mut shop = flock("shop");
+    let mut shop = Flock { knows_home: false, ..flock("shop") };
     let (mode, arriving) = (Some(Mode::Qemu { network: true }), Some(transfer));
     shop.disks = Some(Disks {
         is_mixed: false,

@@ -262,7 +262,9 @@ impl Letter {
 
     async fn post(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
         let bytes = if self.may_name_stranger(to) {
-            let homes = acquaintance::homes_named(flocks, &self.lineage, &self.term.home).await?;
+            let homes =
+                acquaintance::homes_named(flocks, &self.flock, &self.lineage, &self.term.home)
+                    .await?;
             encode(&Self { homes, ..self.clone() })
         } else {
             encode(self)
@@ -398,7 +400,8 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         answer.plan.take_if(|_| stand_in.is_some());
         let term = stand_in.unwrap_or_else(|| term.clone());
         if term > letter.term && ![&flocks.name, &letter.from].contains(&&term.home) {
-            answer.homes = acquaintance::homes_named(flocks, lineage, &term.home).await?;
+            answer.homes =
+                acquaintance::homes_named(flocks, &letter.flock, lineage, &term.home).await?;
         }
         answer.term = Some(term);
     }
