@@ -213,7 +213,8 @@ fn main() -> ExitCode {
     let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
         runtime.spawn(keep_a_blocking_thread());
         let outcome = runtime.block_on(command.run(&session));
-        runtime.shutdown_background();
+        // A shutdown would detach threads as they exit, and glibc may then read a stack that it has freed.
+        std::mem::forget(runtime);
         outcome
     });
     outcome.map_or_else(|error| session.fail(&error), |()| ExitCode::SUCCESS)

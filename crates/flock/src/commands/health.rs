@@ -54,8 +54,8 @@ impl Flocks {
         {
             lost.push(Trouble::new(
                 "collected",
-                "what was collected after the catalog's backup is out of reach too; `rm` that, or \
-                 `restore` a whole snapshot over it",
+                "if the catalog is from a backup, what was collected after that is out of reach too; \
+                 `rm` that, or `restore` a whole snapshot over it",
             ));
         }
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
