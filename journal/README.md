@@ -204,6 +204,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Slow hosts](slow-hosts.md) | A host measures the share of its processor time that it gets |
 | [Placing a thousand flocks](placing-an-estate.md) | Each node counts its own choices, and guesses the others'. Speed weighs only a few VMs |
 | [Disks by the thousand](disks-by-the-thousand.md) | Grouped transactions, one watch for each host, and cuts of idle disks from memory |
+| [An estate of 500 flocks](estate-at-500.md) | One run, in which the old site's return did not end |
 | [Figures of an estate](estate-figures.md) | A restart and placement meet their targets. Evacuation and repeat moves miss theirs, and failover was not measured |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |

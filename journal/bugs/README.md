@@ -174,6 +174,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
+- [A stop waited behind a launch that had no room](hang-stop-waits-behind-launch-with-no-room.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
 - [A third site's news of an old promotion fenced a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
@@ -261,6 +262,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
+- [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
 - [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
@@ -335,6 +337,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [A stop hook's child outlived its `stop`, and destroyed the next launch's guest](loss-stop-hooks-child-kills-the-next-launch.md)
 - [A daemon that a stop hook began outlived its `stop` and its agent](loss-stop-hooks-daemon-outlives-its-stop.md)
+- [Any machine of a member's name could vouch under a first roster](loss-stranger-vouches-for-first-roster.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
@@ -559,6 +562,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
+- [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
 - [A cancelled move is `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
@@ -621,6 +625,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
+- [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
@@ -692,6 +697,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
+- [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
 - [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
 - [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)

@@ -10,7 +10,7 @@ use catalog::{
 };
 use format::Name;
 use futures::future::join_all;
-use rpc::{Authority, Endpoint, NodeKey, Peer, Router};
+use rpc::{Endpoint, NodeKey, Peer, Router};
 use tempfile::TempDir;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -159,27 +159,19 @@ async fn a_machine_that_takes_a_fenced_nodes_name_does_not_vouch_in_its_place() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_the_enrolled_machine_vouches_for_a_node_that_was_down_at_the_first_roster() {
-    for is_enrolled in [true, false] {
-        let (other, mut stores, _) = site(1).await;
-        let (store, mut records) = (&mut stores[0], Dump::new());
-        store.stop();
-        let NodeKey { public_pem, .. } =
-            NodeKey::from_pem(&store.endpoint.identity().key_pem).unwrap();
-        records.put("s0", &Node::new(store.peer.clone(), [Role::Storage]));
-        records.put("s0", &Enrolment { public_pem });
-        let authority: Authority = other.authority().clone();
-        let cluster = Cluster::start_with(authority, 1, records).await;
-        if !is_enrolled {
-            store.endpoint = cluster.endpoint("s0");
-        }
-        store.dir = tempfile::tempdir().unwrap();
-        store.start(&cluster).await;
-        match is_enrolled {
-            true => drop(cluster.catalog().tick().await.unwrap()),
-            false => assert_confirms_nothing(&cluster).await,
-        }
-    }
+async fn only_the_enrolled_machine_vouches_for_a_node_that_has_never_announced_itself() {
+    // The node announces itself only to this other catalog.
+    let (other, mut stores, _) = site(1).await;
+    let (store, mut records) = (&mut stores[0], Dump::new());
+    let key = NodeKey::from_pem(&store.endpoint.identity().key_pem).unwrap();
+    records.put("s0", &Node::new(store.peer.clone(), [Role::Storage]));
+    records.put("s0", &Enrolment { public_pem: key.public_pem });
+    let cluster = Cluster::start_with(other.authority().clone(), 1, records).await;
+    cluster.catalog().tick().await.unwrap();
+    store.stop();
+    (store.endpoint, store.dir) = (cluster.endpoint("s0"), tempfile::tempdir().unwrap());
+    store.start(&other).await;
+    assert_confirms_nothing(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
