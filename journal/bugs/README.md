@@ -695,6 +695,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
+- [A survey missed a loss under a disk that folded meanwhile](wrong-survey-misses-loss-under-disk-that-folds.md)
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)

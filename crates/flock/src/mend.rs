@@ -22,7 +22,7 @@ pub use self::supply::fetch;
 use self::supply::{Need, supply};
 use crate::commands::verify::Broken;
 use crate::flocks::heir;
-use crate::records::{Flock, Key};
+use crate::records::{Flock, Key, Label};
 use crate::{Description, Error, Flocks, Result};
 
 /// Damage that stays is looked at again after this many times as long as the last look took.
@@ -232,7 +232,7 @@ async fn mend_flock(flocks: &Flocks, path: &str, damage: &Damage, seen: &mut See
 }
 
 async fn roots_of(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
-    Ok(states(flocks, path).await?.into_iter().flat_map(|state| state.1).collect())
+    Ok(states(flocks, path).await?.into_iter().flat_map(|state| state.roots).collect())
 }
 
 /// Replaces these flocks' records of damage, or deletes them.
@@ -295,7 +295,7 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
     let mut outcome = Ok(());
     for (_, flock) in flocks.catalog().list::<Flock>("").await? {
         let states = states(flocks, &flock.key.path()).await?;
-        let mut roots: Vec<_> = states.iter().flat_map(|state| state.1.clone()).collect();
+        let mut roots: Vec<_> = states.iter().flat_map(|state| state.roots.clone()).collect();
         roots.retain(|root| root.top.is_some_and(|top| doubted.contains(&top.page)));
         let survey = match flocks.survey_maps(&roots).await {
             Ok(found) => found,
@@ -325,8 +325,29 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
     Ok(())
 }
 
-/// The roots of a snapshot, or with no name those of the present state.
-type State = (Option<Name>, Vec<Root>);
+/// A snapshot, or with no name the present state.
+struct State {
+    name: Option<Name>,
+    /// The snapshot's or the disks'. They stay when a fold or a filling changes the roots.
+    ids: Vec<String>,
+    roots: Vec<Root>,
+    /// The roots that are only boot profiles.
+    profiles: Vec<Root>,
+}
+
+impl State {
+    fn new(name: Option<Name>, ids: Vec<String>, mut description: Description) -> Self {
+        let roots = description.roots();
+        description.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|it| it.profile = None);
+        let data = HashSet::<_>::from_iter(description.roots());
+        let profiles = roots.iter().copied().filter(|root| !data.contains(root)).collect();
+        Self { name, ids, roots, profiles }
+    }
+
+    fn has_data_among(&self, roots: &[Root]) -> bool {
+        self.roots.iter().any(|root| roots.contains(root) && !self.profiles.contains(root))
+    }
+}
 
 /// Those of a flock's states that should be whole.
 async fn states(flocks: &Flocks, path: &str) -> Result<Vec<State>> {
@@ -334,11 +355,11 @@ async fn states(flocks: &Flocks, path: &str) -> Result<Vec<State>> {
         let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(Vec::new()) };
         let mut states = Vec::new();
         for entry in flock.committed() {
-            states
-                .push((Some(entry.label.name.clone()), flock.contents(&tx, entry).await?.roots()));
+            let Label { name, id, .. } = entry.label.clone();
+            states.push(State::new(Some(name), vec![id], flock.contents(&tx, entry).await?));
         }
         if let Some(disks) = flock.disks.as_ref().filter(|disks| disks.arriving.is_none()) {
-            states.push((None, disks.describe(&tx).await?.roots()));
+            states.push(State::new(None, flock.disk_ids(), disks.describe(&tx).await?));
         }
         Ok(states)
     };
@@ -375,8 +396,8 @@ impl PassedOver {
 }
 
 fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
-    let lacks = |state: &&State| state.1.iter().any(|root| broken.contains(root));
-    states.iter().filter(lacks).map(|state| state.0.as_ref()).collect()
+    let lacks = |state: &&State| state.roots.iter().any(|root| broken.contains(root));
+    states.iter().filter(lacks).map(|state| state.name.as_ref()).collect()
 }
 
 impl Flocks {
@@ -406,13 +427,15 @@ enum Profiles {
 /// damages no snapshot or state.
 async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
     flocks.transact(|tx| async move { PassedOver::note(&tx, path).await }).await?;
-    let before = states(flocks, path).await?;
-    let roots = Vec::from_iter(before.iter().flat_map(|state| state.1.clone()));
+    let (floor, before) = (repair_floor(flocks).await?, states(flocks, path).await?);
+    let roots = Vec::from_iter(before.iter().flat_map(|state| state.roots.clone()));
     let survey = &flocks.survey_maps(&roots).await?;
     let mut broken = survey.among(roots);
     let mut lost = Vec::from_iter(broken.iter().copied().filter(|root| survey.has_lost(root)));
-    let present = before.iter().find(|state| state.0.is_none());
-    if let Some((_, whole)) = present.filter(|it| it.1.iter().all(|root| !broken.contains(root))) {
+    let present = before.iter().find(|state| state.name.is_none());
+    if let Some(State { roots: whole, .. }) =
+        present.filter(|it| it.roots.iter().all(|root| !broken.contains(root)))
+    {
         flocks.transact(|tx| async move { note_whole_disks(&tx, path, whole).await }).await?;
     }
     // A node that has been given up since had already denied their chunks.
@@ -420,14 +443,22 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
     lost.extend(known.roots.iter().take(known.roots_proven).filter(|root| broken.contains(root)));
     let mut damage = Damage::default();
     let mut needed = HashSet::new();
-    for name in lacking(&before, &broken) {
-        let mut left = flocks
-            .transact(|tx| async move { drop_profiles(&tx, path, name, survey, profiles).await })
-            .await?;
-        needed.extend(left.roots());
-        left.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|image| image.profile = None);
-        let has_any = |roots: &[Root]| left.roots().iter().any(|root| roots.contains(root));
-        mark(&mut damage, name, Finding::of(has_any(&broken), has_any(&lost)));
+    for seen in before.iter().filter(|it| it.roots.iter().any(|root| broken.contains(root))) {
+        let name = seen.name.as_ref();
+        let drop = |tx| async move { drop_profiles(&tx, path, name, survey, profiles).await };
+        let Some(left) = flocks.transact(drop).await? else { continue };
+        // A root that has been folded over counts, since its successor may lack the same chunk. But
+        // it is no longer pinned, so after another cycle it may only have been collected.
+        let data = seen.roots.iter().filter(|root| !seen.profiles.contains(root));
+        let has_moved_on = data.clone().any(|it| broken.contains(it) && !left.roots.contains(it));
+        if has_moved_on && (left.ids != seen.ids || repair_floor(flocks).await? != floor) {
+            return Err(Error::Unavailable(format!(
+                "{path} changed while it was checked; try again"
+            )));
+        }
+        needed.extend(data.chain(&left.roots).copied());
+        let finding = Finding::of(seen.has_data_among(&broken), seen.has_data_among(&lost));
+        mark(&mut damage, name, finding);
     }
     broken.retain(|root| needed.contains(root));
     broken.sort_by_cached_key(|root| !lost.contains(root));
@@ -437,7 +468,7 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
         damage.may_be_on.clone_from(&survey.may_be_on);
     }
     if damage.present_state {
-        damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
+        damage.newest_examined = before.into_iter().rev().find_map(|state| state.name);
     }
     Ok(damage)
 }
@@ -463,16 +494,16 @@ async fn drop_profiles(
     name: Option<&Name>,
     survey: &Broken,
     profiles: Profiles,
-) -> Result<Description> {
-    let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(Description::default()) };
+) -> Result<Option<State>> {
+    let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(None) };
     let entry = flock.committed().find(|entry| Some(&entry.label.name) == name).cloned();
-    let known = match (&entry, &flock.disks) {
-        (Some(entry), _) => flock.contents(tx, entry).await?,
-        (None, Some(disks)) if name.is_none() => disks.describe(tx).await?,
-        _ => return Ok(Description::default()),
+    let (ids, known) = match (&entry, &flock.disks) {
+        (Some(entry), _) => (vec![entry.label.id.clone()], flock.contents(tx, entry).await?),
+        (None, Some(disks)) if name.is_none() => (flock.disk_ids(), disks.describe(tx).await?),
+        _ => return Ok(None),
     };
     if profiles == Profiles::DropUnlessReprieved && Reprieve::holds(tx).await? {
-        return Ok(known);
+        return Ok(Some(State::new(name.cloned(), ids, known)));
     }
     let mut kept = known.clone();
     for vm in &mut kept.vms {
@@ -488,7 +519,7 @@ async fn drop_profiles(
     if let Some(entry) = entry.filter(|_| kept != known) {
         flock.put_snapshot(tx, &entry.label, &kept, None);
     }
-    Ok(kept)
+    Ok(Some(State::new(name.cloned(), ids, kept)))
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

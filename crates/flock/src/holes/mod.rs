@@ -103,7 +103,7 @@ impl Flock {
         self.disks.iter().flat_map(|disks| &disks.vms).flat_map(VmSpec::blobs).collect()
     }
 
-    fn disk_ids(&self) -> Vec<DiskId> {
+    pub(crate) fn disk_ids(&self) -> Vec<DiskId> {
         self.disks.iter().flat_map(|disks| disks.vms.iter().flat_map(|vm| disks.ids(vm))).collect()
     }
 }
