@@ -22,6 +22,7 @@ from flockcheck.history import (
     History,
     Image,
     Io,
+    Planned,
     Recovered,
     Saved,
     Session,
@@ -204,3 +205,20 @@ class Rules(unittest.TestCase):
         first = look("flocks at first", "other")
         self.assertEqual(verdict(first, look("flocks left", "other")), set())
         self.assertEqual(verdict(first, look("flocks left", "other", "f")), {"stays deleted"})
+
+    def test_a_plan_says_what_it_did_and_keeps_flocks_as_they_were(self) -> None:
+        row = {"state": "done", "snapshot": "new"}
+        moved = Planned("job", "failover", "done", "f", row, True, True, True, True, "new")
+        stayed = replace(moved, state="cancelled", row={"state": "cancelled"}, has_moved=False)
+        self.assertFalse(verdict(moved, stayed))
+        for wrong in (
+            replace(moved, has_moved=False),
+            replace(moved, is_due=False),
+            replace(moved, ran=False),
+            replace(moved, runs=False),
+            replace(moved, newest_copy="newer"),
+            replace(stayed, state="done"),
+            replace(stayed, has_moved=True),
+            replace(stayed, runs=False),
+        ):
+            self.assertEqual(verdict(wrong), {"plans"})

@@ -101,6 +101,7 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
         args.fast_link,
         args.only,
         args.restores,
+        args.plans,
     )
     cluster: Cluster | None = None
     trouble = []
@@ -185,6 +186,7 @@ def main() -> bool:
     told = "skip the trials, and deal only cuts within a site and stalled disks; needs root"
     add("--halfway", dest="only", action="store_const", const=list(halfway.ALL), help=told)
     add("--restores", type=int, default=0, help="only restore this many backups made under load")
+    add("--plans", action="store_true", help="skip the trials, and load the sites with plans")
     add("--machines", action="store_true", help="give each node an emulated machine of its own")
     add("--config", type=Path, help="use these sites, named east and west, and inject no faults")
     args = parser.parse_args()

@@ -83,7 +83,8 @@ class Client:
         try:
             reply = json.loads(out)
         except ValueError:
-            reply = {"code": "no_json", "error": (out + err).decode(errors="replace")[-500:]}
+            said = (out + err).decode(errors="replace")[-500:]
+            reply = {"code": "no_json", "error": said, "exit": process.returncode}
         if args[0] == "status":
             reply.pop("nodes", None)
         call = Call(begin, now(), list(args), request, purpose, process.returncode == 0, reply)
@@ -100,7 +101,7 @@ class Client:
             if call.ok or call.reply.get("code", "failed") in _FINAL_CODES:
                 break
             await asyncio.sleep(0.3)
-        repeatable = args[0] in ("snapshot", "copy", "move", "restore")
+        repeatable = args[0] in ("snapshot", "copy", "move", "restore") or "--detach" in args
         if self.random.random() < 0.2 and call.ok and repeatable:
             await self.once(*args, purpose="repeat", request=request)
         return call

@@ -33,6 +33,8 @@ class Start:
     epoch: float = 0
     # Unless this is zero, the run was to restore that many backups and do nothing else.
     restores: int = 0
+    # The load was to be plans and nothing else.
+    plans: bool = False
 
 
 @dataclass(slots=True)
@@ -139,6 +141,24 @@ class Spared:
     site: str
     expected: int
     found: int
+
+
+@dataclass(slots=True)
+class Planned:
+    """What an ended plan said of one flock, in a `row` or none, and what `show` said then."""
+
+    job: str
+    kind: str
+    state: str
+    flock: str
+    row: Json
+    # The command was meant for it.
+    is_due: bool
+    has_moved: bool
+    ran: bool
+    runs: bool
+    # Only for a failover.
+    newest_copy: str = ""
 
 
 @dataclass(slots=True)
@@ -276,6 +296,7 @@ Event = (
     | Cut
     | Recovered
     | Spared
+    | Planned
     | Saved
     | Dropped
     | Export

@@ -16,11 +16,13 @@ from .history import (
     Grown,
     History,
     Io,
+    Planned,
     Recovered,
     Session,
     Spoilt,
     Start,
 )
+from .planning import KINDS
 
 # These depend on the instant of a backup, and a run has no overtime in which to wait for them.
 _BY_CHANCE = (
@@ -49,6 +51,16 @@ def _of_restores(history: History) -> dict[str, int]:
         arriving = (call.reply.get("depends_on_source", False) for call in hasty)
         counts["collections under an arriving flock"] = sum(arriving)
     return counts
+
+
+def _of_plans(history: History) -> dict[str, int]:
+    due = [it for it in history.all(Planned) if it.is_due]
+    moved = [it for it in due if it.has_moved]
+    return {
+        **{f"flocks moved by {kind}": sum(it.kind == kind for it in moved) for kind in KINDS},
+        "stopped flocks moved": sum(not it.ran for it in moved),
+        "flocks of cancelled plans": sum(it.state == "cancelled" for it in due),
+    }
 
 
 def count(history: History) -> dict[str, int]:
@@ -93,17 +105,22 @@ def count(history: History) -> dict[str, int]:
         "cuts among writes": sum(
             _between(by_timeline[cut.timeline], cut.begin, cut.end) for cut in history.all(Cut)
         ),
-        "reads of a disk still arriving": seen["early"],
         "writes sent after a fence": seen["stale"],
         "dials of a fenced launch after the next": seen["dial"],
         "launches at a site that the flock had left": len(history.calls("moved away")),
-        "copies of data already held": len(history.calls("already held")),
-        "clones": seen["clone"],
-        "restores": seen["restore"],
-        "promotions": seen["promote"],
     }
+    if history.all(Start)[0].plans:
+        counts |= _of_plans(history)
+    else:
+        counts |= {
+            "reads of a disk still arriving": seen["early"],
+            "copies of data already held": len(history.calls("already held")),
+            "clones": seen["clone"],
+            "restores": seen["restore"],
+            "promotions": seen["promote"],
+            **{f"moves to {site}": list(moves.values()).count(site) for site in SITES},
+        }
     for site in SITES:
-        counts[f"moves to {site}"] = list(moves.values()).count(site)
         counts[f"cycles that freed space at {site}"] = seen[f"gc {site}"]
     if dealt := history.all(Start)[0].faults:
         by_site[""] = sorted(by_site["east"] + by_site["west"])

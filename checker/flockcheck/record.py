@@ -8,7 +8,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
 
-from . import changing, faults, races, restoring, rules, standing, trials, workload
+from . import changing, faults, planning, races, restoring, rules, standing, trials, workload
 from .client import Client, World
 from .cluster import Cluster
 from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
@@ -16,6 +16,7 @@ from .machines import Machines
 from .processes import Processes
 
 Work = Callable[[Client], Coroutine[None, None, None]]
+_PLANNERS = 2
 
 
 @dataclass
@@ -28,6 +29,7 @@ class Options:
     fast_link: bool
     only: list[str] | None
     restores: int
+    plans: bool
 
 
 class Actors:
@@ -70,7 +72,8 @@ async def record(world: World, cluster: Cluster | None, options: Options) -> Non
     kinds = faults.kinds(isinstance(cluster, Machines), options.seconds) if cluster else []
     kinds = [] if options.restores else options.only or kinds
     epoch = time.time() - now()
-    world.history.add(Start(VERSION, world.seed, bool(cluster), kinds, epoch, options.restores))
+    start = Start(VERSION, world.seed, bool(cluster), kinds, epoch, options.restores, options.plans)
+    world.history.add(start)
     if not cluster:
         await _within_limit(world, None, options)
         return
@@ -107,7 +110,8 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
                 if not await _restore(actors, cluster, options, number):
                     return
             return
-        if cluster and not options.only and not await _trials(actors, cluster, options):
+        has_trials = not (options.only or options.plans)
+        if cluster and has_trials and not await _trials(actors, cluster, options):
             return
         if not await _load(actors, cluster, options):
             return
@@ -150,10 +154,13 @@ async def _once_at_speed(client: Client, cluster: Cluster) -> None:
     await trials.once(client, cluster)
 
 
-async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bool:
-    """Runs load and faults until the time is up. False if the run should end here."""
+def _start_clients(actors: Actors, cluster: Cluster | None, options: Options) -> None:
     world = actors.world
     shared = world.numbers(15 * world.load.run_blocks[1])
+    if options.plans:
+        for number in range(_PLANNERS):
+            actors.start(f"planner {number}", partial(planning.run, shared=shared))
+        return
     actions = workload.deal_actions(Client(world, "actions"))
     for number, (home, rest) in enumerate(world.load.tenants):
         tenant = partial(workload.tenant, site=home, shared=shared, rest=rest, actions=actions)
@@ -165,6 +172,12 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
         actors.start("live", partial(standing.live, cluster=cluster))
     for site in SITES if options.fast_link else ():
         actors.start(f"freight from {site}", partial(workload.freight, site=site))
+
+
+async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bool:
+    """Runs load and faults until the time is up. False if the run should end here."""
+    world = actors.world
+    _start_clients(actors, cluster, options)
     end = now() + options.seconds
     if cluster:
         deck = faults.Deck(Client(world, "deck"), world.history.all(Start)[0].faults)

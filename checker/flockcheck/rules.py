@@ -24,6 +24,7 @@ from .history import (
     History,
     Image,
     Io,
+    Planned,
     Recovered,
     Saved,
     Session,
@@ -65,7 +66,7 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    more = (_space, _deleted, _ordeals, _one_guest, _restores, _outcomes)
+    more = (_space, _deleted, _ordeals, _one_guest, _restores, _outcomes, _plans)
     return [violation for rule in (*rules, *more) for violation in rule(history)]
 
 
@@ -367,6 +368,23 @@ def _restores(history: History) -> Found:
         for call in history.calls(purpose):
             if call.ok:
                 yield Violation("restore", f"{wrong}: {call}")
+
+
+def _plans(history: History) -> Found:
+    for it in history.all(Planned):
+        said = it.row.get("state")
+        wrongs = {
+            "is done without this flock": it.state == "done" and it.is_due and said != "done",
+            "took a flock that it was not meant for": it.has_moved and not it.is_due,
+            "calls a flock done that has not moved": said == "done" and not it.has_moved,
+            "hides that it moved a flock": it.has_moved and said not in ("done", "failed"),
+            "started a stopped flock": it.runs and not it.ran,
+            "left a running flock stopped": it.ran and not it.runs and said != "failed",
+            "passed over the newest copy": it.has_moved
+            and it.newest_copy not in ("", it.row.get("snapshot")),
+        }
+        for wrong in filter(wrongs.get, wrongs):
+            yield Violation("plans", f"a plan {wrong}: {it}")
 
 
 def _one_guest(history: History) -> Found:

@@ -1,0 +1,159 @@
+"""An operator who acts on several flocks at once: lists, evacuations, failovers and failbacks."""
+
+import asyncio
+
+from .client import Client
+from .flock import Flock, other
+from .history import SITES, Json, Planned, now
+from .workload import Tenant, make_disks
+
+_FLOCKS = 4
+KINDS = ("plan", "evacuate", "failover", "failback")
+
+
+class _Member(Tenant):
+    """Its guest writes through every plan, unless the flock is stopped."""
+
+    def __init__(self, client: Client, site: str, shared: range, stem: str) -> None:
+        super().__init__(client, site, shared, 0.15, client.random.choice((1, None)))
+        self.flock = Flock(client, site, stem)
+        self.runs = False
+        # An evacuation or a failover brought it to where it lives.
+        self.is_displaced = False
+        self.copied = ""
+
+    async def begin(self) -> None:
+        await self.flock.load(make_disks(self.client, self.shared, self.disks))
+        await self._switch(True)
+
+    async def end(self) -> None:
+        await self._switch(True)
+        await self._audit()
+        await self.close()
+        await self.flock.destroy()
+
+    async def _switch(self, runs: bool) -> None:
+        if runs != self.runs:
+            await (self._launch() if runs else self._stop())
+            self.runs = runs
+
+    async def live_on(self) -> None:
+        await self._switch(self.client.random.random() < 0.7)
+        if self.runs:
+            await self.guest.work(10)
+
+    async def copy_and_live_on(self) -> None:
+        """Returns once the copy's site says truly whether the flock runs."""
+        flock, standby = self.flock, other(self.flock.site)
+        while not (snapshot := await flock.snapshot()):
+            await self.client.nap(0.5)
+        self.copied = snapshot
+        await flock.copy(snapshot)
+        await flock.export(standby, snapshot)
+        await self.live_on()
+        while ((await flock.show(standby))["at_home"] or {}).get("running") != self.runs:
+            self.client.last_error = f"{flock.at(standby)} has not heard how the flock runs"
+            await self.client.nap(0.2)
+
+    async def settle(self, report: Json, is_due: bool, begin: float) -> None:
+        """Records where an ended plan has left the flock, and carries on there."""
+        flock, before = self.flock, self.flock.site
+        row: Json = next((row for row in report["flocks"] if row["flock"] == flock.name), {})
+        there = await flock.show(other(before))
+        has_moved = there.get("home") == other(before) and there["state"] != "copy"
+        state = (there if has_moved else await flock.show())["state"]
+        is_failover = report["kind"] == "failover"
+        flock.record(
+            Planned(
+                *(report["job"], report["kind"], report["state"], flock.name, row, is_due),
+                *(has_moved, self.runs, state in ("running", "unknown")),
+                newest_copy=self.copied if is_failover else "",
+            )
+        )
+        if has_moved:
+            flock.site = other(before)
+            if is_failover:
+                await self._read_what_was_left(before)
+                flock.begin_timeline(flock.key(self.copied))
+            elif row.get("state") == "done":
+                flock.note_cut(row["snapshot"], begin)
+                flock.note_saved(flock.site, row["snapshot"])
+                if self.client.random.random() < 0.3:
+                    await flock.remove(before)
+                await flock.export(flock.site, row["snapshot"])
+            if self.runs and not is_failover:
+                await self._forget(self.guest)
+            await self.client.once("launch", flock.at(before), "--disks-only", purpose="moved away")
+        elif self.runs:
+            await self.guest.close()
+        if self.runs:
+            await self._launch()
+            await self.guest.scan()
+        await self._thin()
+
+    async def _read_what_was_left(self, site: str) -> None:
+        """The old home keeps every write since the copy, in a snapshot of its own."""
+        flock, client = self.flock, self.client
+        while (await flock.show(site))["state"] != "copy" or any(
+            job["flock"] == flock.name for job in await client.open_jobs(site)
+        ):
+            await client.nap(0.2)
+        if self.runs:
+            await self._forget(self.guest)
+        new = await flock.listed(site) - set(flock.saved[site])
+        kept = max((name for name in new if name.startswith("fenced")), default=self.copied)
+        flock.note_cut(kept, now())
+        flock.note_saved(site, kept)
+        await flock.export(site, kept)
+
+
+def _list_file(client: Client, site: str, members: list[_Member]) -> str:
+    text = f'from = "{site}"\nto = "{other(site)}"\n'
+    for index, member in enumerate(members):
+        after = [it.flock.name for it in members[:index] if client.random.random() < 0.4]
+        text += f'[[move]]\nflock = "{member.flock.name}"\nafter = {after}\n'
+        text += "force = true\nkeep_stopped = true\n"
+    path = client.world.folder / f"{client.world.name('plan')}.toml"
+    path.write_text(text)
+    return str(path)
+
+
+async def _plan(client: Client, kind: str, members: list[_Member], pattern: str) -> None:
+    choices = client.random
+    fitting = [it for it in members if kind != "failback" or it.is_displaced]
+    if not fitting:
+        return
+    site = choices.choice(fitting).flock.site
+    due = [it for it in fitting if it.flock.site == site]
+    command = ["site", kind, site, other(site), "--force", "--match", pattern]
+    if kind == "plan":
+        due = choices.sample(due, choices.randint(1, len(due)))
+        command = ["plan", "run", _list_file(client, site, due)]
+    elif kind == "failover":
+        await asyncio.gather(*(it.copy_and_live_on() for it in due))
+        command += ["--even-if-up"]
+    else:
+        command += ["--when", choices.choice(("ready", "ready", "complete"))]
+    begin = now()
+    job = (await client.succeed(*command, "--detach"))["job"]
+    if choices.random() < 0.25:
+        await asyncio.sleep(choices.uniform(0, 0.3))
+        await client.answer("job", "cancel", job)
+    report = await client.job(job)
+    await asyncio.gather(*(it.settle(report, it in due, begin) for it in members))
+    for member in due:
+        if member.flock.site != site:
+            member.is_displaced = kind in ("evacuate", "failover") and not member.is_displaced
+
+
+async def run(client: Client, shared: range) -> None:
+    world, site = client.world, client.random.choice(SITES)
+    stem = world.name("fleet")
+    members = [_Member(client, site, shared, stem) for _ in range(_FLOCKS)]
+    await asyncio.gather(*(it.begin() for it in members))
+    kinds = client.deal(list(KINDS))
+    while not world.calm.is_set():
+        await asyncio.gather(*(it.live_on() for it in members))
+        await _plan(client, next(kinds), members, f"{stem}-*")
+        world.actions_done += 1
+    await asyncio.gather(*(it.end() for it in members))
