@@ -31,3 +31,16 @@ A model provoked the problems on local pairs with [drill.py](runbooks/drill.py),
 These were not provoked in the drill: a removed node that still votes, no storage node, a host name that is gone, read errors in a log,
 a damaged arriving flock, a failing collection, chunks that may be on a node that is down, and a node that takes no new connections.
 Their runbooks follow the code and the cases.
+
+## The LUKS recipe
+
+`scripts/system/run.sh` takes the recipe's lines from the manual. It ran twice on commit 5e081a99, emulated, on a machine with a load of about 110.
+Both runs passed the recipe, the move, the reboot and the search of the raw volumes. Neither reached the script's end:
+
+| Run | Failed at |
+|---|---|
+| 1 | The agent's own guest counted six boots where five were expected. The extra one seems to have come before the reboot, and its cause is not known |
+| 2, with libvirt's starts printed and either count accepted | It had five boots, with no extra start. The closing `demo` then failed with "the catalog did not answer" |
+
+The second also showed that the node can start before its encrypted disk is mounted, and logs the message that a later step looks for.
+That step now names its own disk, and has not been run since.

@@ -123,8 +123,8 @@ refuse_an_unmounted_disk() {
   systemctl stop flockshift
   umount /srv/disk2
   systemctl start flockshift
-  await logged 'mount its disk'
-  logged 'mount its disk' | tail -n 1
+  await logged '/srv/disk2.*mount its disk'
+  logged '/srv/disk2.*mount its disk' | tail -n 1
   [[ -z $(ls -A /srv/disk2) ]]
   mount /srv/disk2
   await is_healthy east
