@@ -32,7 +32,7 @@ Reads had no change of their own, beyond fewer wake-ups.
 | The device: a bare loop of syncs stalled for 305 ms while 768 MiB were written beside it | Fewer bytes and syncs |
 
 The earlier pauses of about 300 ms match the last row, though no trace ties them to it. Deleting files was the first suspect, but unlinking
-768 MiB stalled that loop for only 39 ms. The pauses of 1.6 s did not recur, and stay unexplained. These changes were not measured apart.
+768 MiB stalled that loop for only 39 ms. The pauses of 1.6 s did not recur in these runs, but [did later](#the-targets-on-an-idle-machine), and stay unexplained. These changes were not measured apart.
 
 ## Failed nodes
 
@@ -59,6 +59,26 @@ Context switches on the host and three nodes for each lone request, over 2,000.
 
 The wrong guess was that a task for each request caused the wake-ups. `FuturesUnordered` wakes its own task after polling all its members, and
 Tokio then rouses another thread. `repolling` absorbs that.
+
+## The targets, on an idle machine
+
+Medians of three runs in turn with Ceph, at e2cdfec9. [The manual](../docs/performance.md#guests-disks-beside-ceph) has every row.
+
+| Measure | Target | Measured | |
+|---|--:|--:|---|
+| Rows at twice Ceph's rate | 20 | 10 | Missed |
+| 16 disks, write and flush, over Ceph | 3 | 1.7 | Missed |
+| One disk, write and flush | 5 | 3.1 | Missed |
+| Sequential write | 2 | 1.8 | Missed |
+| Sequential read, nodes cold | 2 | 1.1 | Missed |
+| Random read, nodes cold | 2 | 1.0 | Missed |
+| p99.9 of sustained random writes, over Ceph's | 0.5 | 0.9 | Missed |
+| p99.9 of 16 disks' write and flush | 0.5 | 1.7 | Missed |
+| Disk bytes for each byte of a sequential write | 2 | 1.7 | Met |
+
+The slowest of the sustained writes took 1,409, 885 and 1,617 ms. No row of random writes that lasts 4 s, with no `gc` beside it, had one over 61 ms.
+Cold random reads were 1.5 times Ceph's in one run before this work, on another machine. The two builds have not been timed in turn, so that may be a regression.
+In Ceph's turns the VM's processors waited 8, 21 and 62 s in all for their host's, of about 1,630 s used, and in Flockshift's under 1 s.
 
 ## Not tried
 
