@@ -82,7 +82,12 @@ pub struct StopRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RestoreRequest {
+    #[serde(default)]
     pub snapshot: String,
+    /// In place of `snapshot`: the last one from before this time, other than those that only saved replaced writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub before: Option<jiff::Timestamp>,
     #[serde(default)]
     pub request_id: Option<String>,
 }
@@ -243,6 +248,15 @@ pub struct PruneRequest {
     /// Keeps the newest of each of this many latest weeks, from Monday (UTC), that have one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keep_weekly: Option<u32>,
+    /// Keeps the newest of each of this many latest hours that have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_hourly: Option<u32>,
+    /// Keeps the newest of each of this many latest months (UTC) that have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_monthly: Option<u32>,
+    /// Keeps all within this many seconds of the newest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_within_s: Option<u32>,
     /// Only says what would go.
     pub dry_run: bool,
     pub request_id: Option<String>,

@@ -1,13 +1,19 @@
 //! Which snapshots pruning keeps. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
+use jiff::Timestamp;
+use jiff::tz::Offset;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::records::Label;
 
-const DAY_S: i64 = 24 * 3600;
+/// So that one long pause or one step of a clock does not empty the window of [`Keep::within_s`].
+const GAPS_MIN: i64 = 4;
+const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 24 * HOUR_S;
 /// 1 January 1970 was a Thursday.
 const FIRST_MONDAY_S: i64 = 4 * DAY_S;
 /// Clocks that differ by no more than this only disagree on when a day ends.
@@ -23,10 +29,44 @@ pub struct Keep {
     pub daily: u32,
     /// The newest of each of this many latest weeks, from Monday (UTC), that have one.
     pub weekly: u32,
+    /// The newest of each of this many latest hours that have one.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub hourly: u32,
+    /// The newest of each of this many latest months (UTC) that have one.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub monthly: u32,
+    /// All within this many seconds of the newest. A gap between two counts for at most a quarter of that.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub within_s: u32,
+}
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
 }
 
 impl Keep {
-    /// The most snapshots that the rules keep together.
+    pub const NONE: Self =
+        Self { last: 0, daily: 0, weekly: 0, hourly: 0, monthly: 0, within_s: 0 };
+
+    /// Rules that keep all that either does.
+    pub(crate) fn or(self, other: Self) -> Self {
+        Self {
+            last: self.last.max(other.last),
+            daily: self.daily.max(other.daily),
+            weekly: self.weekly.max(other.weekly),
+            hourly: self.hourly.max(other.hourly),
+            monthly: self.monthly.max(other.monthly),
+            within_s: self.within_s.max(other.within_s),
+        }
+    }
+
+    /// As [`Self::count`], with those that `within_s` keeps of snapshots that are `every` apart.
+    pub(crate) fn count_at(self, every: Duration) -> u64 {
+        let gaps = (f64::from(self.within_s) / every.as_secs_f64()) as u64;
+        self.count() + if self.within_s > 0 { gaps.max(GAPS_MIN as u64) + 1 } else { 0 }
+    }
+
+    /// The most snapshots that the rules keep together, apart from `within_s`.
     pub(crate) fn count(self) -> u64 {
         [self.last, self.daily, self.weekly].map(u64::from).iter().sum()
     }
@@ -35,7 +75,21 @@ impl Keep {
     pub(crate) fn extra(self, labels: &[&Label], is_spared: impl Fn(&Label) -> bool) -> u64 {
         let stay =
             labels.iter().zip(self.verdicts(labels)).filter(|(it, kept)| *kept || is_spared(it));
-        (stay.count() as u64).saturating_sub(self.count())
+        let plain = labels.iter().rev().filter(|label| !label.saves_writes());
+        let recent = self.count_within(plain.map(|label| label.created)) as u64;
+        (stay.count() as u64).saturating_sub(self.count() + recent)
+    }
+
+    /// How many of these times, from the newest back, `within_s` keeps.
+    fn count_within(self, times: impl Iterator<Item = Timestamp>) -> usize {
+        let window_ms = i64::from(self.within_s) * 1000;
+        let (mut newer, mut passed_ms) = (None, 0);
+        let is_within = |time: &i64| {
+            passed_ms +=
+                (newer.replace(*time).unwrap_or(*time) - time).clamp(0, window_ms / GAPS_MIN);
+            window_ms > 0 && passed_ms <= window_ms
+        };
+        times.map(Timestamp::as_millisecond).take_while(is_within).count()
     }
 
     /// The ids of the snapshots, given oldest first, that no rule keeps and that are not `vital`.
@@ -51,21 +105,37 @@ impl Keep {
     fn verdicts(self, labels: &[&Label]) -> Vec<bool> {
         let (mut kept, mut dated) = (vec![true; labels.len()], Vec::new());
         let plain = labels.iter().enumerate().rev().filter(|(_, label)| !label.saves_writes());
+        let recent = self.count_within(plain.clone().map(|(_, label)| label.created));
+        let periods: [(Period, u32); 4] = [
+            (|time| time.div_euclid(HOUR_S), self.hourly),
+            (|time| time.div_euclid(DAY_S), self.daily),
+            (|time| time.div_euclid(7 * DAY_S), self.weekly),
+            (month, self.monthly),
+        ];
         for (newer, (at, label)) in plain.enumerate() {
-            kept[at] = newer < self.last as usize;
+            kept[at] = newer < recent.max(self.last as usize);
             match labels[..at].last().is_some_and(|last| label.has_borrowed_time(last)) {
-                true => kept[at] |= self.daily > 0 || self.weekly > 0,
+                true => kept[at] |= periods.iter().any(|(_, count)| *count > 0),
                 false => dated.push((at, label.created.as_second() - FIRST_MONDAY_S)),
             }
         }
-        for (period_s, count) in [(DAY_S, self.daily), (7 * DAY_S, self.weekly)] {
-            newest_of_periods(&dated, period_s, count as usize).for_each(|at| kept[at] = true);
+        for (period_of, count) in periods.into_iter().filter(|(_, count)| *count > 0) {
+            newest_of_periods(&dated, period_of, count as usize).for_each(|at| kept[at] = true);
         }
         kept
     }
 }
 
-/// The snapshots that stand for the latest `count` days or weeks. `dated` has each one's place and
+/// Numbers the hour, day, week or month of a time, which counts from [`FIRST_MONDAY_S`].
+type Period = fn(i64) -> i64;
+
+fn month(time: i64) -> i64 {
+    let date =
+        Offset::UTC.to_datetime(Timestamp::from_second(time + FIRST_MONDAY_S).unwrap_or_default());
+    i64::from(date.year()) * 12 + i64::from(date.month())
+}
+
+/// The snapshots that stand for the latest `count` periods. `dated` has each one's place and
 /// time, from the newest back.
 ///
 /// Dates that are out of order do not say which of them is wrong. So a period that comes back after
@@ -74,14 +144,14 @@ impl Keep {
 /// visit also keeps each snapshot that is dated well after all that it keeps of the newer ones.
 fn newest_of_periods(
     dated: &[(usize, i64)],
-    period_s: i64,
+    period_of: Period,
     count: usize,
 ) -> impl Iterator<Item = usize> {
     let (mut seen, mut in_order) = (BTreeSet::new(), BTreeMap::new());
     let (mut visits, mut kept) = (BTreeMap::new(), BTreeMap::<i64, [usize; 2]>::new());
     let mut before_steps = BTreeMap::<i64, Vec<(usize, i64)>>::new();
     for &(at, time) in dated {
-        let [period, newest] = [time, dated[0].1].map(|time| time.div_euclid(period_s));
+        let [period, newest] = [time, dated[0].1].map(period_of);
         let agrees = |other: &i64, end: &mut i64| *other >= period || time - *end <= SKEW_MAX_S;
         visits.retain(agrees);
         if let Some(end) = visits.get(&period) {
@@ -126,7 +196,35 @@ mod tests {
     }
 
     fn kept(labels: &[Label], last: u32, daily: u32) -> Vec<bool> {
-        Keep { last, daily, weekly: 0 }.verdicts(&Vec::from_iter(labels))
+        Keep { last, daily, ..Keep::NONE }.verdicts(&Vec::from_iter(labels))
+    }
+
+    /// The places of those that stay, of snapshots made at these times in 2027.
+    fn staying(keep: Keep, times: &str) -> Vec<usize> {
+        let label = |time| Label {
+            created: format!("2027-{time}Z").parse().unwrap(),
+            ..crate::samples::label("a")
+        };
+        let labels = Vec::from_iter(times.split(' ').map(label));
+        let verdicts = keep.verdicts(&Vec::from_iter(&labels));
+        (0..labels.len()).filter(|at| verdicts[*at]).collect()
+    }
+
+    #[test]
+    fn hours_and_months_each_keep_their_newest() {
+        let times =
+            "01-01T00:00 01-31T23:59 02-01T00:00 02-28T23:59 05-01T00:00 05-01T00:59 05-01T01:00";
+        assert_eq!(staying(Keep { monthly: 3, ..Keep::NONE }, times), [1, 3, 6]);
+        assert_eq!(staying(Keep { hourly: 3, ..Keep::NONE }, times), [3, 5, 6]);
+    }
+
+    #[test]
+    fn a_step_of_the_clock_costs_a_quarter_of_the_window() {
+        let keep = Keep { within_s: 4 * 3600, ..Keep::NONE };
+        let times = Vec::from_iter((0..7).map(|hour| format!("06-01T0{hour}:00"))).join(" ");
+        assert_eq!(staying(keep, &times), [2, 3, 4, 5, 6]);
+        assert_eq!(staying(keep, &format!("{times} 12-01T00:00")), [3, 4, 5, 6, 7]);
+        assert_eq!(staying(keep, &format!("{times} 01-01T00:00")), [2, 3, 4, 5, 6, 7]);
     }
 
     #[test]
@@ -135,7 +233,7 @@ mod tests {
         let times = ["01-02T09", "01-03T23", "01-04T00", "01-10T23", "01-11T00", "01-12T00"];
         let labels = made(&times.map(|time| (time, "snap")));
         let kept =
-            |daily, weekly| Keep { last: 0, daily, weekly }.verdicts(&Vec::from_iter(&labels));
+            |daily, weekly| Keep { daily, weekly, ..Keep::NONE }.verdicts(&Vec::from_iter(&labels));
         assert_eq!(kept(0, 9), [false, true, false, true, false, true]);
         assert_eq!(kept(2, 2), [false, false, false, true, true, true]);
     }
@@ -198,7 +296,7 @@ mod tests {
         let times = ["01-10T18", "01-10T22", "01-10T10", "01-12T22"];
         let labels = made(&times.map(|time| (time, "snap")));
         for (daily, weekly) in [(2, 0), (0, 2)] {
-            let kept = Keep { last: 0, daily, weekly }.verdicts(&Vec::from_iter(&labels));
+            let kept = Keep { daily, weekly, ..Keep::NONE }.verdicts(&Vec::from_iter(&labels));
             assert_eq!(kept, [false, true, true, true]);
         }
     }

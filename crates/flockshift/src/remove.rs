@@ -58,11 +58,15 @@ pub struct Prune {
 
 impl Prune {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Keep { last, daily, weekly } = self.rules.keep().unwrap_or_default();
+        let Keep { last, daily, weekly, hourly, monthly, within_s } =
+            self.rules.keep().unwrap_or_default();
         let request = PruneRequest {
             keep_last: last,
             keep_daily: daily,
             keep_weekly: (weekly > 0).then_some(weekly),
+            keep_hourly: (hourly > 0).then_some(hourly),
+            keep_monthly: (monthly > 0).then_some(monthly),
+            keep_within_s: (within_s > 0).then_some(within_s),
             dry_run: self.dry_run,
             request_id: None,
         };

@@ -30,8 +30,11 @@ impl Snapshot {
 /// Set a stopped flock back to a snapshot, first saving the state that it replaces
 #[derive(clap::Args)]
 pub struct Restore {
-    #[arg(value_name = "SITE:FLOCK@SNAP", value_parser = args::snapshot)]
+    #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
     target: Target,
+    /// In place of @SNAP, the last snapshot before a time such as 2027-01-31T22:00Z, or 2h for that long ago
+    #[arg(long, value_name = "TIME", value_parser = args::past_time, conflicts_with = "vms")]
+    before: Option<jiff::Timestamp>,
     /// Only this VM, while the others may run. May be repeated
     #[arg(long = "vm", value_name = "NAME")]
     vms: Vec<String>,
@@ -39,13 +42,18 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Self { target, vms } = self;
+        let Self { target, before, vms } = self;
+        if target.snapshot.is_some() == before.is_some() {
+            let text = "name a snapshot, as in east:shop@monday, or else give --before";
+            return Err(crate::session::Usage(text.into()).into());
+        }
         let snapshot = target.snapshot().unwrap_or_default();
         if !vms.is_empty() {
             return changes::change(session, &target, Change::RestoreVms { snapshot, vms }).await;
         }
-        let request = RestoreRequest { snapshot, request_id: None };
-        let done = session.act(&target, "restore", &request).await?;
+        let request = RestoreRequest { snapshot, before, request_id: None };
+        let done: Restored = session.act(&target, "restore", &request).await?;
+        let target = Target { snapshot: Some(format::Name::new(&done.snapshot)?), ..target };
         session.print(&done, format!("Restored {target}.{}{}", holes(&done), saved_as(&done)))
     }
 }

@@ -98,9 +98,12 @@ impl Flocks {
         flock: &Name,
         request: PruneRequest,
     ) -> Result<Removed> {
-        let PruneRequest { keep_last, keep_daily, keep_weekly, dry_run, .. } = request;
-        let keep = Keep { last: keep_last, daily: keep_daily, weekly: keep_weekly.unwrap_or(0) };
-        if keep.count() == 0 {
+        let PruneRequest { keep_last: last, keep_daily: daily, dry_run, .. } = request;
+        let [weekly, hourly, monthly, within_s] =
+            [request.keep_weekly, request.keep_hourly, request.keep_monthly, request.keep_within_s]
+                .map(Option::unwrap_or_default);
+        let keep = Keep { last, daily, weekly, hourly, monthly, within_s };
+        if keep == Keep::NONE {
             return Err(Error::Invalid(
                 "that would keep no snapshot; give --keep-last, --keep-daily or --keep-weekly"
                     .into(),

@@ -8,7 +8,9 @@ use crate::protect::{idle, scheduler};
 use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
-use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms};
+use crate::{
+    Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
+};
 
 /// How far a command waits for its snapshot. The two differ only for a flock that is still arriving.
 #[derive(Clone, Copy)]
@@ -16,6 +18,29 @@ pub enum Awaited {
     /// It is listed, so clones can start from it.
     Cut,
     Commit,
+}
+
+/// What a restore goes back to.
+enum Moment {
+    Named(Name),
+    Before(jiff::Timestamp),
+}
+
+impl Moment {
+    fn find<'a>(&self, flock: &'a Flock) -> Result<&'a crate::records::Entry> {
+        match self {
+            Self::Named(name) => flock.entry(name),
+            Self::Before(time) => {
+                let last = flock.history().rfind(|it| it.label.created < *time && !it.is_private());
+                last.ok_or_else(|| {
+                    Error::NotFound(format!(
+                        "{} has no snapshot from before {time:.0}; `show` lists them",
+                        flock.key
+                    ))
+                })
+            }
+        }
+    }
 }
 
 impl Flocks {
@@ -41,7 +66,12 @@ impl Flocks {
         flock: &Name,
         request: RestoreRequest,
     ) -> Result<Restored> {
-        let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
+        let key = &Key::new(project, flock);
+        let moment = &match request.before {
+            None => Moment::Named(Name::new(&request.snapshot)?),
+            Some(time) if request.snapshot.is_empty() => Moment::Before(time),
+            Some(_) => return Err(Error::Invalid("give a snapshot or a time, not both".into())),
+        };
         let once =
             Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;
@@ -50,7 +80,8 @@ impl Flocks {
             flock.own_disks()?;
             let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
-            let entry = flock.entry(name)?.clone();
+            let entry = moment.find(&flock)?.clone();
+            let name = &entry.label.name;
             let description = flock.contents_to_boot(&tx, &entry).await?;
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforeRestore };
             let saved_as = flock.save_disks(&tx, why).await?;

@@ -14,6 +14,8 @@ const PLACE_TIME_MAX: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Throttles {
     pub schedules: Throttle,
+    /// Those of flocks with a high priority, which wait for no others.
+    pub high_schedules: Throttle,
     pub fences: Throttle,
     pub censuses: Throttle,
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use format::Name;
 use futures::future::join_all;
+use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
@@ -37,29 +38,26 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 
 /// Those that this site knows of, and those that its partners tell in time.
 pub async fn all(flocks: &Flocks) -> Result<Faults> {
-    let schedules = flocks.board.schedules.now().await?;
-    let mut partners = BTreeSet::from_iter(schedules.values().flat_map(|it| sites(it)));
-    partners.retain(|site| **site != flocks.name && !flocks.link.is_cut(site));
-    let asks =
-        Vec::from_iter(partners.iter().map(|site| flocks.link.call(site, &ListFaults, TIMEOUT)));
-    let (faults, answers) = tokio::join!(own(flocks, None), join_all(asks));
+    let mut partners = flocks.catalog().list::<PairedSite>("").await?;
+    partners.retain(|(_, site)| !flocks.link.is_cut(&site.name));
+    let asks = partners.iter().map(|(_, site)| flocks.link.call(&site.name, &ListFaults, TIMEOUT));
+    let (faults, answers) = tokio::join!(own(flocks, None), join_all(Vec::from_iter(asks)));
     let mut faults = faults?;
-    for (site, answer) in partners.into_iter().zip(answers) {
-        let Ok(Ok(Faults { failing, outrunning })) = answer else { continue };
-        let is_shared = |path: &String| schedules.get(path).is_some_and(|it| involves(it, site));
-        faults.failing.extend(failing.into_iter().filter(|(path, _)| is_shared(path)));
-        faults.outrunning.extend(outrunning.into_iter().filter(is_shared));
+    // This site has no record of a flock whose first copy it refused.
+    for Faults { failing, outrunning } in answers.into_iter().flatten().flatten() {
+        faults.failing.extend(failing.into_iter().filter(|(path, _)| is_path(path)));
+        faults.outrunning.extend(outrunning.into_iter().filter(|path| is_path(path)));
     }
     Ok(faults)
 }
 
-fn sites(schedule: &Schedule) -> impl Iterator<Item = &Name> {
-    let rule = schedule.plan.rule.iter().filter(|_| !schedule.plan.is_homeless);
-    rule.flat_map(|Rule { from, to, .. }| [from, to])
+fn is_path(text: &str) -> bool {
+    text.split_once('/')
+        .is_some_and(|(project, flock)| Name::new(project).and(Name::new(flock)).is_ok())
 }
 
-fn involves(schedule: &Schedule, site: &Name) -> bool {
-    sites(schedule).any(|it| it == site)
+fn involves(Schedule { plan, .. }: &Schedule, site: &Name) -> bool {
+    !plan.is_homeless && plan.rule.iter().any(|Rule { from, to, .. }| from == site || to == site)
 }
 
 async fn own(flocks: &Flocks, partner: Option<&Name>) -> Result<Faults> {

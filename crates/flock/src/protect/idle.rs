@@ -59,18 +59,23 @@ async fn reusable<'a>(
 ) -> Result<Option<&'a Entry>> {
     let period = |time| slot(flock, SNAPSHOT_AGE_MAX, time).0;
     if flocks.has_many_schedules.load(Relaxed)
-        && schedule.copied_as == manner(flock)
         && let Some(rule) = schedule.rule_at(flock, &flocks.name)
-        && let Some((_, copy)) = &schedule.copy
         && let Some(last) = flock.history().next_back().filter(|last| last.is_schedules())
         && last.label.term.as_ref() == Some(&flock.standing.term)
         && flock.is_last_anywhere(&last.label)
         && period(last.label.created) == period(now)
-        // Only a new snapshot follows a copy that has failed.
-        && (last.shared.contains(rule.standby(flock))
-            || tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none()))
     {
-        return Ok(Some(last));
+        if rule.is_local() {
+            return Ok(Some(last));
+        }
+        if schedule.copied_as == manner(flock)
+            && let Some((_, copy)) = &schedule.copy
+            // Only a new snapshot follows a copy that has failed.
+            && (last.shared.contains(rule.standby(flock))
+                || tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none()))
+        {
+            return Ok(Some(last));
+        }
     }
     Ok(None)
 }

@@ -32,7 +32,7 @@ use crate::{Error, Flocks, Result};
 const EVERY_MIN: Duration = Duration::from_secs(1);
 const EVERY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
 /// A schedule that kept everything would stop at the most snapshots that a flock can have.
-const KEEP_DEFAULT: Keep = Keep { last: 12, daily: 7, weekly: 0 };
+const KEEP_DEFAULT: Keep = Keep { last: 12, daily: 7, ..Keep::NONE };
 /// Leaves room for the snapshots that people and moves make.
 const KEEP_MAX: u64 = SNAPSHOTS_MAX as u64 * 3 / 4;
 
@@ -40,9 +40,9 @@ const KEEP_MAX: u64 = SNAPSHOTS_MAX as u64 * 3 / 4;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtectRequest {
-    /// The site that gets the copies. Without it, protection is turned off.
+    /// The site that gets the copies. Without it, the schedule only takes snapshots.
     pub to: Option<String>,
-    /// The time between snapshots.
+    /// The time between snapshots. Without it, protection is turned off.
     pub every_s: Option<f64>,
     /// Which of the schedule's own snapshots each site keeps. By default the last 12, and 7 daily.
     pub keep: Option<Keep>,
@@ -64,6 +64,9 @@ pub struct Protected {
 pub struct Protection {
     /// The site that holds the copy.
     pub site: String,
+    /// The schedule has no standby. `site` is the flock's home, and `snapshot` the newest there.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_local: bool,
     pub every_s: f64,
     pub keep: Keep,
     /// When the schedule was set.
@@ -89,6 +92,7 @@ impl Flocks {
         request: ProtectRequest,
     ) -> Result<Protected> {
         let (key, rule) = (&Key::new(project, flock), &self.rule(&request)?);
+        let has_standby = request.to.is_some();
         let once = Once::new("protect", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
@@ -97,7 +101,7 @@ impl Flocks {
                 flock.priority = priority;
                 flock.save(&tx);
             }
-            if let Some(rule) = rule {
+            if let Some(rule) = rule.as_ref().filter(|_| has_standby) {
                 self.require_destination(&tx, &rule.to).await?;
             }
             let known = Schedule::find(&tx, &flock).await?;
@@ -108,7 +112,12 @@ impl Flocks {
                 (standby(&schedule.plan), schedule.plan.first_term().clone());
             schedule.plan = Plan::after(Some(&schedule.plan), &flock, rule.clone());
             if before != standby(&schedule.plan) {
-                notice::post(&tx, &flock, Some(&schedule.plan), &before);
+                notice::post(
+                    &tx,
+                    &flock,
+                    Some(&schedule.plan),
+                    before.iter().filter(|it| **it != self.name),
+                );
                 (schedule.cut, schedule.copy) = (None, None);
             } else if before.is_some() {
                 schedule.plan.standby_since = Some(first_term);
@@ -189,14 +198,15 @@ impl Flocks {
         let (to, every_s) = match (&request.to, request.every_s) {
             (None, None) if request.keep.is_none() => return Ok(None),
             (Some(to), Some(every_s)) => (Name::new(to)?, every_s),
-            _ => return invalid("a schedule needs a site and an interval; give both"),
+            (None, Some(every_s)) => (self.name.clone(), every_s),
+            _ => return invalid("a schedule needs an interval; give --every"),
         };
         let every = Duration::try_from_secs_f64(every_s).unwrap_or_default();
         if !(EVERY_MIN..=EVERY_MAX).contains(&every) {
             return invalid("the interval must be from a second to a year");
         }
         let keep = request.keep.unwrap_or(KEEP_DEFAULT);
-        if !(1..=KEEP_MAX).contains(&keep.count()) {
+        if !(1..=KEEP_MAX).contains(&keep.count_at(every)) {
             return invalid(&format!("a schedule must keep from 1 to {KEEP_MAX} snapshots"));
         }
         Ok(Some(Rule { from: self.name.clone(), to, every, keep, since: Timestamp::now() }))
@@ -207,11 +217,7 @@ impl Flocks {
 /// have meant either, and a snapshot that is pruned cannot be had again.
 fn widen(later: &mut Plan, backed_up: &Plan) {
     let (Some(rule), Some(Rule { keep, .. })) = (&mut later.rule, &backed_up.rule) else { return };
-    let both = Keep {
-        last: rule.keep.last.max(keep.last),
-        daily: rule.keep.daily.max(keep.daily),
-        weekly: rule.keep.weekly.max(keep.weekly),
-    };
+    let both = rule.keep.or(*keep);
     later.version.1 += u64::from(both != rule.keep);
     rule.keep = both;
 }
@@ -235,6 +241,7 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let early = schedule.early.as_ref().filter(|(id, _)| copy.is_some_and(|label| label.id == *id));
     Some(Protection {
         site: rule.standby(flock).to_string(),
+        is_local: rule.is_local(),
         every_s: rule.every.as_secs_f64(),
         keep: rule.keep,
         since: rule.since,
@@ -247,7 +254,8 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
 
 /// See [`crate::FlockSummary::copy_age_s`].
 pub fn copy_age_s(schedule: Option<&Schedule>, flock: &Flock, me: &Name) -> Option<f64> {
-    let scheduled = schedule.and_then(|schedule| view(schedule, flock, me)?.age_s);
+    let scheduled =
+        schedule.and_then(|schedule| view(schedule, flock, me).filter(|it| !it.is_local)?.age_s);
     scheduled.or_else(|| {
         let newest = flock.history().next_back().filter(|_| !flock.standing.live)?;
         let age_s = Timestamp::now().duration_since(newest.label.created).as_secs_f64();

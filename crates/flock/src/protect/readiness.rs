@@ -255,3 +255,40 @@ async fn renew(flocks: &Flocks) -> Result<usize> {
     };
     flocks.transact(store).await.map(|()| count)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{West, cargo, flock, label, name};
+
+    #[tokio::test]
+    async fn a_copy_needs_a_whole_snapshot_and_its_networks() {
+        let West { flocks, .. } = &West::start().await;
+        let put = |tx: Txn| async move {
+            let mut description = cargo(0, None).description;
+            let nic = serde_json::json!({ "mac": "52:54:00:12:34:56", "bridge": "public" });
+            description.vms[0].spec.nics.push(serde_json::from_value(nic).unwrap());
+            let mut shop = Flock {
+                standing: crate::handover::Standing::heard_of(flock("shop").standing.term),
+                ..flock("shop")
+            };
+            Flock {
+                standing: shop.standing.clone(),
+                moving: Some("east-1".into()),
+                ..flock("mail")
+            }
+            .save(&tx);
+            shop.put_snapshot(&tx, &label("one"), &description, None);
+            shop.save(&tx);
+            Ok(())
+        };
+        flocks.transact(put).await.unwrap();
+        let kinds = async |home, only: Option<BTreeSet<String>>| {
+            let found = flocks.readiness(&name(home), only.as_ref()).await.unwrap();
+            Vec::from_iter(found.iter().map(|it| it.kind))
+        };
+        assert_eq!(kinds("east", None).await, [Hindrance::NoCopy, Hindrance::Network]);
+        assert_eq!(kinds("east", Some(["acme/shop".into()].into())).await, [Hindrance::Network]);
+        assert_eq!(kinds("north", None).await, []);
+    }
+}

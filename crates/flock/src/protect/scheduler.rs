@@ -103,9 +103,9 @@ async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged) 
 }
 
 async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
-    let (deadline, mut place) = (flocks.deadlines.add(path), None);
+    let (deadline, mut place, mut is_high) = (flocks.deadlines.add(path), None, false);
     loop {
-        match take_turn(flocks, path, &deadline, &mut unchanged, &mut place).await {
+        match take_turn(flocks, path, &deadline, &mut unchanged, &mut place, &mut is_high).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -137,9 +137,11 @@ async fn take_turn(
     deadline: &Deadline,
     unchanged: &mut Unchanged,
     place: &mut Option<Place>,
+    is_high: &mut bool,
 ) -> Result<bool> {
     let entered = match place.take() {
         Some(kept) => kept,
+        None if *is_high => flocks.throttles.high_schedules.enter().await,
         None => flocks.throttles.schedules.enter().await,
     };
     let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
@@ -147,6 +149,7 @@ async fn take_turn(
         return Ok(false);
     };
     *place = flock.busy.as_deref().is_some_and(is_scheduled).then_some(entered);
+    *is_high = flock.priority == crate::Priority::High;
     deadline.set(protection.as_ref());
     let catalog = flocks.catalog();
     let copied = async {
@@ -259,6 +262,9 @@ fn follow_home(plan: &mut Plan, flock: &Flock) {
         && flock.live().is_ok()
         && ![&rule.from, &rule.to].contains(&home)
     {
+        if rule.is_local() {
+            rule.to = home.clone();
+        }
         rule.from = home.clone();
         plan.version.1 += 1;
     }
@@ -393,6 +399,9 @@ async fn copy(
         };
         outgoing::abandon(tx, id, Outcome::Failed(cause)).await?;
         interrupt(tx, id).await?;
+    }
+    if rule.is_local() {
+        return Ok(None);
     }
     let to = rule.standby(flock);
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));

@@ -21,7 +21,7 @@ fn home(term: Term) -> Flock {
 }
 
 fn plan(changes: u64, last: u32) -> Plan {
-    let (every, keep) = (Duration::from_secs(60), Keep { last, daily: 0, weekly: 0 });
+    let (every, keep) = (Duration::from_secs(60), Keep { last, ..Keep::NONE });
     let rule = Rule { from: name("east"), to: name("west"), every, keep, since: time() };
     Plan {
         standby_since: None,

@@ -73,6 +73,7 @@ pub struct Plan {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub from: Name,
+    /// The same as `from` if there is no standby.
     pub to: Name,
     pub every: Duration,
     pub keep: Keep,
@@ -109,6 +110,11 @@ impl Plan {
 }
 
 impl Rule {
+    /// Whether it only takes snapshots. The home is then its own [standby](Self::standby).
+    pub fn is_local(&self) -> bool {
+        self.from == self.to
+    }
+
     /// Where the copies go. A flock that has moved there is copied back to where it came from.
     pub fn standby(&self, flock: &Flock) -> &Name {
         if flock.standing.term.home == self.to { &self.from } else { &self.to }
