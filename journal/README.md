@@ -231,6 +231,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
 | [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
 | [Runbooks](runbooks.md) | A lint ties each problem to its runbook. Following the first drafts showed four to be wrong |
+| [Knowing that a failover would work](readiness.md) | A standby counts all its flocks in together, and keeps the answer |
+| [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
 | [Work that is not yet whole](unfinished/README.md) | Patches for plans, standbys, guests' identity, private projects and volumes |

@@ -15,6 +15,9 @@ A bulletin travels in a call of its own, which has no say in where the flock liv
 check of the standby's copy repeat it, for a standby that was restored or upgraded. While a job holds a
 stopped flock, the last bulletin stands, so a flock whose home dies in a move still counts as running.
 
-**Left.** A priority is stored, carried and shown, and orders nothing yet. It belongs in the key of
-`supervisor::heads`, and ahead of `remaining_bytes` in the link's `Queue::choose`, by way of `Poll`. A guest
-that powers itself off still counts as running. Readiness and schedules with no standby are unbuilt.
+**Two wrong answers** came from an independent check. The bulletin listed stopped VMs, so a failover started one that had been
+removed. It now lists those that run. And a notice is sent once, so a restored standby forgot launches and deletions. It now lists its copies to
+each home. Taking a flock's absence there for a deletion was rejected, since a restored home lacks flocks too. A home keeps a small tombstone for good instead.
+
+**Left.** A guest that powers itself off still counts as running. Hosts do not record that in the catalog, and the call that they answer does not tell it
+from a guest that died. Passing that on could leave off exactly the guests that a disaster killed first.
