@@ -7,6 +7,7 @@
 mod faults;
 mod guest;
 mod node;
+mod plans;
 mod power;
 mod scenarios;
 mod system;
@@ -56,6 +57,12 @@ fn rival_commands() {
 fn restores() {
     let races = ["crashes", "restored sources", "restored destinations", "unknown"];
     simulate("restores", &["east", "west"], transfers::restores, &races);
+}
+
+#[test]
+fn whole_sites() {
+    let races = ["crashes", "partitions", "plans"];
+    simulate("whole_sites", &["east", "west"], plans::whole_sites, &races);
 }
 
 #[test]
