@@ -6,7 +6,19 @@ from many_flocks import Flocks, judged, require, states
 from verdict import conclude, need
 
 
+def check_dry_run(flocks: Flocks, *command: str) -> None:
+    """West's quota has room for any one flock, and not for all."""
+    c = flocks.cluster
+    used = c.run("project", "ls", "west")["projects"][0]["usage"]["cpus"]
+    c.run("project", "set", "west", "default", "--cpus", 3 * used)
+    require(c.works(*command, "--dry-run", "--match", "half"), f"{command} has room for no flock")
+    require(not c.works(*command, "--dry-run"), f"{command} is ready beyond the quota")
+    c.run("project", "set", "west", "default", "--cpus", "none")
+    require(c.works(*command, "--dry-run"), f"{command} is not ready")
+
+
 def planned(flocks: Flocks) -> None:
+    check_dry_run(flocks, "site", "evacuate", "east", "west")
     flocks.write("east")
     flocks.run_through_a_death("east", "site", "evacuate", "east", "west")
     flocks.switch_off("east")
@@ -34,6 +46,7 @@ def disaster(flocks: Flocks) -> None:
         return deleted.get("deleted_at_home") and not stopped["at_home"]["running"]
 
     need(has_heard, 30, "west to hear of the stop and the deletion")
+    check_dry_run(flocks, *failover)
     require(not c.works(*failover, "--force"), "a site that could evacuate was failed over")
 
     flocks.switch_off("east")

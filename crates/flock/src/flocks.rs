@@ -70,6 +70,7 @@ pub fn start(
     transfer::map::serve(&flocks, wan);
     crate::unpair::serve(&flocks, wan);
     crate::plan::probe::serve(&flocks, wan);
+    crate::plan::intake::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
     outages::serve(&flocks, wan);

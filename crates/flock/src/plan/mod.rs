@@ -5,6 +5,7 @@
 //! them, so a plan has no say of its own in where a flock lives. See journal/plans.md.
 
 pub mod driver;
+pub mod intake;
 mod list;
 mod order;
 pub mod probe;

@@ -1,14 +1,18 @@
 //! Dry runs of plans.
 
+use std::collections::BTreeMap;
+
+use format::Name;
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::intake::{self, Applicant};
 use super::record::{Action, End, Item, PlanTask, Purpose};
 use super::{Draft, send};
 use crate::records::Outcome;
-use crate::{EstimateRequest, Estimated, Flocks, Priority, Result};
+use crate::{Error, EstimateRequest, Estimated, Flocks, Priority, Result};
 
 /// Each folds a flock's disks, and has the destination look its pages up.
 const ESTIMATES_AT_ONCE: usize = 32;
@@ -56,21 +60,28 @@ impl Flocks {
             }
             (item, cost)
         });
-        let tried: Vec<_> =
+        let (mut items, costs): (Vec<_>, Vec<_>) =
             stream::iter(Vec::from_iter(trials)).buffered(ESTIMATES_AT_ONCE).collect().await;
-        let costs = Vec::from_iter(tried.iter().filter_map(|(_, cost)| cost.as_ref()));
+        if !is_refused {
+            for (path, cause) in Box::pin(self.try_together(task, &items)).await? {
+                match items.iter_mut().find(|it| it.end.is_none() && it.flock.path() == path) {
+                    Some(item) => {
+                        item.end = Some(End::Over(Outcome::Failed(Error::Conflict(cause))))
+                    }
+                    None => problems.push(format!("{path}: {cause}")),
+                }
+            }
+        }
+        let costs = Vec::from_iter(costs.iter().flatten());
         let link_bytes: Option<u64> = costs.iter().map(|cost| cost.link_bytes).sum();
         let seconds: Option<f64> = costs.iter().map(|cost| cost.seconds).sum();
         let (link_bytes, seconds) = if shows_costs { (link_bytes, seconds) } else { (None, None) };
-        let flocks = Vec::from_iter(tried.iter().map(|(item, _)| row(item)));
+        let flocks = Vec::from_iter(items.iter().map(row));
         problems.extend(
             flocks.iter().filter_map(|it| {
                 Some(format!("{}/{}: {}", it.project, it.flock, it.error.as_ref()?))
             }),
         );
-        if task.purpose == Purpose::Failover {
-            problems.push("this site's quotas, networks and hosts have not been checked".into());
-        }
         let start = Timestamp::now().max(task.at.unwrap_or(Timestamp::MIN));
         if let Some((by, seconds)) = task.by.zip(seconds)
             && by.duration_since(start).as_secs_f64() < seconds
@@ -81,6 +92,27 @@ impl Flocks {
             ));
         }
         Ok(PlanTrial { ready: problems.is_empty(), problems, flocks, link_bytes, seconds })
+    }
+
+    /// What would hinder the flocks that nothing else does, by their paths.
+    async fn try_together(&self, task: &PlanTask, items: &[Item]) -> Result<Vec<(String, String)>> {
+        let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
+        if task.purpose == Purpose::Failover {
+            let paths = open.iter().map(|item| item.flock.path()).collect();
+            let unready = self.readiness(&task.from, Some(&paths)).await?;
+            return Ok(unready.into_iter().map(|it| (it.flock, it.cause)).collect());
+        }
+        let (mut sites, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for item in open {
+            if let Action::Move(request) = &item.action {
+                let applicant = Applicant::new(&self.flock(&item.flock).await?, request)?;
+                sites.entry(Name::new(&request.to)?).or_default().push(applicant);
+            }
+        }
+        for (to, applicants) in &sites {
+            found.extend(intake::ask(self, to, applicants).await?);
+        }
+        Ok(found)
     }
 
     async fn cost(&self, task: &PlanTask, item: &mut Item) -> Result<Option<Estimated>> {
@@ -101,7 +133,10 @@ impl Flocks {
                 snapshot: copy.snapshot.clone(),
                 ..Default::default()
             },
-            _ => return Ok(None),
+            Action::TakeOver if self.flock(&item.flock).await?.standing.live => {
+                return Err(Error::Conflict("an earlier failover has promoted it, and it has not started; the next launches it again".into()));
+            }
+            Action::TakeOver => return Ok(None),
         };
         self.estimate(&item.flock.project, &item.flock.name, request).await.map(Some)
     }

@@ -74,12 +74,12 @@ impl Record for Findings {
 }
 
 /// What one flock would ask of the site.
-struct Demand<'a> {
-    flock: &'a Flock,
-    gain: Usage,
-    mode: Mode,
+pub struct Demand<'a> {
+    pub flock: &'a Flock,
+    pub gain: Usage,
+    pub mode: Mode,
     /// Those that would start, or why they may not use their networks.
-    vms: Result<Vec<VmSpec>>,
+    pub vms: Result<Vec<VmSpec>>,
 }
 
 impl Flocks {
@@ -128,8 +128,7 @@ async fn check(
             ),
         }
     }
-    found.extend(over_quota(flocks, &demands).await?);
-    found.extend(unable_to_start(flocks, &demands).await?);
+    found.extend(shortages(flocks, &demands).await?);
     found.sort();
     Ok(found)
 }
@@ -157,6 +156,11 @@ async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
         vms => vms,
     };
     Ok(Some(Demand { flock, gain: description.usage().over(now.usage()), mode, vms }))
+}
+
+/// Names those that would not fit beside the ones before them.
+pub async fn shortages(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {
+    Ok([over_quota(flocks, demands).await?, unable_to_start(flocks, demands).await?].concat())
 }
 
 async fn over_quota(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {

@@ -408,12 +408,12 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
     Ok(answer)
 }
 
-fn encode(message: &impl Serialize) -> Bytes {
+pub fn encode(message: &impl Serialize) -> Bytes {
     let json = serde_json::to_vec(message).expect("letters hold only maps with text keys");
     zstd::bulk::compress(&json, 3).expect("compressing into memory cannot fail").into()
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     let read = || -> std::io::Result<T> {
         let json = std::io::Read::take(zstd::Decoder::with_buffer(bytes)?, JSON_BYTES_MAX);
         Ok(serde_json::from_reader(std::io::BufReader::new(json))?)

@@ -51,7 +51,8 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
         run_list(stage, east, RUNNING.iter().chain([&STOPPED]).map(copy).collect()).await?;
         let failover = async |request_id| {
             let (from, pattern) = ("east".into(), None);
-            let request = FailoverRequest { from, force: true, even_if_up: true, pattern, request_id };
+            let request =
+                FailoverRequest { from, force: true, even_if_up: true, pattern, request_id };
             west.flocks.draft_failover(None, &request).await
         };
         let taken = Box::pin(complete(stage, west, &failover));
@@ -71,7 +72,12 @@ fn towards(side: &Side, request_id: Option<String>) -> SiteMoveRequest {
 /// Commands that may come before a plan's own, or after.
 async fn meddle(from: &Side, to: &Side) {
     pause(300).await;
-    let request = MoveRequest { to: to.plan.name.to_string(), force: true, detach: true, ..Default::default() };
+    let request = MoveRequest {
+        to: to.plan.name.to_string(),
+        force: true,
+        detach: true,
+        ..Default::default()
+    };
     _ = from.flocks.move_to(&name("p"), &name("a"), request).await;
     _ = from.flocks.snapshot(&name("p"), &name("b"), Default::default()).await;
 }
