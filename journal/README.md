@@ -20,6 +20,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A transfer's machines](transfer-machines.md) | Each site has one pure function of events, whose effects are catalog writes |
 | [Forecasts](forecasts.md) | A pause is forecast from the rates of writes and of the link, and guests are slowed by as much as those call for |
 | [The commits of a move](commits-of-a-move.md) | Steps share commits, and reservations and quota checks that are far from their limits do not conflict |
+| [Plans](plans.md) | One job over many flocks records ordinary jobs and follows them, so it has no say in where a flock lives |
 | [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
 | [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
 | [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |
@@ -235,4 +236,4 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
-| [Work that is not yet whole](unfinished/README.md) | Patches for plans, standbys, guests' identity, private projects and volumes |
+| [Work that is not yet whole](unfinished/README.md) | Patches for guests' identity, private projects and volumes |

@@ -21,7 +21,7 @@ lives, and the models of the hand-over still cover it. The other options were ju
 - **Newcomers.** An evacuation must not end just as a flock appears. A last transaction that listed the flocks would conflict with every scheduled copy. So whatever gives
   a flock disks overwrites one mark without reading it, and the last transaction reads only that.
 - **A failover** promotes a flock and records its launch in one transaction. One that lacks a quota or a network stays a copy, and loses nothing if its home returns.
-- **Dry runs** count the flocks together, with the code of [the standby's check](readiness.md). Each move's own estimate passes where their sum does not.
+- **Dry runs** count the flocks together, with the code of [the standby's check](standby.md). Each move's own estimate passes where their sum does not.
 
 ## Wrong guesses
 
