@@ -25,7 +25,7 @@ lives, and the models of the hand-over still cover it. The other options were ju
 
 ## Wrong guesses
 
-A second model aimed 21 trials at the first build, and four found bugs. Each is now a case.
+A second model aimed 21 trials at the first build, and four found bugs. It found the last two below in the second. Each is now a case.
 
 | Guess | What happened | Now |
 |---|---|---|
@@ -33,6 +33,8 @@ A second model aimed 21 trials at the first build, and four found bugs. Each is 
 | The copy's home is the lost site, so the flock is too | It had been evacuated to a third site, whose running flock was fenced | Each other partner is asked for a later term first |
 | "Deleted at home" lasts | `site unpair` dropped it with the schedule | The mark stays |
 | Only the source's quota on jobs needs waiting for | The plan's own moves filled the destination's, and 4 of 6 failed | The destination puts a plan's offer off |
+| Moves that pass their own dry runs pass together | Half failed on the destination's quota, or its room | The sums are checked |
+| Beginning in order of priority is enough | 128 turns raced, and a `low` flock took the last of a quota from a `high` one | A priority waits until the one before is up, or for 10 s |
 
 ## Not built
 

@@ -215,6 +215,9 @@ pub struct Estimated {
     pub seconds: Option<f64>,
     /// A host was silent or could not fold, so its latest writes are not counted.
     pub omits_latest_writes: bool,
+    /// The room that it would take at its destination.
+    #[serde(skip)]
+    pub(crate) stored_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

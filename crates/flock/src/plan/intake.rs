@@ -33,6 +33,12 @@ struct Weigh(bytes::Bytes);
 
 rpc::method!(Weigh, "flock.weigh.v1" -> Result<Vec<(String, String)>>);
 
+/// Fails unless the receiver could store so many bytes.
+#[derive(Serialize, Deserialize)]
+struct FindRoom(u64);
+
+rpc::method!(FindRoom, "flock.find-room.v1" -> Result<()>);
+
 impl Applicant {
     pub fn new(flock: &Flock, request: &MoveRequest) -> Result<Self> {
         let mut vms = flock.live()?.vms.clone();
@@ -54,7 +60,15 @@ pub async fn ask(flocks: &Flocks, to: &Name, all: &[Applicant]) -> Result<Vec<(S
     flocks.ask(to, &Weigh(encode(&all)), TIMEOUT).await
 }
 
+pub async fn require_room(flocks: &Flocks, to: &Name, bytes: u64) -> Result<()> {
+    flocks.ask(to, &FindRoom(bytes), TIMEOUT).await
+}
+
 pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, FindRoom(bytes)| async move {
+        flocks.caller(&call).await?;
+        crate::transfer::room::require(&flocks, bytes).await
+    });
     wan.handle_with(flocks, |flocks, call: Call, Weigh(bytes)| async move {
         let from = flocks.caller(&call).await?;
         Box::pin(weigh(&flocks, &from, decode(&bytes)?)).await

@@ -25,8 +25,8 @@ pub struct Order {
     waiting: BTreeSet<((Priority, usize), usize)>,
     /// By path, once that is settled.
     is_up: HashMap<String, bool>,
-    /// Each with the time at which it is lost.
-    places: HashMap<usize, Instant>,
+    /// Each with the time at which it is lost. Until then, no less urgent flock may take what it needs.
+    places: HashMap<usize, (Instant, Priority)>,
 }
 
 impl Order {
@@ -49,7 +49,7 @@ impl Order {
 
     /// With `is_ending`, every flock is let through at once, to be wound up.
     pub fn next(&mut self, items: &[Item], is_ending: bool, now: Instant) -> Option<Next> {
-        self.places.retain(|_, until| *until > now);
+        self.places.retain(|_, (until, _)| *until > now);
         if self.places.len() >= PLACES && !is_ending {
             return None;
         }
@@ -62,14 +62,18 @@ impl Order {
                     .then_some((*entry, Next::Begin(index))),
             }
         })?;
+        let ((priority, _), index) = entry;
+        if self.places.values().any(|(_, other)| *other < priority) && !is_ending {
+            return None;
+        }
         self.waiting.remove(&entry);
-        self.places.insert(entry.1, now + PLACE_TIME_MAX);
+        self.places.insert(index, (now + PLACE_TIME_MAX, priority));
         Some(next)
     }
 
     /// When [`Self::next`] may have more to say though nothing else has happened.
     pub fn wake_at(&self) -> Option<Instant> {
-        self.places.values().min().copied().filter(|_| !self.waiting.is_empty())
+        self.places.values().map(|(until, _)| *until).min().filter(|_| !self.waiting.is_empty())
     }
 }
 
@@ -104,9 +108,11 @@ pub mod tests {
             item("search", Priority::High, &["db", "logs"]),
         ];
         let (order, now) = (&mut order(&items), Instant::now());
-        assert_eq!(due(order, &items, now), [Next::Begin(2), Next::Begin(0)]);
+        assert_eq!(due(order, &items, now), [Next::Begin(2)]);
         order.up(2, &items[2]);
         assert_eq!(due(order, &items, now), [Next::Begin(1)]);
+        order.up(1, &items[1]);
+        assert_eq!(due(order, &items, now), [Next::Begin(0)]);
         items[0].end = Some(End::Over(Outcome::Cancelled));
         order.end(0, &items[0]);
         assert_eq!(due(order, &items, now), [Next::Doomed(3, "acme/logs".into())]);

@@ -72,6 +72,7 @@ impl Flocks {
                 }
             }
         }
+        problems.extend(self.lack_of_space(&items, &costs).await?);
         let costs = Vec::from_iter(costs.iter().flatten());
         let link_bytes: Option<u64> = costs.iter().map(|cost| cost.link_bytes).sum();
         let seconds: Option<f64> = costs.iter().map(|cost| cost.seconds).sum();
@@ -92,6 +93,28 @@ impl Flocks {
             ));
         }
         Ok(PlanTrial { ready: problems.is_empty(), problems, flocks, link_bytes, seconds })
+    }
+
+    async fn lack_of_space(
+        &self,
+        items: &[Item],
+        costs: &[Option<Estimated>],
+    ) -> Result<Vec<String>> {
+        let (mut sums, mut problems) = (BTreeMap::<_, u64>::new(), Vec::new());
+        for (item, cost) in items.iter().zip(costs) {
+            if let Some((to, cost)) = item.action.destination().zip(cost.as_ref()) {
+                *sums.entry(to).or_default() += cost.stored_bytes;
+            }
+        }
+        for (to, bytes) in sums {
+            match intake::require_room(self, &Name::new(to)?, bytes).await {
+                Err(Error::Full(cause)) => problems.push(format!(
+                    "unless the flocks share their new data, they do not all fit: {cause}"
+                )),
+                found => found?,
+            }
+        }
+        Ok(problems)
     }
 
     /// What would hinder the flocks that nothing else does, by their paths.

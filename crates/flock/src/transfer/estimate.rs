@@ -60,7 +60,9 @@ impl Flocks {
                 super::live::require_hooks(self, key).await?;
             }
             let answer = self.inquire(&question, to).await?;
-            answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
+            let stored_bytes = answer.added_bytes.unwrap_or(0);
+            let estimate = answer.estimate.map(|it| Estimated { stored_bytes, ..it });
+            estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
         };
         if snapshot.is_some() {
             return ask(false).await;
@@ -187,5 +189,6 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         link_bytes: Some(estimate.link_bytes),
         seconds: estimate.seconds,
         omits_latest_writes: false,
+        stored_bytes: estimate.stored_bytes,
     })
 }

@@ -180,7 +180,7 @@ pub struct Answer {
     /// For [`Body::Outcome`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub outcome: Option<Outcome>,
-    /// For [`Body::Measure`].
+    /// For [`Body::Measure`] and [`Body::Estimate`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_bytes: Option<u64>,
     /// For [`Body::Notice`], so that a site whose catalog was restored gets a later plan back.
@@ -371,9 +371,11 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
             .await
             .map(|bytes| answer.added_bytes = Some(bytes)),
         Body::Admit(cargo) => Box::pin(estimate::admit(flocks, letter, cargo)).await,
-        Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
-            .await
-            .map(|cost| answer.estimate = Some(cost)),
+        Body::Estimate(cargo) => {
+            Box::pin(estimate::answer(flocks, letter, cargo)).await.map(|cost| {
+                (answer.added_bytes, answer.estimate) = (Some(cost.stored_bytes), Some(cost))
+            })
+        }
     };
     answer.error = handled.err();
     if let Some(plan) = &letter.plan {
