@@ -130,10 +130,10 @@ impl Tickets {
     fn issue(&self, holder: &Option<Holder>) -> io::Result<TicketId> {
         let id = format!("{:016x}", rand::random::<u64>()).into();
         let (file, folder) = (self.file(&id, false), self.dir.tickets(false));
-        if fs::write(&file, serde_json::json!(holder).to_string()).is_err()
-            && !file.exists()
-            && folder.exists()
-        {
+        // An agent that dies half way must leave no empty ticket, which nobody could hand in.
+        let draft = folder.with_extension("draft");
+        let _or_it_stays_empty = fs::write(&draft, serde_json::json!(holder).to_string());
+        if fs::rename(draft, file).is_err() && folder.exists() {
             // The next agent must not take the other tickets for all.
             fs::rename(&folder, folder.with_extension("lost"))?;
         }
