@@ -69,12 +69,14 @@ pub struct Bench {
 #[derive(Debug, clap::Subcommand)]
 enum Other {
     Estate(super::estate::Options),
+    Relay(super::estate::Relay),
 }
 
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         match &self.other {
             Some(Other::Estate(estate)) => super::until_interrupted(estate.measure(json)).await,
+            Some(Other::Relay(relay)) => relay.run().await,
             None => super::until_interrupted(self.measure(json)).await,
         }
     }

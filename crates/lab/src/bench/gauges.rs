@@ -1,6 +1,7 @@
 //! Readings taken from the nodes' processes and metrics ports.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -22,27 +23,22 @@ pub async fn read(
     prefix: &str,
 ) -> anyhow::Result<Vec<(String, f64)>> {
     let nodes = live(lab, role).filter(|node| node.site == site);
-    try_join_all(nodes.map(async |node| Ok((node.name.clone(), sum(&page(&node).await?, prefix)))))
-        .await
+    try_join_all(
+        nodes.map(async |node| Ok((node.name.clone(), sum(&page(node.metrics).await?, prefix)))),
+    )
+    .await
 }
 
 /// A node's metrics.
-pub async fn page(node: &NodeStatus) -> anyhow::Result<String> {
+pub async fn page(metrics: SocketAddr) -> anyhow::Result<String> {
     let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build()?;
-    Ok(http.get(format!("http://{}/metrics", node.metrics)).send().await?.text().await?)
+    Ok(http.get(format!("http://{metrics}/metrics")).send().await?.text().await?)
 }
 
 pub fn sum(page: &str, prefix: &str) -> f64 {
     let prefix = format!("flockshift_{prefix}");
     let series = page.lines().filter(|line| line.starts_with(&prefix));
     series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
-}
-
-pub fn processor_s(pid: u32) -> Option<f64> {
-    const TICKS_PER_S: f64 = 100.0;
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    let user_and_system = stat.rsplit(')').next()?.split_whitespace().skip(11).take(2);
-    user_and_system.map(|ticks| Some(ticks.parse::<f64>().ok()? / TICKS_PER_S)).sum()
 }
 
 /// The node on which [`read`] is largest.
