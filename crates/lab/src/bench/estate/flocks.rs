@@ -84,27 +84,40 @@ impl Flock {
 
     /// Reads back all that the guests have written, and returns its bytes.
     pub async fn check(&self) -> anyhow::Result<u64> {
-        let checks = self.guests.iter().map(async |guest| {
-            let guest = guest.clone();
-            tokio::spawn(async move { guest.lock().await.check().await }).await?
-        });
+        let checks = self.guests.iter().map(async |it| tokio::spawn(check(it.clone())).await?);
         let checks = stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE);
         checks.try_fold(0, async |sum, bytes| Ok(sum + bytes)).await
     }
 }
 
-/// Dials again while the host is away, as a hypervisor would.
 async fn boot(guest: Arc<Mutex<Guest>>, place: Place) -> anyhow::Result<Option<Instant>> {
     let (mut guest, began) = (guest.lock().await, Instant::now());
     while let Err(error) = guest.boot(place.clone()).await {
-        let cause = error.downcast_ref();
-        let is_away = matches!(cause, Some(ClientError::Connect { .. } | ClientError::Lost(_)));
-        if !is_away || began.elapsed() > REDIAL_TIME_MAX {
-            return Err(error);
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
+        await_redial(error, began).await?;
     }
     Ok(guest.lost.take())
+}
+
+async fn check(guest: Arc<Mutex<Guest>>) -> anyhow::Result<u64> {
+    let (guest, began) = (guest.lock().await, Instant::now());
+    loop {
+        match guest.check().await {
+            Err(error) => await_redial(error, began).await?,
+            checked => return checked,
+        }
+    }
+}
+
+/// Gives `error` back unless only the connection failed, as when the host is away or this machine
+/// is out of ports.
+async fn await_redial(error: anyhow::Error, began: Instant) -> anyhow::Result<()> {
+    let cause = error.downcast_ref();
+    let is_away = matches!(cause, Some(ClientError::Connect { .. } | ClientError::Lost(_)));
+    if !is_away || began.elapsed() > REDIAL_TIME_MAX {
+        return Err(error);
+    }
+    tokio::time::sleep(LOOK_EVERY).await;
+    Ok(())
 }
 
 /// Launches and boots the flocks at east.
