@@ -68,7 +68,7 @@ impl Keep {
 
     /// The most snapshots that the rules keep together, apart from `within_s`.
     pub(crate) fn count(self) -> u64 {
-        [self.last, self.daily, self.weekly].map(u64::from).iter().sum()
+        [self.last, self.hourly, self.daily, self.weekly, self.monthly].map(u64::from).iter().sum()
     }
 
     /// How many more of the snapshots than [`Self::count`] stay, for wrong dates or because they are spared.

@@ -194,7 +194,9 @@ impl Schedule {
 
     /// The rule in force, if site `me` is the flock's home or its standby.
     pub fn rule_at(&self, flock: &Flock, me: &Name) -> Option<&Rule> {
-        let has_part = |rule: &&Rule| flock.standing.term.home == *me || rule.standby(flock) == me;
+        let has_part = |rule: &&Rule| {
+            flock.standing.term.home == *me || (!rule.is_local() && rule.standby(flock) == me)
+        };
         self.plan.rule.as_ref().filter(|_| !self.plan.is_homeless).filter(has_part)
     }
 
