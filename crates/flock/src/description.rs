@@ -71,9 +71,10 @@ impl Description {
         self.images().map(|(_, _, image)| logical_bytes(&image.root)).sum()
     }
 
-    /// Whether a guest would see the same machines and bytes. Boot profiles may differ.
+    /// Whether a guest would see the same machines and bytes. Boot profiles and generations may differ.
     pub(crate) fn same_content(&self, other: &Self) -> bool {
-        self.specs().eq(other.specs())
+        let machine = |spec: &VmSpec| VmSpec { generation: None, ..spec.clone() };
+        self.specs().map(machine).eq(other.specs().map(machine))
             && self.images().map(|disk| disk.2.root).eq(other.images().map(|disk| disk.2.root))
     }
 
@@ -90,6 +91,13 @@ impl Description {
                     .and_then(|same| same.profile)
                     .or(image.profile);
             }
+        }
+    }
+
+    /// Gives each VM that states no UUID that of its namesake in `earlier`.
+    pub(crate) fn inherit_uuids(&mut self, earlier: &[VmSpec]) {
+        for Vm { spec, .. } in &mut self.vms {
+            spec.uuid = spec.uuid.or_else(|| earlier.iter().find(|vm| vm.name == spec.name)?.uuid);
         }
     }
 
@@ -152,6 +160,9 @@ impl Description {
         }
         if let Some(name) = repeated(self.specs().map(|spec| &spec.name)) {
             return Err(Error::Invalid(format!("two VMs are named {name}; rename one")));
+        }
+        if let Some(uuid) = repeated(self.specs().filter_map(|spec| spec.uuid)) {
+            return Err(Error::Invalid(format!("two VMs have the uuid {uuid}; change one")));
         }
         for vm in &self.vms {
             vm.check().map_err(|fault| Error::Invalid(format!("VM {}: {fault}", vm.spec.name)))?;

@@ -88,6 +88,8 @@ async fn take(
 ) -> Result<()> {
     let Cargo { description, off, .. } = &given.cargo;
     flock.set_disks(tx, description, None).await?;
+    // The guests may have run on at the destination.
+    flock.begin_generation();
     flocks.raise_term(tx, flock, latest, None).await?;
     let vms = description.specs().map(|vm| vm.name.clone()).filter(|vm| !off.contains(vm));
     let vms = Vec::from_iter(vms);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use format::{Name, Root};
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 /// One VM's description.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +49,13 @@ pub struct VmSpec {
     /// The guest runs QEMU's guest agent, which freezes its file systems for each snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub freeze: bool,
+    /// What SMBIOS tells the guest that its machine is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub uuid: Option<Uuid>,
+    /// The VM generation id, whose change tells a guest that its disks went back or were copied.
+    /// Releases before 0.8.0 gave none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub generation: Option<Uuid>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +95,13 @@ impl VmSpec {
             nics: Vec::new(),
             files: BTreeMap::new(),
             freeze: false,
+            uuid: None,
+            generation: None,
         }
+    }
+
+    pub fn begin_generation(&mut self) {
+        self.generation = Some(uuid::Builder::from_random_bytes(rand::random()).into_uuid());
     }
 
     /// How many slots of the root bus are for disks.

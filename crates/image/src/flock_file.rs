@@ -22,6 +22,8 @@ pub struct FlockFile {
 #[serde(deny_unknown_fields)]
 pub struct VmEntry {
     pub name: Name,
+    /// What SMBIOS tells the guest that its machine is.
+    pub uuid: Option<uuid::Uuid>,
     pub cpus: Option<u32>,
     pub memory: Option<Size>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -163,6 +163,7 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.initrd = vm.initrd.as_ref().map(|_| root());
         spec.cmdline = vm.cmdline.clone();
         spec.freeze = vm.freeze;
+        spec.uuid = vm.uuid;
         spec.firmware_vars = firmware_vars;
         for disk in &vm.disks {
             if disk.boot && spec.boot_disk.replace(disk.name.clone()).is_some() {

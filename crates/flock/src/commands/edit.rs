@@ -56,6 +56,13 @@ impl Flocks {
     }
 }
 
+impl Flock {
+    /// Tells the guests that their disks do not go on from where they left them.
+    pub fn begin_generation(&mut self) {
+        self.disks.iter_mut().flat_map(|disks| &mut disks.vms).for_each(VmSpec::begin_generation);
+    }
+}
+
 impl Edit {
     /// A cut or a launch has read the VMs once, so it must finish first.
     pub fn new(tx: &Txn, flock: Flock) -> Result<Self> {
@@ -112,6 +119,7 @@ impl Edit {
     pub async fn add_vm(&mut self, vm: &Vm) -> Result<()> {
         let name = &vm.spec.name;
         self.disks.vms.push(vm.spec.clone());
+        self.disks.vms.last_mut().into_iter().for_each(VmSpec::begin_generation);
         self.has_new_disks = true;
         self.disks.off.extend(self.disks.mode.map(|_| name.clone()));
         self.grown.insert(name.clone());
@@ -139,6 +147,7 @@ impl Edit {
         self.delete_disks(name, |_| true).await?;
         self.has_new_disks |= vm.spec.disks.len() > self.disks.vm(name)?.disks.len();
         *self.spec(name)? = vm.spec.clone();
+        self.spec(name)?.begin_generation();
         self.create_disks(vm).await
     }
 

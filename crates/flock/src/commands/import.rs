@@ -248,6 +248,8 @@ impl Flocks {
             addition.apply(tx, flock, description).await?;
             return self.enforce_quota(tx).await.map(|()| String::new());
         }
+        let description = &mut description.clone();
+        flock.disks.iter().for_each(|disks| description.inherit_uuids(&disks.vms));
         description.check()?;
         if let Some(disks) = flock.disks.as_ref().filter(|_| !target.discard) {
             description.require_covers(&disks.describe(tx).await?)?;
@@ -257,6 +259,7 @@ impl Flocks {
         flock.require_free(&label.name)?;
         flock.put_snapshot(tx, &label, description, None);
         flock.set_disks(tx, description, None).await?;
+        flock.begin_generation();
         flock.save(tx);
         self.enforce_quota(tx).await.map(|()| label.name.to_string())
     }

@@ -165,6 +165,7 @@ async fn make_clone(
     clone.origin = origin
         .map(|entry| SnapshotRef { flock: original.key.name.clone(), id: entry.label.id.clone() });
     clone.set_disks(tx, &description, arriving).await?;
+    clone.begin_generation();
     if let (Some(own), Some(parents)) = (&clone.disks, original.disks_for_hints(tx)) {
         let feeds = description.images().map(|(vm, disk, _)| {
             let (own, parent) = (own.id_of(vm, disk), parents.id_of(vm, disk));

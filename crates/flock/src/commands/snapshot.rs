@@ -89,6 +89,7 @@ impl Flocks {
             let aside = unfoldable.set_aside(&mut flock, why, &self.name)?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
+            flock.begin_generation();
             flock.save(&tx);
             Box::pin(self.enforce_quota(&tx)).await?;
             // It saves writes, so a quota has no say in it.

@@ -35,6 +35,8 @@ impl Description {
     fn hand_over_bytes(&self, site: &str) -> usize {
         // The snapshot, the cargo and the flock each hold the description, and the flock a host.
         let vms = self.specs().map(|spec| {
+            // An import gives it a generation only after this check.
+            let spec = &host::VmSpec { generation: Some(Default::default()), ..spec.clone() };
             let json = serde_json::to_vec(spec).map_or(0, |json| json.len());
             3 * json + spec.name.len() + 128 + spec.blobs().count() * ROOTS_PER_FILE * ROOT_BYTES
         });

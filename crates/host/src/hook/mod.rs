@@ -86,7 +86,10 @@ impl Hook {
     pub fn with_disks(mut self, vm: &VmSpec, uri: impl Fn(&Name) -> String) -> Self {
         self.uris.extend(vm.disks.iter().map(|disk| uri(&disk.name)));
         let large_sectors = Vec::from_iter(vm.large_sectors.iter().map(|disk| disk.as_str()));
+        let text = |id: Option<uuid::Uuid>| id.map(|id| id.to_string()).unwrap_or_default();
         self.with("FLOCKSHIFT_LARGE_SECTORS", large_sectors.join(","))
+            .with("FLOCKSHIFT_UUID", text(vm.uuid))
+            .with("FLOCKSHIFT_GENERATION_ID", text(vm.generation))
             .with("FLOCKSHIFT_FIRMWARE_VARS", vm.firmware_vars.as_deref().unwrap_or_default())
     }
 

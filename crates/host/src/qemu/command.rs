@@ -70,6 +70,10 @@ impl Machine<'_> {
             add("-machine", format!("type={}", escape(&hardware.machine)));
             add("-incoming", "defer".into());
         }
+        spec.uuid.iter().for_each(|uuid| add("-uuid", uuid.to_string()));
+        if let Some(id) = self.takes_over.map_or(spec.generation, |hardware| hardware.generation) {
+            add("-device", format!("vmgenid,guid={id}"));
+        }
         add("-pidfile", text(&self.dir.pid_file()));
         add("-chardev", "socket,id=qmp,fd=0,server=on,wait=off".into());
         add("-mon", "chardev=qmp,mode=control".into());

@@ -61,6 +61,9 @@ pub struct Hardware {
     /// For added disks. A guest that release 0.5.0 started has none.
     #[serde(default)]
     pub(crate) has_bridge: bool,
+    /// Of the device that the agent gave it, if any.
+    #[serde(default)]
+    pub(crate) generation: Option<uuid::Uuid>,
 }
 
 impl Hardware {
@@ -80,7 +83,9 @@ impl Guest {
         let cpu = self.query("query-cpus-fast").await?[0]["qom-path"].take();
         let features = get(cpu.clone(), "feature-words").await?;
         let memory = self.query("query-memory-size-summary").await?;
+        let generation = self.query("query-vm-generation-id").await.ok().filter(|_| !self.is_hooked);
         Ok(Hardware {
+            generation: generation.and_then(|reply| reply["guid"].as_str()?.parse().ok()),
             machine: name(get("/machine".into(), "type").await?, "-machine"),
             cpu_model: name(get(cpu, "type").await?, "-x86_64-cpu"),
             features: Features::of(&features),

@@ -48,6 +48,7 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
     let file = |(name, root): (&String, &Root)| add(&format!("files/{name}"), *root, Format::Raw);
     let mut vm = VmEntry {
         name: spec.name.clone(),
+        uuid: spec.uuid,
         cpus: Some(spec.cpus),
         memory: Some(Size(spec.memory_bytes)),
         after: spec.after.clone(),
