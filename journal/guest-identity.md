@@ -14,3 +14,6 @@ None was measured, since none costs time. Comparisons of content ignore the fiel
 The device is part of QEMU's stream, so the QEMU that takes a guest over asks the running one whether it has it (`Hardware::generation`), and not the description.
 
 A clone keeps its UUID, as it keeps its MAC addresses: a rehearsal should boot the machine that a failover would. No UUID is made up for a VM that states none.
+
+**What failed.** At first no guest with a UUID could move live ("Broken pipe", 5 runs of 5), while all the existing live tests passed.
+The agent writes the greeting of QEMU's further channels itself, and had zeros where QEMU expects the guest's UUID. The first suspect, `vmgenid`, was innocent.

@@ -19,9 +19,9 @@ const VERSION: u32 = 1;
 const SYNC: u32 = 1;
 const PACKET_PAGES: usize = 128;
 
-/// The first bytes on a channel of a QEMU that was given no UUID.
-pub fn greeting(channel: u8) -> Vec<u8> {
-    [&MAGIC.to_be_bytes()[..], &VERSION.to_be_bytes(), &[0; 16], &[channel], &[0; 39]].concat()
+/// The first bytes on a channel. QEMU hangs up unless `uuid` is its guest's, or zeros if that has none.
+pub fn greeting(channel: u8, uuid: [u8; 16]) -> Vec<u8> {
+    [&MAGIC.to_be_bytes()[..], &VERSION.to_be_bytes(), &uuid, &[channel], &[0; 39]].concat()
 }
 
 pub(crate) fn put_pages(out: &mut Output, block: &Block, pages: &[(u64, Bytes)]) {

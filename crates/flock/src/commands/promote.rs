@@ -113,6 +113,7 @@ impl Flocks {
         };
         let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
         flock.set_disks(tx, &description, None).await?;
+        flock.begin_generation();
         flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
         let job = self.raise_term(tx, &mut flock, &latest, Some(&name)).await?;
         retraction::allow(tx, &flock, latest, job);

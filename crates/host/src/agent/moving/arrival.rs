@@ -55,7 +55,8 @@ impl Arrival {
         *held.doorway.lock() = Some(doorway);
         let socket = &dir.incoming_socket();
         let channels = guest.receive_at(socket).await.map_err(failed)?;
-        let feed = Feed::connect(socket, channels).await.map_err(failed)?;
+        let uuid = spec.uuid.unwrap_or_default();
+        let feed = Feed::connect(socket, channels, uuid).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
         Ok(Self {
             guest,

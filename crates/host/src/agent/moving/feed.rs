@@ -24,11 +24,11 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub async fn connect(socket: &Path, channels: u8) -> io::Result<Self> {
+    pub async fn connect(socket: &Path, channels: u8, guest: uuid::Uuid) -> io::Result<Self> {
         let mut sockets = vec![UnixStream::connect(socket).await?];
         for channel in 0..channels {
             let mut socket = UnixStream::connect(socket).await?;
-            socket.write_all(&multifd::greeting(channel)).await?;
+            socket.write_all(&multifd::greeting(channel, guest.into_bytes())).await?;
             sockets.push(socket);
         }
         for socket in &sockets {
