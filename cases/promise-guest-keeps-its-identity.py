@@ -20,7 +20,9 @@ def check():
             said = console(c, flock, "web")
             uuid = need(lambda: re.search(r"UUID (\S*) ?\.", said()), 120, "the guest's word")[1]
             (pid,) = qemus(c, shown(c, flock, "web")["console"].encode())
-            (given,) = re.findall(r"vmgenid,guid=([-\w]+)", Path(f"/proc/{pid}/cmdline").read_text())
+            (given,) = re.findall(
+                r"vmgenid,guid=([-\w]+)", Path(f"/proc/{pid}/cmdline").read_text()
+            )
             if uuid != UUID or (given in generations if is_new else given != generations[-1]):
                 faults.append(f"after {step}: UUID {uuid}, generation {given} after {generations}")
             generations.append(given)
@@ -42,7 +44,9 @@ def check():
         c.run("restore", "east:shop@second", "--vm", "web")
         c.run("job", "wait", c.run("move", "east:shop", "west")["job"])
         look("restore and move", "west:shop", True)
-        c.run("job", "wait", c.run("move", "west:shop", "east", "--live", "--max-pause", "30s")["job"])
+        c.run(
+            "job", "wait", c.run("move", "west:shop", "east", "--live", "--max-pause", "30s")["job"]
+        )
         look("live move", "east:shop", False)
         c.run("stop", "east:shop", "--force")
         boot("restart", "east:shop", False)

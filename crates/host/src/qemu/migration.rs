@@ -83,7 +83,8 @@ impl Guest {
         let cpu = self.query("query-cpus-fast").await?[0]["qom-path"].take();
         let features = get(cpu.clone(), "feature-words").await?;
         let memory = self.query("query-memory-size-summary").await?;
-        let generation = self.query("query-vm-generation-id").await.ok().filter(|_| !self.is_hooked);
+        let generation =
+            self.query("query-vm-generation-id").await.ok().filter(|_| !self.is_hooked);
         Ok(Hardware {
             generation: generation.and_then(|reply| reply["guid"].as_str()?.parse().ok()),
             machine: name(get("/machine".into(), "type").await?, "-machine"),
