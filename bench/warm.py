@@ -190,7 +190,9 @@ async def year():
     run("dev up --dir lab --nodes 3 --hosts 1")
     run(f"import {flock_file('shop', [image('disk.raw', 2048)] * 50)} east")
     run(f"import {flock_file('new', [image('new.raw', 2048)])} west")
-    run("site backup east small.json")
+    lines = Path("lab/config.toml").read_text().splitlines()
+    Path("lab/keyless.toml").write_text("\n".join(it for it in lines if not it.startswith("backup_key")))
+    run("site backup east small.json --config lab/keyless.toml")
     with open("year.json", "w") as file:
         write_a_year(json.loads(Path("small.json").read_text()), file)
     voters = nodes("east", "catalog")

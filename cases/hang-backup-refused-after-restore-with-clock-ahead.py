@@ -3,7 +3,6 @@ So it can with a clock that is behind the backup, and each restore outranks the 
 
 In the control the first restore's clock was right."""
 
-import json
 import os
 from unittest.mock import patch
 
@@ -27,8 +26,7 @@ def trial(s, control):
         s.settle("east")
 
     def back_up(name):
-        s.run("site", "backup", "east", name)
-        return json.loads((s.home / name).read_text())["revision"]
+        return s.records("east", name)["revision"]
 
     clock, images = Clock(s.home), {"a": os.urandom(1 << 20)}
     s.site("east", {"c1": ALL})

@@ -51,8 +51,8 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     sites.stop("s1")
     shutil.rmtree(sites.home / "s1/node")
     shutil.rmtree(sites.home / "s1/data/catalog")
-    sites.config.unlink()
     words = [
+        *sites.lose_config(),
         *sites.options("s1"),
         "--force",
         "--backup",

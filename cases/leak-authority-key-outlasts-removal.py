@@ -32,7 +32,7 @@ def certify_anew(sites):
 
 def trial(sites, control):  # In the control the machine only boots again, with its old key.
     sites.site("east", {"e1": "catalog,link,storage", "e2": "link"})
-    sites.run("site", "backup", "east", "kept.json")  # The records that any node can read.
+    sites.records("east", "kept.json")  # The records that any node can read.
     sites.run("node", "remove", "east", "e2")
     need(lambda: sites.exit_status("e2") == 3, 30, "e2 to exit")
     sites.load("east", "later", {"a": bytes(4096)})

@@ -1,6 +1,5 @@
 """A node is not called drained, nor removed without --force, while a pack that it could not replay has a snapshot's only copy."""
 
-import json
 import os
 
 from damaged_inodes import start_with_flipped_bits
@@ -11,8 +10,7 @@ NEW = ["n1", "n2", "n3"]
 
 
 def is_vouched_for_by(sites, nodes):
-    sites.run("site", "backup", "east", "backup.json")
-    vouchers = json.loads((sites.home / "backup.json").read_text())["tables"]["vouchers"]["site"]
+    vouchers = sites.records("east", "backup.json")["tables"]["vouchers"]["site"]
     return len(vouchers["roster"]["members"]) == nodes and not vouchers["previous"]
 
 

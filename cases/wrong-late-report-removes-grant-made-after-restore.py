@@ -30,11 +30,11 @@ def trial(s, control):
     s.stop("c1", "h1")
     shutil.rmtree(s.home / "c1/data")
     shutil.rmtree(s.home / "c1/node")
-    s.config.unlink()
     s.run(
         "site",
         "init",
         "east",
+        *s.lose_config(),
         *s.options("c1"),
         "--force",
         "--backup",

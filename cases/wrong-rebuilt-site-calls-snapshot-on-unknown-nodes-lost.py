@@ -27,8 +27,7 @@ def trial(s, control):
     need(has_moved, 90, "the data to move")
     s.stop("head", *NEW)
     shutil.rmtree(s.home / "head/node"), shutil.rmtree(s.home / "head/data/catalog")
-    s.config.unlink()
-    backup = ["--force", "--backup", "backup.json", "--write-config", s.config]
+    backup = ["--force", "--backup", "backup.json", "--write-config", s.config, *s.lose_config()]
     s.run("site", "init", "east", *s.options("head"), *backup)
     s.start("head")
     said = need(report, 90, "a survey")

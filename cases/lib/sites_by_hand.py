@@ -54,6 +54,17 @@ class Sites:
         except subprocess.TimeoutExpired:
             return False, "no answer in time"
 
+    def records(self, site: str, file: str) -> dict:
+        """Backs a site up with no key, and returns what the backup holds."""
+        keyless = self.home / "keyless.toml"
+        keyless.write_text(re.sub(r"(?m)^backup_key = .*$", "", self.config.read_text()))
+        self.run("site", "backup", site, file, "--config", keyless)
+        return json.loads((self.home / file).read_text())
+
+    def lose_config(self) -> list[object]:
+        """Returns the option that names the copy which an operator keeps for its backup key."""
+        return ["--config", self.config.rename(self.home / "kept.toml")]
+
     def options(self, name: str) -> list[object]:
         node = self.nodes[name]
         words = [

@@ -52,6 +52,8 @@ pub struct SiteConfig {
     /// The site's CA certificate, relative to the configuration file.
     pub ca: PathBuf,
     pub token: String,
+    /// An `age` key. Its public half is enough to make backups, and its secret half restores them.
+    pub backup_key: Option<String>,
 }
 
 impl Config {

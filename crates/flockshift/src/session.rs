@@ -50,8 +50,12 @@ impl Session {
         self.json_lines.set(self.json());
     }
 
+    pub fn config_path(&self) -> Option<&std::path::Path> {
+        self.globals.config.as_deref()
+    }
+
     pub fn config(&self) -> anyhow::Result<Config> {
-        Ok(Config::load(self.globals.config.as_deref())?)
+        Ok(Config::load(self.config_path())?)
     }
 
     pub fn client(&self, site: &str) -> anyhow::Result<Client> {

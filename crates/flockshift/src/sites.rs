@@ -1,6 +1,6 @@
 //! The `site` and `link` commands.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use api::{CapRequest, Empty, UnpairRequest};
@@ -37,12 +37,14 @@ pub enum SiteCommand {
     },
     #[command(flatten)]
     Plan(crate::plans::SiteCommand),
-    /// Save the site's catalog to a file, which holds its secrets too
+    /// Save the site's catalog to a file, with its secrets, encrypted to the configuration's backup_key
     Backup {
         #[arg(value_parser = args::site)]
         site: Name,
         file: PathBuf,
     },
+    /// Print a new backup_key, for a configuration that lacks one. It changes nothing
+    BackupKey,
 }
 
 #[derive(clap::Subcommand)]
@@ -77,10 +79,10 @@ fn cap(text: &str) -> Result<Cap, String> {
 impl SiteCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Self::Init(command) => command.run(session.json()).await,
+            Self::Init(command) => command.run(session.json(), session.config_path()).await,
             Self::Recover(command) => command.run(session.json()).await,
-            Self::Restore(command) => command.run(session.json()).await,
             Self::Plan(command) => command.run(session).await,
+            Self::Restore(command) => command.run(session.json(), session.config_path()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);
                 tokio::try_join!(one.trust(&other, replace), other.trust(&one, replace))?;
@@ -95,17 +97,32 @@ impl SiteCommand {
                 let unpaired = session.client(&site)?.change(&route, &request).await?;
                 session.print(&unpaired, describe_unpaired(&site, &unpaired))
             }
-            Self::Backup { site, file } => {
-                let saved = save_backup(&session.client(&site)?, &file).await;
-                let bytes =
-                    saved.with_context(|| format!("cannot back up to {}", file.display()))?;
-                session.print(
-                    &json!({ "site": site, "file": file.display().to_string(), "bytes": bytes }),
-                    format!("Saved the catalog of {site} as {}.", file.display()),
-                )
+            Self::Backup { site, file } => back_up(session, site, file).await,
+            Self::BackupKey => {
+                let (secret, public) = node::backup::new_key_pair();
+                let text = format!(
+                    "Add this line to the site's part of your configuration, and keep a copy on \
+                     another machine:\nbackup_key = \"{secret}\"\n\nA machine that only makes \
+                     backups needs just the public half:\nbackup_key = \"{public}\""
+                );
+                session.print(&json!({ "secret": secret, "public": public }), text)
             }
         }
     }
+}
+
+async fn back_up(session: &Session, site: Name, path: PathBuf) -> anyhow::Result<()> {
+    let key = node::backup::PublicKey::of(&session.config()?, &site)?;
+    let file = path.display().to_string();
+    let saved = node::backup::save(&session.client(&site)?, key.as_ref(), &path).await;
+    let bytes = saved.with_context(|| format!("cannot back up to {file}"))?;
+    let mut text = format!("Saved the catalog of {site} as {file}.");
+    if key.is_none() {
+        text += " It is not encrypted: add a backup_key from `site backup-key` to the site's configuration.";
+    }
+    let encrypted = key.is_some();
+    session
+        .print(&json!({ "site": site, "file": file, "bytes": bytes, "encrypted": encrypted }), text)
 }
 
 fn describe_unpaired(site: &Name, unpaired: &Unpaired) -> String {
@@ -139,16 +156,4 @@ impl LinkCommand {
             format!("Between {site} and {site2}: {}.", describe_cap(bits_per_s)),
         )
     }
-}
-
-/// Replaces `path` in one step with a file that only its owner can read.
-async fn save_backup(client: &api::Client, path: &Path) -> anyhow::Result<u64> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    let file = tempfile::NamedTempFile::new_in(folder)?;
-    client.download("/v1/backup", file.as_file()).await?;
-    file.as_file().sync_all()?;
-    let bytes = file.persist(&path)?.metadata()?.len();
-    std::fs::File::open(folder)?.sync_all()?;
-    Ok(bytes)
 }

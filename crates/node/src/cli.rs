@@ -1,15 +1,20 @@
 //! The commands that run on a node's own machine.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use format::Name;
 use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 
+use crate::backup::Keys;
 use crate::logs::listed;
 use crate::settings::DEFAULT_DIR;
 use crate::{Folder, Joined, Losses, Options, Recovery, Restoration};
+
+const ADMIN_CONFIG: &str = "admin.toml";
+const KEEP_THE_KEY: &str =
+    "That file has the key to the site's backups too. Keep a copy of it on another machine.";
 
 /// Found a site, with this machine as its first node
 #[derive(Debug, clap::Args)]
@@ -28,20 +33,24 @@ pub struct SiteInit {
 }
 
 impl SiteInit {
-    pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let config = self.write_config.unwrap_or_else(|| self.options.dir.join("admin.toml"));
+    pub async fn run(self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
+        let config = self.write_config.unwrap_or_else(|| self.options.dir.join(ADMIN_CONFIG));
         if let Some(backup) = &self.backup {
+            let backup = (backup.as_path(), &Keys::in_configs(client_config, &config));
             let done =
                 crate::init_from_backup(self.site, self.options, &config, backup, &self.losses)
                     .await?;
-            let text =
-                format!("{}\nA new admin credential is in {}.", describe(&done), config.display());
+            let text = format!(
+                "{}\nA new admin credential is in {}.\n{KEEP_THE_KEY}",
+                describe(&done),
+                config.display()
+            );
             report(json, json!(done), text);
             return Ok(());
         }
         let changed = crate::init(self.site.clone(), self.options, &config)?;
         let text = format!(
-            "Site {} is founded, and its admin credential is in {}. Start this node with `node run`.",
+            "Site {} is founded, and its admin credential is in {}. Start this node with `node run`.\n{KEEP_THE_KEY}",
             self.site,
             config.display()
         );
@@ -147,6 +156,8 @@ impl Recover {
 }
 
 /// Rebuild a lost catalog from a backup, on one stopped node, with the others running
+///
+/// The backup's key must be in the client configuration, or in DIR/admin.toml.
 #[derive(Debug, clap::Args)]
 pub struct Restore {
     backup: PathBuf,
@@ -158,8 +169,10 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let done = crate::restore(&Folder::new(self.dir), &self.backup, &self.losses).await?;
+    pub async fn run(self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
+        let keys = Keys::in_configs(client_config, &self.dir.join(ADMIN_CONFIG));
+        let done =
+            crate::restore(&Folder::new(self.dir), (&self.backup, &keys), &self.losses).await?;
         report(json, json!(done), describe(&done));
         Ok(())
     }

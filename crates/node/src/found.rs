@@ -11,6 +11,7 @@ use catalog::{Dump, Role};
 use format::Name;
 use rpc::{Authority, Endpoint, Identity};
 
+use crate::backup::{Backup, Keys, new_key};
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
 use crate::{Folder, Losses, Options, Restoration, Settings, data, folder, restore};
@@ -49,7 +50,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&node.name, &Enrolment { public_pem: key.public_pem });
     records.put(&token.key, &Credential::first_admin());
 
-    let clients = with_site(config, &settings, token.secret)?;
+    let clients = with_site(config, &settings, token.secret, new_key())?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     // Only now, or a folder that holds an old catalog would get the new site's label.
     data::claim(&settings, &authority.0.cert_pem)?;
@@ -66,18 +67,19 @@ pub async fn init_from_backup(
     site: Name,
     options: Options,
     config: &Path,
-    backup: &Path,
+    (backup, keys): (&Path, &Keys),
     losses: &Losses,
 ) -> anyhow::Result<Restoration> {
     let folder = Folder::new(&options.dir);
     ensure!(folder.settings()?.is_none(), "this folder holds a node already; use `site restore`");
     let (settings, node) = options.resolve(site, None)?;
     require_first(&settings)?;
-    let (dump, authority) = restore::read(backup)?;
+    let Backup { dump, authority, key } = keys.open(backup)?;
+    let backup_key = key.unwrap_or_else(new_key);
     let ca_pem = &authority.0.cert_pem;
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
-    with_site(config, &settings, Token::generate().secret)?;
+    with_site(config, &settings, Token::generate().secret, backup_key.clone())?;
     let key = folder.key()?;
     let cert_pem = authority.issue(&node, &key.public_pem)?;
     let (name, key_pem) = (settings.name.clone(), key.key_pem);
@@ -95,7 +97,7 @@ pub async fn init_from_backup(
     let token = done.token.take().context("the restore made no admin credential")?;
     folder.save_place(&node)?;
     folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;
-    folder::write(config, &with_site(config, &settings, token)?)?;
+    folder::write(config, &with_site(config, &settings, token, backup_key)?)?;
     folder.save(&settings, &cert_pem, ca_pem, &[settings.peer()])?;
     Ok(done)
 }
@@ -117,15 +119,21 @@ fn has_site(config: &Path, settings: &Settings) -> anyhow::Result<bool> {
 }
 
 /// The text of the client configuration at `path`, if there is one, with the new site appended.
-fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<String> {
+fn with_site(
+    path: &Path,
+    settings: &Settings,
+    token: String,
+    backup_key: String,
+) -> anyhow::Result<String> {
     let site = settings.site.to_string();
     ensure!(
         !has_site(path, settings)?,
-        "{} already has a credential for a site named {site}; remove it, or name another file",
+        "{} already has a credential for a site named {site}; name another file, or remove it from this one and keep a copy for its backup_key",
         path.display()
     );
     let urls = settings.api_address.iter().map(|address| format!("https://{address}")).collect();
-    let entry = SiteConfig { urls, ca: ca_file(settings).into(), token };
+    let entry =
+        SiteConfig { urls, ca: ca_file(settings).into(), token, backup_key: Some(backup_key) };
     let added = Config { sites: [(site, entry)].into(), ..Config::default() }.to_toml()?;
     let text = folder::read(path)?.map(|text| text + "\n").unwrap_or_default() + &added;
     Config::parse(&text, path.into())

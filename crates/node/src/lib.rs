@@ -4,6 +4,7 @@
 //! it stores, and any of them may come back old or empty at any start.
 
 mod address;
+pub mod backup;
 mod certificate;
 pub mod cli;
 mod data;

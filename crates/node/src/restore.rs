@@ -3,8 +3,6 @@
 //! Each part of the system edits the backup to allow for what may have happened since.
 
 use std::collections::BTreeSet;
-use std::fs::File;
-use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -18,7 +16,7 @@ use rpc::{Endpoint, KeyId};
 use serde::Serialize;
 use store::Store;
 
-use crate::certificate::SiteAuthority;
+use crate::backup::{Backup, Keys};
 use crate::enrol::Enrolment;
 use crate::logs::{Dropped, Logs, audit_entry};
 use crate::revoke::{Refused, Revoked};
@@ -58,7 +56,7 @@ pub struct Restoration {
 /// catalog role gets it, and the link role too, so that the others can join it.
 pub async fn restore(
     folder: &Folder,
-    backup: &Path,
+    (backup, keys): (&Path, &Keys),
     losses: &Losses,
 ) -> anyhow::Result<Restoration> {
     let earlier = folder.settings()?.context(
@@ -66,7 +64,7 @@ pub async fn restore(
          `site init --backup`",
     )?;
     let _stopped = folder.lock()?;
-    let (dump, authority) = read(backup)?;
+    let Backup { dump, authority, .. } = keys.open(backup)?;
     let endpoint = Endpoint::new(folder.identity(&earlier)?)?;
     let ca_pem = endpoint.identity().ca_pem;
     ensure!(authority.0.cert_pem == ca_pem, "{} is a backup of another site", backup.display());
@@ -138,14 +136,6 @@ impl Listing {
             Some(_) => Self::OtherNode,
         })
     }
-}
-
-pub(crate) fn read(backup: &Path) -> anyhow::Result<(Dump, SiteAuthority)> {
-    let file = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
-    let invalid = || format!("{} is not a catalog backup", backup.display());
-    let dump: Dump = serde_json::from_reader(BufReader::new(file)).with_context(invalid)?;
-    let authority = dump.get(SiteAuthority::KEY)?.with_context(invalid)?;
-    Ok((dump, authority))
 }
 
 /// Lists the folder's node in a backup, as `node join` would in a catalog. The key of a lost machine

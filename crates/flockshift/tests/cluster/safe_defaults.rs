@@ -110,8 +110,8 @@ async fn restore_from_before_the_pairing(node_saw_it: bool) -> Result<()> {
         &lab::harness::Lab::up(crate::user::BINARY, &["--nodes", "1", "--hosts", "1"]).await?;
     sample(1, 1, 1).import(lab, "east", &[]).await?;
     let backup = lab.dir().join("backup.json");
-    run(lab, format!("site backup east {}", backup.display())).await?;
-    let mut records: serde_json::Value = serde_json::from_slice(&std::fs::read(&backup)?)?;
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
+    let mut records: serde_json::Value = east.get("/v1/backup").await?;
     assert!(records["tables"].as_object_mut().and_then(|tables| tables.remove("pair")).is_some());
     std::fs::write(&backup, records.to_string())?;
     finish(lab, &field(&run(lab, "move east:flock1 west --disks-only").await?, "job")).await?;

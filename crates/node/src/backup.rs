@@ -1,0 +1,224 @@
+//! Backup files, and the operator's keys for them.
+//!
+//! A backup is the catalog as JSON, in the `age` format. No catalog holds its key.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::path::{Path, PathBuf};
+
+use age::pq::{Identity, Recipient};
+use age::secrecy::ExposeSecret;
+use age::{DecryptError, Decryptor, Encryptor};
+use anyhow::{Context, anyhow, bail};
+use api::{Config, ConfigError};
+use catalog::Dump;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use crate::certificate::SiteAuthority;
+
+const ENCRYPTED: &[u8] = b"age-encryption.org/";
+
+pub(crate) fn new_key() -> String {
+    new_key_pair().0
+}
+
+/// A new key's secret half, and its public one.
+pub fn new_key_pair() -> (String, String) {
+    let key = Identity::generate();
+    (text_of(&key), key.to_public().to_string())
+}
+
+fn text_of(key: &Identity) -> String {
+    key.to_string().expose_secret().into()
+}
+
+/// What a site's backups are encrypted to.
+pub struct PublicKey(Recipient);
+
+impl PublicKey {
+    /// A configuration may have either half of the key, or none.
+    pub fn of(config: &Config, site: &str) -> anyhow::Result<Option<Self>> {
+        let Some(text) = config.sites.get(site).and_then(|it| it.backup_key.as_deref()) else {
+            return Ok(None);
+        };
+        let secret = text.trim().parse::<Identity>();
+        match secret.map(|key| key.to_public()).or_else(|_| text.trim().parse()) {
+            Ok(key) => Ok(Some(Self(key))),
+            Err(_) => bail!(
+                "the backup_key of site {site} in {} is damaged; copy the whole key, which starts \
+                 with AGE-SECRET-KEY-PQ-1 or age1pq1",
+                config.path.display()
+            ),
+        }
+    }
+
+    fn encrypt(&self, mut plain: impl Read, out: impl Write) -> anyhow::Result<()> {
+        let encryptor = Encryptor::with_recipients(std::iter::once(&self.0 as _))?;
+        let mut writer = encryptor.wrap_output(out)?;
+        std::io::copy(&mut plain, &mut writer)?;
+        writer.finish()?;
+        Ok(())
+    }
+}
+
+/// Replaces `path` in one step with a backup that only its owner can read, and returns its size.
+pub async fn save(
+    client: &api::Client,
+    key: Option<&PublicKey>,
+    path: &Path,
+) -> anyhow::Result<u64> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
+    let file = tempfile::NamedTempFile::new_in(folder)?;
+    if let Some(key) = key {
+        // A download that is cut off starts its file again. In memory, no secret touches a disk.
+        let mut plain = File::from(memfd_create("backup", MemfdFlags::CLOEXEC)?);
+        client.download("/v1/backup", &plain).await?;
+        plain.rewind()?;
+        key.encrypt(plain, file.as_file())?;
+    } else {
+        client.download("/v1/backup", file.as_file()).await?;
+    }
+    file.as_file().sync_all()?;
+    let bytes = file.persist(&path)?.metadata()?.len();
+    File::open(folder)?.sync_all()?;
+    Ok(bytes)
+}
+
+/// The secret keys that a restore may try.
+pub struct Keys {
+    keys: Vec<Identity>,
+    /// Where they were sought.
+    files: Vec<PathBuf>,
+    /// It matters only if no other configuration has the key.
+    unreadable: Option<ConfigError>,
+}
+
+pub(crate) struct Backup {
+    pub dump: Dump,
+    pub authority: SiteAuthority,
+    /// The one that opened it.
+    pub key: Option<String>,
+}
+
+impl Keys {
+    /// Those of every site in the client's configuration, and in the one that `site init` writes.
+    pub fn in_configs(client: Option<&Path>, written: &Path) -> Self {
+        let mut found = Self { keys: Vec::new(), files: Vec::new(), unreadable: None };
+        for config in [client, Some(written)].map(Config::load) {
+            match config {
+                Ok(config) => {
+                    let texts = config.sites.into_values().filter_map(|site| site.backup_key);
+                    found.keys.extend(texts.filter_map(|text| text.trim().parse().ok()));
+                    found.files.push(config.path);
+                }
+                Err(error) => found.unreadable = found.unreadable.or(Some(error)),
+            }
+        }
+        found.files.dedup();
+        found
+    }
+
+    pub(crate) fn open(&self, path: &Path) -> anyhow::Result<Backup> {
+        let name = path.display();
+        let unreadable = || format!("cannot read {name}");
+        let invalid = || format!("{name} is not a catalog backup");
+        let mut file = BufReader::new(File::open(path).with_context(unreadable)?);
+        let is_encrypted = file.fill_buf().with_context(unreadable)?.starts_with(ENCRYPTED);
+        let (dump, key): (Dump, _) = if is_encrypted {
+            let opened = self.decrypt(file).with_context(|| format!("{name} is damaged"))?;
+            let (dump, key) = opened.ok_or_else(|| self.none_opens(path))?;
+            (dump, Some(text_of(key)))
+        } else {
+            (serde_json::from_reader(file).with_context(invalid)?, None)
+        };
+        let authority = dump.get(SiteAuthority::KEY)?.with_context(invalid)?;
+        Ok(Backup { dump, authority, key })
+    }
+
+    fn decrypt(&self, mut file: BufReader<File>) -> anyhow::Result<Option<(Dump, &Identity)>> {
+        for key in &self.keys {
+            match Decryptor::new_buffered(&mut file)?.decrypt(std::iter::once(key as _)) {
+                Err(DecryptError::NoMatchingKeys) => {}
+                plain => return Ok(Some((serde_json::from_reader(BufReader::new(plain?))?, key))),
+            }
+            file.rewind()?;
+        }
+        Ok(None)
+    }
+
+    fn none_opens(&self, path: &Path) -> anyhow::Error {
+        let lacks = self.files.iter().map(|file| format!("{} lacks it", file.display()));
+        let unreadable = self.unreadable.iter().map(|error| match error {
+            ConfigError::Unreadable(file, cause) => format!("{}: {cause}", file.display()),
+            other => other.to_string(),
+        });
+        anyhow!(
+            "{} is encrypted; give --config a configuration with its site's secret backup_key ({})",
+            path.display(),
+            Vec::from_iter(lacks.chain(unreadable)).join("; ")
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn config(dir: &Path, key: &str) -> Config {
+        let path = dir.join("admin.toml");
+        let text = format!("[sites.east]\nurls = []\nca = 'c'\ntoken = 't'\nbackup_key = '{key}'");
+        std::fs::write(&path, text).unwrap();
+        Config::load(Some(&path)).unwrap()
+    }
+
+    fn encrypted_to(config: &Config) -> Vec<u8> {
+        let (mut dump, mut bytes) = (Dump::new(), Vec::new());
+        let authority = rpc::Authority::generate(&format::Name::new("east").unwrap()).unwrap();
+        dump.put(SiteAuthority::KEY, &SiteAuthority(authority));
+        let plain = serde_json::to_string(&dump).unwrap();
+        assert!(plain.contains("PRIVATE KEY"));
+        let key = PublicKey::of(config, "east").unwrap().unwrap();
+        key.encrypt(plain.as_bytes(), &mut bytes).unwrap();
+        assert!(!String::from_utf8_lossy(&bytes).contains("PRIVATE KEY"));
+        bytes
+    }
+
+    fn open(config: &Config, bytes: &[u8]) -> Result<Option<String>, String> {
+        let file = config.path.with_file_name("backup");
+        std::fs::write(&file, bytes).unwrap();
+        let keys = Keys::in_configs(Some(&file.with_file_name("absent")), &config.path);
+        keys.open(&file).map(|backup| backup.key).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn the_public_half_makes_backups_that_only_the_secret_half_opens() {
+        let (dir, key) = (tempfile::tempdir().unwrap(), Identity::generate());
+        let public = key.to_public().to_string();
+        let bytes = encrypted_to(&config(dir.path(), &public));
+        for other in [public, new_key()] {
+            let refusal = open(&config(dir.path(), &other), &bytes).unwrap_err();
+            assert!(refusal.contains("admin.toml lacks it"), "{refusal}");
+        }
+        assert_eq!(open(&config(dir.path(), &text_of(&key)), &bytes), Ok(Some(text_of(&key))));
+    }
+
+    #[test]
+    fn a_backup_that_was_cut_or_changed_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = config(dir.path(), &new_key());
+        let whole = encrypted_to(&config);
+        let mut changed = whole.clone();
+        changed[whole.len() - 40] ^= 1;
+        for bytes in [&changed[..], &whole[..whole.len() - 1], &whole[..60]] {
+            assert!(open(&config, bytes).unwrap_err().contains("is damaged"));
+        }
+    }
+
+    #[test]
+    fn a_damaged_key_makes_no_backup_and_is_not_shown() {
+        let (dir, key) = (tempfile::tempdir().unwrap(), new_key());
+        let refusal = PublicKey::of(&config(dir.path(), &key[..60]), "east").err().unwrap();
+        assert!(!refusal.to_string().contains(&key[20..60]), "{refusal}");
+    }
+}
