@@ -31,7 +31,7 @@ def trial(s, control):  # In the control nobody looks at the backup, or tries it
     s.start("e1")
     s.settle("east")
     is_hidden = control or b"PRIVATE KEY" not in (s.home / "second").read_bytes()
-    is_whole = s.export("east:shop") == images
+    is_whole = s.export("east:shop@one") == images
     return is_hidden and is_whole, f"secrets are hidden: {is_hidden}; the disk is whole: {is_whole}"
 
 
