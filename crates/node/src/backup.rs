@@ -136,19 +136,20 @@ impl Keys {
         Ok(Backup { dump, authority, key })
     }
 
-    fn decrypt(&self, mut file: BufReader<File>) -> anyhow::Result<Option<(Dump, &Identity)>> {
+    fn decrypt(&self, mut file: impl Read) -> anyhow::Result<Option<(Dump, &Identity)>> {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
         for key in &self.keys {
-            match Decryptor::new_buffered(&mut file)?.decrypt(std::iter::once(key as _)) {
+            match Decryptor::new_buffered(&bytes[..])?.decrypt(std::iter::once(key as _)) {
                 Err(DecryptError::NoMatchingKeys) => {}
                 plain => return Ok(Some((serde_json::from_reader(BufReader::new(plain?))?, key))),
             }
-            file.rewind()?;
         }
         Ok(None)
     }
 
     fn none_opens(&self, path: &Path) -> anyhow::Error {
-        let lacks = self.files.iter().map(|file| format!("{} lacks it", file.display()));
+        let lacks = self.files.iter().map(|file| format!("{} lacks it, or has it damaged", file.display()));
         let unreadable = self.unreadable.iter().map(|error| match error {
             ConfigError::Unreadable(file, cause) => format!("{}: {cause}", file.display()),
             other => other.to_string(),
