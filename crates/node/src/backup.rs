@@ -149,7 +149,8 @@ impl Keys {
     }
 
     fn none_opens(&self, path: &Path) -> anyhow::Error {
-        let lacks = self.files.iter().map(|file| format!("{} lacks it, or has it damaged", file.display()));
+        let lacks =
+            self.files.iter().map(|file| format!("{} lacks it, or has it damaged", file.display()));
         let unreadable = self.unreadable.iter().map(|error| match error {
             ConfigError::Unreadable(file, cause) => format!("{}: {cause}", file.display()),
             other => other.to_string(),
