@@ -22,7 +22,7 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     sites.site("east", {"c1": "catalog,link", "s1": "storage", "s2": "storage", "s3": "storage"})
     image = {"a": os.urandom(1 << 20)}
     sites.load("east", "shop", image)
-    sites.run("site", "backup", "east", "backup.json")
+    sites.records("east", "backup.json")
     sites.stop("c1", "s1")
     shutil.rmtree(sites.home / "c1/data")
     if control:
@@ -47,12 +47,12 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     if not is_whole():
         return False, "the snapshot differs after the restore on a storage node"
 
-    sites.run("site", "backup", "east", "backup.json")
+    sites.records("east", "backup.json")
     sites.stop("s1")
     shutil.rmtree(sites.home / "s1/node")
     shutil.rmtree(sites.home / "s1/data/catalog")
+    sites.config.unlink()
     words = [
-        *sites.lose_config(),
         *sites.options("s1"),
         "--force",
         "--backup",
