@@ -17,7 +17,7 @@ sites_up() {
   measure.sh collect >"$2/collector.log" 2>&1 &
   echo $! >"$2/collector.pid"
   for host in "$2"/*-host-*; do
-    sed -i "/^\[host\]/a start_hook = \"$here/start-hook.sh\"\\nstatus_hook = \"$here/status-hook.sh\"" "$host/node/node.toml"
+    sed -i "/^\[host\]/a start_hook = \"$here/start-hook.sh\"\\nstop_hook = \"$here/stop-hook.sh\"\\nstatus_hook = \"$here/status-hook.sh\"" "$host/node/node.toml"
     kill -9 "$(cat "$host/pid")"
     if [[ ${host##*/} == east-* ]]; then boot=usual; else boot=other; fi
     sleep 0.2

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures two running sites, east and west, whose hosts have start-hook.sh and status-hook.sh. docs/scale.md has the steps.
+# Measures two running sites, east and west, whose hosts have the three hooks in this folder. docs/scale.md has the steps.
 #
 #   measure.sh collect                 gather what the hosts report, until killed
 #   measure.sh idle SECONDS

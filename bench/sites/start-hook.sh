@@ -14,6 +14,8 @@ set -euo pipefail
 here=$(dirname "$0")
 # shellcheck source=bench/sites/worlds.sh
 source "$here/worlds.sh"
+# shellcheck source=bench/sites/power.sh
+source "$here/power.sh"
 flock=$1 vm=$2 uri=$3
 
 report() {
@@ -49,4 +51,5 @@ guest() {
   fi
 }
 
+touch "$(power_mark "$@")"
 guest 3<>"/dev/tcp/$COLLECTOR" &
