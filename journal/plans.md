@@ -25,7 +25,7 @@ lives, and the models of the hand-over still cover it. The other options were ju
 
 ## Wrong guesses
 
-A second model aimed 21 trials at the first build, and four found bugs. It found the last two below in the second. Each is now a case.
+A second model aimed 21 trials at the first build, and four found bugs. It found the last three below in the second. Each is now a case.
 
 | Guess | What happened | Now |
 |---|---|---|
@@ -35,6 +35,7 @@ A second model aimed 21 trials at the first build, and four found bugs. It found
 | Only the source's quota on jobs needs waiting for | The plan's own moves filled the destination's, and 4 of 6 failed | The destination puts a plan's offer off |
 | Moves that pass their own dry runs pass together | Half failed on the destination's quota, or its room | The sums are checked |
 | Beginning in order of priority is enough | 128 turns raced, and a `low` flock took the last of a quota from a `high` one | A priority waits until the one before is up, or for 10 s |
+| A site knows which of its copies were displaced from it | After a failover it did not, so a flock that was failed over home again counted as away, and a later failback left it | The bulletin says so |
 
 ## Not built
 

@@ -81,7 +81,8 @@ fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> O
         return is_owed.then_some(Need::Launch);
     }
     let plan = schedule.map(|schedule| &schedule.plan);
-    let standby = plan.and_then(|plan| plan.rule.as_ref()).map(|rule| rule.standby(flock));
+    let rule = plan.and_then(|plan| plan.rule.as_ref()).filter(|rule| !rule.is_local());
+    let standby = rule.map(|rule| rule.standby(flock));
     match standby {
         _ if flock.standing.term.home != *lost => None,
         _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {

@@ -73,6 +73,9 @@ pub struct Bulletin {
     pub version: (Term, u64),
     pub manner: Manner,
     pub priority: Priority,
+    /// See [`Flock::displaced_from`]. Never left out, since calls encode fields by position.
+    #[serde(default)]
+    pub displaced_from: Option<Name>,
 }
 
 impl Flock {
@@ -110,6 +113,7 @@ impl Flock {
             version: (self.standing.term.clone(), changes),
             manner,
             priority: self.priority,
+            displaced_from: self.displaced_from.clone(),
         })
     }
 
@@ -121,6 +125,7 @@ impl Flock {
         let stands = last.is_some_and(|last| {
             (&last.manner, last.priority, last.version.0.promotions)
                 == (&next.manner, next.priority, next.version.0.promotions)
+                && last.displaced_from == next.displaced_from
         });
         let holders = self.snapshots.iter().flat_map(|entry| &entry.shared);
         let new = BTreeSet::from_iter(holders.filter(|it| !self.readers.contains(*it)).cloned());
@@ -147,11 +152,12 @@ impl Flock {
 
     /// Sets a copy up to be launched as its home last did.
     pub fn follow_bulletin(&mut self) {
-        if let Some(Bulletin { manner, priority, .. }) = &self.bulletin
+        if let Some(Bulletin { manner, priority, displaced_from, .. }) = &self.bulletin
             && !self.standing.live
         {
             (self.was_disks_only, self.isolated) = (manner.disks_only, manner.isolated);
             self.priority = *priority;
+            self.displaced_from = displaced_from.clone();
         }
     }
 }
