@@ -1,6 +1,6 @@
 # Release 0.6.0 on 1,000 nodes
 
-[Scale](../docs/scale.md) has the table. This is one visit of 41 minutes with `bf23e99`, after a rehearsal on 34 machines. [Its log](scale-0.6.0/log.txt) has every run.
+[Another page](scale-0.6.0/tables.md) has the table. This is one visit of 41 minutes with `bf23e99`, after a rehearsal on 34 machines. [Its log](scale-0.6.0/log.txt) has every run.
 No change was tried at this size, so each limit below is measured, and the remedies are guesses. [Some were then tried](scale-quarter.md) at a quarter of the size.
 
 ## Method

@@ -1,7 +1,7 @@
 # Second designs, at a quarter of the size
 
 [The full-size runs](scale-0.6.0.md) missed most targets and tried no remedy. This is one visit of 35 minutes to 175 machines, with `6fcea8d` ("now") and `7e9c317` ("before") in turn.
-The latter is close to the full-size build. [Scale](../docs/scale.md) has the table, and [the log](scale-quarter/log.txt) every run.
+The latter is close to the full-size build. [Another page](scale-0.6.0/tables.md) has the table, and [the log](scale-quarter/log.txt) every run.
 
 **The targets for time to running are met here, and the earlier build meets them too.** So the size and the machines met them, and not the changes. No host here was slow, and the source's hosts had cores of their own.
 Nothing in this entry shows that they are met at full size.
