@@ -104,8 +104,8 @@ async fn roles_limit_commands_and_revoking_works_at_once() -> Result<()> {
     assert_eq!(code(misplaced), Some(Code::Invalid));
     viewer.json(&["show", "east:shop"]).await?;
 
-    lab.json(&["site", "backup", "east", &out]).await?;
-    let backup = std::fs::read_to_string(&out)?;
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
+    let backup = east.get::<Value>("/v1/backup").await?.to_string();
     assert!(backup.contains("night") && !backup.contains(&config.sites["east"].token));
     lab.json(&["credential", "revoke", "east", "night"]).await?;
     says(&operator.fails(&["ls", "east"]).await?, &["revoked"]);
