@@ -99,13 +99,17 @@ impl Flocks {
                 None => flock.require_whole()?,
             }
             let purpose = Purpose::Export { snapshot, description: description.clone() };
-            let lease = Lease::open(&tx, random_id(), key, purpose, Some(&description));
+            let mut lease = Lease::open(&tx, random_id(), key, purpose, Some(&description));
+            if !later.is_empty() {
+                lease.parts = Some(later.len().div_ceil(VMS_PINNED_AT_ONCE));
+                tx.put(&lease.id, &lease);
+            }
             Ok((lease, Vec::from_iter(later.into_iter().map(|vm| vm.name))))
         };
         let (lease, later) = &self.transact(open).await?;
         let mut export = as_export(lease.clone())?;
-        for vms in later.chunks(VMS_PINNED_AT_ONCE) {
-            match self.transact(|tx| async move { pin_vms(&tx, lease, vms).await }).await {
+        for (at, vms) in later.chunks(VMS_PINNED_AT_ONCE).enumerate() {
+            match self.transact(|tx| async move { pin_vms(&tx, lease, at, vms).await }).await {
                 Ok(part) => export.description.vms.extend(part.vms),
                 Err(error) => {
                     _ = self.export_end(&key.project, &export.id).await;
@@ -118,13 +122,15 @@ impl Flocks {
 }
 
 /// Adds the present disks of these VMs to what the lease keeps.
-async fn pin_vms(tx: &Txn, lease: &Lease, vms: &[Name]) -> Result<Description> {
+async fn pin_vms(tx: &Txn, lease: &Lease, at: usize, vms: &[Name]) -> Result<Description> {
+    Lease::find(tx, &lease.flock.project, &lease.id).await?.ok_or_else(|| ended(&lease.id))?;
     let flock = Flock::load(tx, &lease.flock).await?;
     flock.require_whole()?;
     let mut disks = flock.live()?.clone();
     disks.vms.retain(|vm| vms.contains(&vm.name));
+    // Read last, so that a fold has little time to come before the commit.
     let part = disks.describe(tx).await?;
-    lease.pin_also(tx, &part).await?;
+    lease.pin_part(tx, at, &part);
     Ok(part)
 }
 

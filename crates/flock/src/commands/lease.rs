@@ -23,6 +23,9 @@ pub struct Lease {
     /// The keys of an import's tallies.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tallies: Vec<String>,
+    /// How many pins it may have beside its first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub parts: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +61,14 @@ impl Lease {
         format!("lease/{}", self.id)
     }
 
+    fn part_key(&self, part: usize) -> String {
+        format!("{}/{part}", self.pin_key())
+    }
+
+    fn pin_keys(&self) -> impl Iterator<Item = String> {
+        (0..self.parts.unwrap_or(0)).map(|part| self.part_key(part)).chain([self.pin_key()])
+    }
+
     pub(super) fn open(
         tx: &Txn,
         id: String,
@@ -66,7 +77,7 @@ impl Lease {
         pinned: Option<&Description>,
     ) -> Self {
         let (flock, touched) = (flock.clone(), Timestamp::now());
-        let lease = Self { id, flock, touched, purpose, tallies: Vec::new() };
+        let lease = Self { id, flock, touched, purpose, tallies: Vec::new(), parts: None };
         tx.put(&lease.id, &lease);
         if let Some(description) = pinned {
             tx.put(&lease.pin_key(), &Pin { roots: description.roots(), covered_by: None });
@@ -74,12 +85,9 @@ impl Lease {
         lease
     }
 
-    /// Keeps more than the lease was opened with.
-    pub(super) async fn pin_also(&self, tx: &Txn, more: &Description) -> Result<()> {
-        let mut pin = tx.get::<Pin>(&self.pin_key()).await?.ok_or_else(|| ended(&self.id))?;
-        pin.roots.extend(more.roots());
-        tx.put(&self.pin_key(), &pin);
-        Ok(())
+    /// Keeps one of its `parts`. The transaction must have found the lease still open.
+    pub(super) fn pin_part(&self, tx: &Txn, part: usize, vms: &Description) {
+        tx.put(&self.part_key(part), &Pin { roots: vms.roots(), covered_by: None });
     }
 
     pub async fn add_tally(tx: &Txn, id: &str, key: &str) -> Result<()> {
@@ -103,7 +111,7 @@ impl Lease {
     }
 
     pub(super) fn unpin(&self, tx: &Txn) {
-        tx.delete::<Pin>(&self.pin_key());
+        self.pin_keys().for_each(|key| tx.delete::<Pin>(&key));
         self.tallies.iter().for_each(|key| tally::delete(tx, &self.flock.project, key));
     }
 
@@ -129,7 +137,7 @@ impl Lease {
                 Purpose::Export { .. } => {}
             }
             dump.delete::<Self>(&id);
-            dump.delete::<Pin>(&lease.pin_key());
+            lease.pin_keys().for_each(|key| dump.delete::<Pin>(&key));
             lease.tallies.iter().for_each(|key| tally::delete_in(dump, &lease.flock.project, key));
         }
         Ok(())
@@ -184,8 +192,14 @@ mod tests {
             let touched = now + SignedDuration::from_hours(ahead_h);
             let purpose =
                 Purpose::Export { snapshot: None, description: cargo(0, None).description };
-            let lease =
-                Lease { id: id.into(), flock: key.clone(), touched, purpose, tallies: vec![] };
+            let lease = Lease {
+                id: id.into(),
+                flock: key.clone(),
+                touched,
+                purpose,
+                tallies: vec![],
+                parts: None,
+            };
             flocks.catalog().put(id, &lease).await.unwrap();
         }
         flocks.tidy(now).await.unwrap();

@@ -157,6 +157,7 @@ fn the_first_releases_records_open() {
         touched: time(),
         purpose,
         tallies: vec![],
+        parts: None,
     };
     golden.holds("leases", purposes.map(lease));
     assert!(golden.0.is_empty());
