@@ -35,6 +35,7 @@ def trial(sites, control):
             "--dir",
             sites.home / "e1/node",
         ],
+        env=sites.env,
         capture_output=True,
         text=True,
         check=True,

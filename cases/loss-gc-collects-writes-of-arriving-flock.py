@@ -41,7 +41,7 @@ def trial(s, control):  # The control has the same faults, and runs no `gc` duri
     def top():
         """The top page of the live disk's map, from a backup of the catalog."""
         (file := s.home / "backup").unlink(missing_ok=True)
-        s.run("site", "backup", "west", file)
+        s.records("west", file)
         line = next(
             row
             for row in file.read_text().splitlines()

@@ -12,7 +12,7 @@ from storage_site import main
 
 def profiles(s):
     name = f"look-{time.time()}.json"
-    s.run("site", "backup", "east", name)
+    s.records("east", name)
     return len(re.findall(r'profile\\?": ?\{\s*\\?"(?:size|top)', (s.home / name).read_text()))
 
 
