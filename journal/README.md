@@ -239,4 +239,4 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
-| [Work that is not yet whole](unfinished/README.md) | Patches for guests' identity, private projects and volumes |
+| [Work that is not yet whole](unfinished/README.md) | Patches for private projects and volumes, and designs for node roles and a port filter |
