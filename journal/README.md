@@ -227,6 +227,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Its runs of release 0.5.0](promise-checker-0.5.0.md) | The runs passed, one on 673 machines, but dealt one failure at a time. See the next entry |
 | [Checking past one failure](checking-past-one-failure.md) | Faults that damage every copy, take two nodes or fill a site. Each catches release 0.5.0 |
 | [Checking release 0.6.0](promise-checker-0.6.0.md) | Reading found a hang, and runs found two figures that flattered a job and a snapshot. No run lost saved data, on one machine or 29 |
+| [Checking release 0.8.0](promise-check-0.8.0.md) | Reading and aimed trials found 12 bugs, and records two. Once they were fixed, eight recorded runs broke no promise |
 | [A guest's identity](guest-identity.md) | The UUID and the generation id are part of a VM's description |
 | [Encrypted backups](encrypted-backups.md) | The command line encrypts them, to a key in its own configuration |
 | [Simulation](simulation.md) | Replacing the C library's clock and randomness makes a seed replay exactly |
