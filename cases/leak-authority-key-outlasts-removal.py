@@ -14,7 +14,7 @@ def certify_anew(sites):
     sites.stop("e1")  # So that the two catalogs never meet.
     sites.config.unlink()
     sites.describe("east", "apart", "catalog,link")
-    backup = "--backup", "kept.json", "--write-config", sites.config
+    backup = "--backup", "kept.json", "--lost", "e1", "--write-config", sites.config
     sites.run("site", "init", "east", *backup, *sites.options("apart"))
     sites.start("apart")
     token = need(lambda: sites.token("east"), 60, "the second catalog")

@@ -1,3 +1,4 @@
+# Expected to fail: see docs/known-issues.md.
 # Takes 3 minutes
 """`move --live --when complete` moves a guest whose steady writes, to disk and memory together, need half of the link."""
 

@@ -13,4 +13,6 @@ A move whose passes do not shrink, or whose guests are slowed, can still be paus
 
 **Cost.** Such a move takes longer, also if its disks were idle.
 
-**Fixed in 0.8.0** by [forecasts from rates](../forecasts.md).
+**Rarer in 0.8.0,** with [forecasts from rates](../forecasts.md), **but open again.** It failed in one CI run at a load of about 170: the guest was paused 10 s after the last round of its disks began, and the last changes had not crossed 2.9 s later.
+On a calmer machine 791b0ff7 passed 4 runs of 4, and 5e081a99 3 of 3. The cause is not proven. A move plans for 0.9 of its bound, which leaves less slack than one of this guest's bursts takes.
+A wider margin was not built: it would slow more guests, and rounds whose fixed costs pass it might never end.
