@@ -1,4 +1,4 @@
-# Expected to fail
+# Expected to fail: see the README's known issues.
 """With the link cut, an arriving disk whose top page is here goes on taking writes of whole blocks, however many."""
 
 import os

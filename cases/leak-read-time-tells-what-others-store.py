@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """A project cannot tell by the time of a read of its arriving disk whether another project has those bytes at the destination."""
 
 import os

@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """A live move's guests are paused for no longer than --max-pause, also if the far site falls silent just after the hand-over."""
 
 import os

@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """With no fault, guests that read an arriving disk faster than the link carries it make no chunk cross twice."""
 
 import time

@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """Blocks that the destination holds do not cross the link again, even if the new disk has them in another order."""
 
 import os

@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """A libvirt guest that has moved live does not run at its source too, whatever is said to its monitor there."""
 
 import json

@@ -1,4 +1,4 @@
-# Expected to fail: see docs/known-issues.md.
+# Expected to fail: see the README's known issues.
 """A project with a small quota cannot fill a site by copying to it and deleting faster than collection runs."""
 
 from cluster import cluster, noise

@@ -1,4 +1,4 @@
-# Expected to fail
+# Expected to fail: see the README's known issues.
 """A schedule goes on and stays within `--snapshots`, also after a clock has stepped back. Needs cc."""
 
 from sites_by_hand import main
