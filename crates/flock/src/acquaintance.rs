@@ -27,7 +27,7 @@ pub struct Acquaintance {
     pub site: Name,
     authority: String,
     /// Rises with each `site pair`, even across restores.
-    pairing: u64,
+    pub pairing: u64,
     pub is_given_up: bool,
     pub gap: Gap,
 }

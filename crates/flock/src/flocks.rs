@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::board::Board;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
-use crate::{Error, Result, commands, lock, mend, protect, runner, tidy, transfer};
+use crate::{Error, Result, commands, lock, mend, plan, protect, runner, terms, tidy, transfer};
 
 const REQUEST_ID_BYTES_MAX: usize = 256;
 
@@ -47,6 +47,8 @@ pub struct Flocks {
     pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
+    pub(crate) vigils: Arc<plan::vigil::Vigils>,
+    pub(crate) circles: Arc<plan::third_sites::Circles>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max: Duration,
@@ -69,8 +71,10 @@ pub fn start(
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
     crate::unpair::serve(&flocks, wan);
-    crate::plan::probe::serve(&flocks, wan);
-    crate::plan::intake::serve(&flocks, wan);
+    plan::probe::serve(&flocks, wan);
+    plan::third_sites::serve(&flocks, wan);
+    terms::serve(&flocks, wan);
+    plan::intake::serve(&flocks, wan);
     clock::serve(router);
     queue::serve(&flocks, wan);
     outages::serve(&flocks, wan);
@@ -86,6 +90,8 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(terms::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(plan::third_sites::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(lock::clock::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
@@ -114,7 +120,7 @@ impl Once {
                 "a request id has 1 to {REQUEST_ID_BYTES_MAX} bytes"
             )));
         }
-        let request = serde_json::json!([command, flock.name, request]);
+        let request = serde_json::json!([command, flock.name, as_typed(request)]);
         Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request, obeys_quota: true })
     }
 
@@ -161,6 +167,15 @@ impl Once {
     }
 }
 
+/// A request without the times that were worked out from its `typed_times`, since a repeat of `2h` names others.
+pub(crate) fn as_typed(request: &impl Serialize) -> serde_json::Value {
+    let mut request = serde_json::json!(request);
+    if let Some(fields) = request.as_object_mut().filter(|it| it.contains_key("typed_times")) {
+        fields.retain(|name, _| !["at", "by", "before"].contains(&name.as_str()));
+    }
+    request
+}
+
 impl Flocks {
     pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
         let hosts = Hosts::new(site.clone(), link.clone());
@@ -176,6 +191,8 @@ impl Flocks {
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),
             outages: Arc::default(),
+            vigils: Arc::default(),
+            circles: Arc::default(),
             throttles: Arc::default(),
             has_many_schedules: Arc::default(),
         }
@@ -262,6 +279,15 @@ impl Flocks {
     /// Records a new job and names its first runner. Returns its id.
     pub(crate) fn enqueue<T: Kind>(&self, tx: &Txn, job: &Job<T>, lane: Option<Lane>) -> String {
         let runner = heir(&self.members(), &job.id).map_or(&self.me, |node| &node.name).clone();
+        Self::enqueue_at(tx, job, lane, runner)
+    }
+
+    pub(crate) fn enqueue_at<T: Kind>(
+        tx: &Txn,
+        job: &Job<T>,
+        lane: Option<Lane>,
+        runner: Name,
+    ) -> String {
         job.save(tx);
         tx.put(
             &job.id,

@@ -37,6 +37,7 @@ mod samples;
 mod sparing;
 mod take_back;
 mod tally;
+mod terms;
 mod tidy;
 mod transfer;
 mod unpair;
@@ -58,7 +59,7 @@ pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkR
 pub use partner_deletion::PartnerDeletion;
 pub use plan::report::{PlanFlock, PlanFlockState, PlanSummary, PlanTotals};
 pub use plan::{
-    Draft, FailoverRequest, PlanRequest, PlanStep, PlanTrial, SiteMoveRequest, TrialFlock,
+    FailoverRequest, PlanCommand, PlanRequest, PlanStep, PlanTrial, SiteMoveRequest, TrialFlock,
 };
 pub use project::{Project, ProjectList, ProjectRequest, Quota, Settings, SettingsChange, Usage};
 pub use protect::lateness::Exposure;

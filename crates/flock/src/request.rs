@@ -88,6 +88,9 @@ pub struct RestoreRequest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub before: Option<jiff::Timestamp>,
+    /// The words that the times were worked out from, such as `2h`. A repeat is then known by these, and not by the times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed_times: Option<String>,
     #[serde(default)]
     pub request_id: Option<String>,
 }

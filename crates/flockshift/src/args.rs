@@ -122,6 +122,19 @@ pub fn past_time(text: &str) -> Result<Timestamp, &'static str> {
     ago.or(text.parse().ok()).or_else(date).ok_or("write 12h, 7d, 2027-01-31 or 2027-01-31T22:00Z")
 }
 
+/// A value beside the text that it was read from.
+#[derive(Clone)]
+pub struct Typed<T> {
+    pub value: T,
+    pub text: String,
+}
+
+pub fn typed<T, E>(
+    parse: fn(&str) -> Result<T, E>,
+) -> impl Fn(&str) -> Result<Typed<T>, E> + Clone {
+    move |text| Ok(Typed { value: parse(text)?, text: text.into() })
+}
+
 /// Bytes, or a size with a unit as in a flock file.
 pub fn size(text: &str) -> Result<u64, &'static str> {
     if text.trim_start().starts_with(['+', '-']) {

@@ -10,7 +10,7 @@ use flock::{FailoverRequest, JobView, PlanRequest, PlanTrial, SiteMoveRequest, U
 use format::Name;
 use jiff::Timestamp;
 
-use crate::args;
+use crate::args::{self, Typed};
 use crate::jobs::{self, Sites};
 use crate::launch::Shutdown;
 use crate::session::{Session, spin};
@@ -21,11 +21,11 @@ pub enum Command {
     Run {
         file: PathBuf,
         /// Begin then: 22:00 in this machine's zone, 2027-01-31T22:00Z, or 2h from now
-        #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
-        at: Option<Moment>,
+        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+        at: Option<Typed<Moment>>,
         /// Then give up the copies, and the moves that have not handed over
-        #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
-        by: Option<Moment>,
+        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+        by: Option<Typed<Moment>>,
         #[command(flatten)]
         common: Common,
     },
@@ -65,8 +65,8 @@ pub struct SiteMove {
     #[arg(value_parser = args::site)]
     site2: Name,
     /// Aim to be done then, and send data while the guests run for up to half of the time: 05:00 in this machine's zone, 2027-01-31T05:00Z, or 2h from now
-    #[arg(long, value_name = "TIME", value_parser = Moment::parse)]
-    by: Option<Moment>,
+    #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+    by: Option<Typed<Moment>>,
     /// Launch each flock as soon as it can boot, or copy all of it first while it runs
     #[arg(long, default_value = "ready", value_parser = args::when())]
     when: When,
@@ -125,17 +125,28 @@ impl Moment {
     }
 }
 
-fn resolve(time: Option<Moment>, start: Option<Timestamp>) -> anyhow::Result<Option<Timestamp>> {
+fn resolve(
+    time: Option<Typed<Moment>>,
+    start: Option<Timestamp>,
+) -> anyhow::Result<Option<Timestamp>> {
     let start = start.unwrap_or_else(Timestamp::now);
-    Ok(time.map(|time| time.after(start, jiff::tz::TimeZone::system())).transpose()?)
+    Ok(time.map(|time| time.value.after(start, jiff::tz::TimeZone::system())).transpose()?)
+}
+
+/// The options that give times, as they were typed.
+fn typed_times(options: &[(&str, &Option<Typed<Moment>>)]) -> Option<String> {
+    let given =
+        options.iter().filter_map(|(name, it)| Some(format!("{name} {}", it.as_ref()?.text)));
+    given.reduce(|first, next| format!("{first}, {next}"))
 }
 
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Self::Run { file, at, by, common } = self;
+        let typed_times = typed_times(&[("at", &at), ("by", &by)]);
         let ((site, steps), at) = (file::read(&file)?, resolve(at, None)?);
         let (by, pattern) = (resolve(by, at)?, common.pattern.clone());
-        let request = PlanRequest { steps, at, by, pattern, request_id: None };
+        let request = PlanRequest { steps, at, by, typed_times, pattern, request_id: None };
         common.run(session, &site, "/v1/plans", &request).await
     }
 }
@@ -164,6 +175,7 @@ impl SiteMove {
             max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
             force: self.shutdown.force,
             timeout_s: self.shutdown.timeout_s(),
+            typed_times: typed_times(&[("by", &self.by)]),
             by: resolve(self.by, None)?,
             pattern: self.common.pattern.clone(),
             detach: self.common.detach,

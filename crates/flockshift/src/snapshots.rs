@@ -33,8 +33,8 @@ pub struct Restore {
     #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
     target: Target,
     /// In place of @SNAP, the last snapshot before a time such as 2027-01-31T22:00Z, or 2h for that long ago
-    #[arg(long, value_name = "TIME", value_parser = args::past_time, conflicts_with = "vms")]
-    before: Option<jiff::Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = args::typed(args::past_time), conflicts_with = "vms")]
+    before: Option<args::Typed<jiff::Timestamp>>,
     /// Only this VM, while the others may run. May be repeated
     #[arg(long = "vm", value_name = "NAME")]
     vms: Vec<String>,
@@ -51,7 +51,8 @@ impl Restore {
         if !vms.is_empty() {
             return changes::change(session, &target, Change::RestoreVms { snapshot, vms }).await;
         }
-        let request = RestoreRequest { snapshot, before, request_id: None };
+        let (before, typed_times) = before.map(|it| (it.value, it.text)).unzip();
+        let request = RestoreRequest { snapshot, before, typed_times, request_id: None };
         let done: Restored = session.act(&target, "restore", &request).await?;
         let target = Target { snapshot: Some(format::Name::new(&done.snapshot)?), ..target };
         session.print(&done, format!("Restored {target}.{}{}", holes(&done), saved_as(&done)))

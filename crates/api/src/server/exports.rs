@@ -11,7 +11,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
-use super::once::once_answering;
+use super::once::attempt;
 use super::signer::Signer;
 use crate::wire::{self, ExportBegun, Grant, Granted};
 use crate::{Empty, ExportRequest, Problem, Role};
@@ -40,12 +40,11 @@ async fn export(
 ) -> Reply<ExportBegun> {
     let project = caller.project(Role::Operator)?;
     let (name, request_id) = (snapshot.as_ref(), request_id.as_ref());
-    let begin =
-        || async { Ok(api.flocks.export_begin_once(&project, &flock, name, request_id).await?) };
+    let begin = || api.flocks.export_begin_once(&project, &flock, name, request_id);
     // Only an export of the present state can change the flock, by taking a snapshot.
-    let changing = request_id.filter(|_| name.is_none()).map(String::as_str);
+    let changing = request_id.filter(|_| name.is_none());
     let flock::Export { id, snapshot, description } =
-        once_answering(&api, changing, ("export", &project, &flock), begin).await?;
+        api.flocks.conclusively(attempt(&project, &flock, changing), begin).await?;
     if let Some(refusal) = description.require_no_holes().err().filter(|_| !partial) {
         api.flocks.export_end(&project, &id).await?;
         return Err(refusal.into());

@@ -30,13 +30,17 @@ pub async fn note_time(request: Request, next: Next) -> Response {
     ASKED.scope(asked, next.run(request)).await
 }
 
+pub fn asked() -> Option<Timestamp> {
+    ASKED.get()
+}
+
 /// A change to a flock, which [`flock::Flocks::conclusively`] runs.
 pub fn attempt<'a>(
     project: &'a Name,
     flock: &'a Name,
     request_id: Option<&'a String>,
 ) -> Attempt<'a> {
-    Attempt { project, flock, request_id, asked: ASKED.get() }
+    Attempt { project, flock, request_id, asked: asked() }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +84,7 @@ pub async fn once(
     let outcome = match request_id {
         Some(id) => {
             let key = blake3::hash(&crate::to_postcard(&(id, what)));
-            RequestCopy::new(key, ASKED.get()).run(api.site.catalog(), change).await
+            RequestCopy::new(key, asked()).run(api.site.catalog(), change).await
         }
         None => change.await,
     };

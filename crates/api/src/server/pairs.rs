@@ -62,7 +62,7 @@ async fn pair(
     let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
     let site = PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s: None };
     let record = async { Ok(api.flocks.pair(&site, replace).await?) };
-    once(&api, request.request_id.as_deref(), ("pair", name), record).await
+    once(&api, request.request_id.as_deref(), ("pair", name, &site.ca_pem, replace), record).await
 }
 
 /// Ends a pairing at both sites, with its jobs, holds and schedules. With `force`, only at this one.

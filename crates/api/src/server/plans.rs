@@ -2,7 +2,9 @@
 
 use axum::Extension;
 use axum::extract::State;
-use flock::{Draft, FailoverRequest, JobView, PlanFlock, PlanRequest, PlanTrial, SiteMoveRequest};
+use flock::{
+    FailoverRequest, JobView, PlanCommand, PlanFlock, PlanRequest, PlanTrial, SiteMoveRequest,
+};
 use format::Name;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -13,6 +15,7 @@ use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
 use super::jobs::job_for;
+use super::once::asked;
 use super::paging::{Listed, Listing};
 use crate::{Code, Problem, Role};
 
@@ -29,12 +32,22 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(list_plan_flocks))
 }
 
-async fn start(api: &Api, caller: &Caller, draft: Draft) -> Reply<JobView> {
-    reply(api.flocks.start_plan(draft).await.map(|job| job_for(caller, job)))
+async fn start(
+    api: &Api,
+    caller: &Caller,
+    project: Option<&Name>,
+    command: PlanCommand,
+) -> Reply<JobView> {
+    reply(api.flocks.start_plan(project, &command, asked()).await.map(|job| job_for(caller, job)))
 }
 
-async fn trial(api: &Api, caller: &Caller, draft: Draft) -> Reply<PlanTrial> {
-    reply(api.flocks.try_draft(draft, !caller.is_limited()).await)
+async fn trial(
+    api: &Api,
+    caller: &Caller,
+    project: Option<&Name>,
+    command: PlanCommand,
+) -> Reply<PlanTrial> {
+    reply(api.flocks.try_command(project, &command, !caller.is_limited()).await)
 }
 
 /// The one project that a command on the whole site has been narrowed to.
@@ -51,7 +64,7 @@ async fn run_plan(
     Json(request): Json<PlanRequest>,
 ) -> Reply<JobView> {
     let project = caller.projects(Role::Operator)?;
-    start(&api, &caller, api.flocks.draft_list(project, &request).await?).await
+    start(&api, &caller, project, PlanCommand::List(request)).await
 }
 
 /// Says what a list of moves and copies would send, and which would fail.
@@ -63,7 +76,7 @@ async fn try_plan(
     Json(request): Json<PlanRequest>,
 ) -> Reply<PlanTrial> {
     let project = caller.projects(Role::Operator)?;
-    trial(&api, &caller, api.flocks.draft_list(project, &request).await?).await
+    trial(&api, &caller, project, PlanCommand::List(request)).await
 }
 
 /// Starts to move every flock to another site. Returns once the job is recorded.
@@ -75,7 +88,7 @@ async fn evacuate(
     Json(request): Json<SiteMoveRequest>,
 ) -> Reply<JobView> {
     let project = site_scope(&caller, Role::Admin)?;
-    start(&api, &caller, api.flocks.draft_evacuation(project, &request).await?).await
+    start(&api, &caller, project, PlanCommand::Evacuate(request)).await
 }
 
 /// Says what an evacuation would send, and which flocks would fail.
@@ -87,7 +100,7 @@ async fn try_evacuation(
     Json(request): Json<SiteMoveRequest>,
 ) -> Reply<PlanTrial> {
     let project = site_scope(&caller, Role::Operator)?;
-    trial(&api, &caller, api.flocks.draft_evacuation(project, &request).await?).await
+    trial(&api, &caller, project, PlanCommand::Evacuate(request)).await
 }
 
 /// Starts to take over every flock of a lost site. Returns once the job is recorded.
@@ -99,7 +112,7 @@ async fn fail_over(
     Json(request): Json<FailoverRequest>,
 ) -> Reply<JobView> {
     let project = site_scope(&caller, Role::Admin)?;
-    start(&api, &caller, api.flocks.draft_failover(project, &request).await?).await
+    start(&api, &caller, project, PlanCommand::Failover(request)).await
 }
 
 /// Says which flocks a failover would take, and which would fail.
@@ -113,7 +126,7 @@ async fn try_failover(
     let project = site_scope(&caller, Role::Operator)?;
     // It is tried while the other site is well.
     let request = FailoverRequest { force: true, even_if_up: true, ..request };
-    trial(&api, &caller, api.flocks.draft_failover(project, &request).await?).await
+    trial(&api, &caller, project, PlanCommand::Failover(request)).await
 }
 
 /// Starts to move back the flocks that an evacuation or a failover brought here. Returns once the job is recorded.
@@ -125,7 +138,7 @@ async fn fail_back(
     Json(request): Json<SiteMoveRequest>,
 ) -> Reply<JobView> {
     let project = site_scope(&caller, Role::Admin)?;
-    start(&api, &caller, api.flocks.draft_failback(project, &request).await?).await
+    start(&api, &caller, project, PlanCommand::Failback(request)).await
 }
 
 /// Says what a failback would send, and which flocks would fail.
@@ -137,7 +150,7 @@ async fn try_failback(
     Json(request): Json<SiteMoveRequest>,
 ) -> Reply<PlanTrial> {
     let project = site_scope(&caller, Role::Operator)?;
-    trial(&api, &caller, api.flocks.draft_failback(project, &request).await?).await
+    trial(&api, &caller, project, PlanCommand::Failback(request)).await
 }
 
 #[derive(Serialize, ToSchema)]

@@ -2,6 +2,8 @@
 
 use catalog::Txn;
 use format::Name;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::lease::{Lease, Purpose, ended};
 use crate::commands::snapshot::Awaited;
@@ -22,6 +24,20 @@ pub struct Export {
     pub description: Description,
 }
 
+/// What a request's first export was of.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Exported {
+    /// The one that it took, if the flock was running.
+    snapshot: Option<Name>,
+    digest: u64,
+}
+
+fn changed(key: &Key) -> Error {
+    Error::Conflict(format!(
+        "{key} has changed since it was exported under this request id; choose a new one"
+    ))
+}
+
 impl Flocks {
     /// With no `snapshot`, the flock's present state. That of a running flock is snapshotted first.
     pub async fn export_begin(
@@ -33,7 +49,7 @@ impl Flocks {
         self.export_begin_once(project, flock, snapshot, None).await
     }
 
-    /// As [`Self::export_begin`]. Requests with the same id share their snapshot.
+    /// As [`Self::export_begin`]. A repeat gives the same bytes as the first request with its id, or fails.
     pub async fn export_begin_once(
         &self,
         project: &Name,
@@ -46,18 +62,24 @@ impl Flocks {
         if snapshot.is_some() {
             return self.pin_state(key, snapshot, true).await;
         }
-        let begun = match self.snapshot_if_running(key, once, None, Awaited::Commit).await {
-            Ok(cut) => self.pin_state(key, cut.as_ref(), true).await,
-            Err(error) => Err(error),
+        let earlier =
+            self.transact(|tx| async move { once.earlier::<Exported>(&tx).await }).await?;
+        let cut = match earlier {
+            Some(Exported { snapshot: None, .. }) if self.flock(key).await?.mode().is_some() => {
+                return Err(changed(key));
+            }
+            Some(first) => first.snapshot,
+            None => self.snapshot_if_running(key, once, None, Awaited::Commit).await?,
         };
-        if begun.as_ref().is_err_and(|error| !error.is_transient()) {
-            self.transact(|tx| async move {
-                once.forget_cut(&tx);
-                Ok(())
-            })
-            .await?;
+        let export = self.pin_state(key, cut.as_ref(), true).await?;
+        let digest = xxh3_64(serde_json::json!(export.description).to_string().as_bytes());
+        let this = &Exported { snapshot: cut, digest };
+        let first = self.once(once, |_| async { Ok(this.clone()) }).await;
+        if first.as_ref() == Ok(this) {
+            return Ok(export);
         }
-        begun
+        self.export_end(project, &export.id).await?;
+        first.and(Err(changed(key)))
     }
 
     /// An open export. One that nobody asks for in an hour is ended.

@@ -72,9 +72,8 @@ impl Flocks {
             Some(time) if request.snapshot.is_empty() => Moment::Before(time),
             Some(_) => return Err(Error::Invalid("give a snapshot or a time, not both".into())),
         };
-        // A repeat of `--before 2h` names a later time.
-        let same = RestoreRequest { before: None, ..request.clone() };
-        let once = Once::new("restore", key, &same, request.request_id.as_ref())?.despite_quota();
+        let once =
+            Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;

@@ -16,7 +16,11 @@ const STEPS_MAX: usize = 10_000;
 
 impl Flocks {
     /// With a `project`, every flock must be of that one.
-    pub async fn draft_list(&self, project: Option<&Name>, request: &PlanRequest) -> Result<Draft> {
+    pub(super) async fn draft_list(
+        &self,
+        project: Option<&Name>,
+        request: &PlanRequest,
+    ) -> Result<Draft> {
         let PlanRequest { steps, at, by, .. } = request;
         if !(1..=STEPS_MAX).contains(&steps.len()) {
             return Err(Error::Invalid(format!(
@@ -54,7 +58,7 @@ impl Flocks {
             ))
         });
         let refusal = refusal.or(task.scope.misfit().filter(|_| items.is_empty()));
-        Draft::new(PlanTask { at: *at, by: *by, ..task }, items, request, refusal)
+        Ok(Draft { task: PlanTask { at: *at, by: *by, ..task }, items, refusal })
     }
 
     async fn draft_step(

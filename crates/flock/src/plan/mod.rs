@@ -15,72 +15,83 @@ mod request;
 mod send;
 pub mod site;
 mod take_over;
+pub mod third_sites;
 mod trial;
 pub mod turn;
+pub mod vigil;
 
 use catalog::Txn;
 use format::Name;
-use serde::Serialize;
+use jiff::Timestamp;
 
 use self::record::{Closure, Item, PlanTask, Purpose};
 pub use self::request::*;
 pub use self::trial::{PlanTrial, TrialFlock};
-use crate::flocks::Once;
+use crate::flocks::{Once, as_typed};
 use crate::handover::Standing;
 use crate::records::{Flock, Job, Key, Outcome, Task};
 use crate::runner::interrupt;
-use crate::{DEFAULT_PROJECT, Error, Flocks, JobView, Result};
+use crate::{Attempt, DEFAULT_PROJECT, Error, Flocks, JobView, Result};
 
-/// A plan that has not been recorded. Give it to [`Flocks::start_plan`] or [`Flocks::try_draft`].
-pub struct Draft {
+/// A plan that has not been recorded.
+struct Draft {
     task: PlanTask,
     items: Vec<Item>,
-    once: Once,
-    /// Why it must not begin, unless its request has been answered before.
+    /// Why it must not begin. A dry run still lists its flocks.
     refusal: Option<Error>,
 }
 
-impl Draft {
-    /// `request` is the body that asked for it.
-    fn new(
-        task: PlanTask,
-        items: Vec<Item>,
-        request: &impl Serialize,
-        refusal: Option<Error>,
-    ) -> Result<Self> {
-        let mut request = serde_json::json!(request);
-        let id = request["request_id"].as_str().map(String::from);
-        // A command that is repeated with `--by 1h` asks for another time.
-        ["at", "by"].into_iter().for_each(|time| drop(request[time].take()));
-        let once =
-            Once::new(task.purpose.word(), &key(&task), &(), id.as_ref())?.with(&Some(request));
-        Ok(Self { task, items, once, refusal })
-    }
-}
-
-/// What stands for a flock in the plan's job.
-fn key(task: &PlanTask) -> Key {
-    let name = |text| Name::new(text).expect("a valid name");
-    let project = task.scope.project.clone().unwrap_or_else(|| name(DEFAULT_PROJECT));
-    Key { project, name: name(task.purpose.word()) }
-}
-
 impl Flocks {
-    /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
-    pub async fn start_plan(&self, draft: Draft) -> Result<JobView> {
-        let Draft { task, items, once, refusal } = &draft;
+    /// Starts a plan over one `project` or all, and returns once its job is recorded. Follow that with
+    /// [`Self::job_wait`]. A refusal is [final](Self::conclusively), and `asked` is as in an [`Attempt`].
+    pub async fn start_plan(
+        &self,
+        project: Option<&Name>,
+        command: &PlanCommand,
+        asked: Option<Timestamp>,
+    ) -> Result<JobView> {
+        let (word, request_id) = (command.purpose().word(), command.request_id());
+        // It stands for a flock in the plan's job.
+        let key = &Key::new(project.unwrap_or(&Name::new(DEFAULT_PROJECT)?), &Name::new(word)?);
+        let once = &Once::new(word, key, &project, request_id)?.with(&Some(as_typed(command)));
+        let record = || async {
+            match self.transact(|tx| async move { once.earlier(&tx).await }).await? {
+                Some(job) => Ok(job),
+                None => self.record_plan(key, once, &self.draft(project, command).await?).await,
+            }
+        };
+        let attempt = Attempt { project: &key.project, flock: &key.name, request_id, asked };
+        self.job(None, &self.conclusively(attempt, record).await?).await
+    }
+
+    async fn draft(&self, project: Option<&Name>, command: &PlanCommand) -> Result<Draft> {
+        match command {
+            PlanCommand::List(request) => self.draft_list(project, request).await,
+            PlanCommand::Failover(request) => self.draft_failover(project, request).await,
+            PlanCommand::Evacuate(request) | PlanCommand::Failback(request) => {
+                self.draft_moves(command.purpose(), project, request).await
+            }
+        }
+    }
+
+    async fn record_plan(&self, key: &Key, once: &Once, draft: &Draft) -> Result<String> {
+        let Draft { task, items, refusal } = draft;
         let begin = |tx: Txn| async move {
             refusal.clone().map_or(Ok(()), Err)?;
-            let no_flock = Flock::new(key(task), String::new(), Standing::founded(&self.name));
+            let no_flock = Flock::new(key.clone(), String::new(), Standing::founded(&self.name));
             let mut job = Job::new(&self.name, &no_flock, Task::Plan(task.clone()));
             job.logical_bytes = items.iter().map(|item| item.figures.logical_bytes).sum();
             items.iter().for_each(|item| item.save(&tx, &job.id));
             if task.purpose == Purpose::Evacuate {
                 tx.put(&job.id, &Closure(task.scope.clone()));
             }
-            Ok(self.enqueue(&tx, &job, None))
+            Ok(match task.purpose {
+                // Any other node would have to wait out the lost site's silence again.
+                Purpose::Failover => Self::enqueue_at(&tx, &job, None, self.me.clone()),
+                _ => self.enqueue(&tx, &job, None),
+            })
         };
-        self.job(None, &self.once(once, begin).await?).await
+        self.once(once, begin).await
     }
 }
 

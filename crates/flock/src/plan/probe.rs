@@ -4,21 +4,19 @@ use std::time::Duration;
 
 use catalog::Role;
 use format::Name;
-use futures::future::{join_all, select_ok};
-use link::PairedSite;
+use futures::future::select_ok;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::records::Flock;
-use crate::transfer::wire::{Body, Letter};
 use crate::{Flocks, Result};
 
 /// For a site to find out whether its catalog commits.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Outlasts an election there, and the finding that one of its link nodes is silent.
-const PATIENCE: Duration = Duration::from_secs(8);
-const ASKS: u32 = 16;
+pub(super) const PATIENCE: Duration = Duration::from_secs(8);
+pub(super) const ASK_PAUSE: Duration = Duration::from_millis(500);
+const ASKS: u32 = (PATIENCE.as_millis() / ASK_PAUSE.as_millis()) as u32;
 
 /// Asks whether the receiver could hand its flocks over itself.
 #[derive(Serialize, Deserialize)]
@@ -38,11 +36,11 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 /// Whether any attempt comes to say yes. None waits for the one before.
-async fn insist<F: Future<Output = bool>>(attempt: impl Fn() -> F) -> bool {
+pub(super) async fn insist<F: Future<Output = bool>>(attempt: impl Fn() -> F) -> bool {
     let attempt = &attempt;
     let attempts = (0..ASKS).map(|number| {
         Box::pin(async move {
-            sleep(PATIENCE / ASKS * number).await;
+            sleep(ASK_PAUSE * number).await;
             attempt().await.then_some(()).ok_or(())
         })
     });
@@ -53,23 +51,7 @@ pub(super) async fn answers(flocks: &Flocks, site: &Name) -> bool {
     insist(|| async { flocks.ask(site, &CanEvacuate, PATIENCE).await.is_ok() }).await
 }
 
+/// Asks once.
 pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> bool {
-    insist(|| async { flocks.ask(site, &CanEvacuate, PATIENCE).await == Ok(true) }).await
-}
-
-/// Learns from the other paired sites whether the flock had left site `lost`. Returns those that are silent.
-pub(super) async fn seek_later_home(
-    flocks: &Flocks,
-    flock: &Flock,
-    lost: &Name,
-) -> Result<Vec<String>> {
-    let letter =
-        &Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, Body::Notice);
-    let mut sites = flocks.catalog().list::<PairedSite>("").await?;
-    sites.retain(|(_, site)| site.name != *lost);
-    let ask = |(name, site): (String, PairedSite)| async move {
-        let has_answered = insist(|| async { letter.send(flocks, &site.name).await.is_ok() }).await;
-        (!has_answered).then_some(name)
-    };
-    Ok(join_all(Vec::from_iter(sites.into_iter().map(ask))).await.into_iter().flatten().collect())
+    flocks.ask(site, &CanEvacuate, PATIENCE).await == Ok(true)
 }

@@ -21,6 +21,12 @@ pub struct PlanTask {
     pub by: Option<Timestamp>,
     /// Once it is cancelled, overdue or restored from a backup: how its unfinished flocks end.
     pub ending: Option<Outcome>,
+    /// A failover goes on though its site could be evacuated.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub even_if_up: bool,
+    /// When a failover's request came, which can be seconds before its job is recorded.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +61,8 @@ impl PlanTask {
             at: None,
             by: None,
             ending: None,
+            even_if_up: false,
+            asked: None,
         }
     }
 

@@ -4,7 +4,40 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::record::Purpose;
 use crate::{CopyRequest, MoveRequest, Priority, When};
+
+/// A command that makes a plan.
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum PlanCommand {
+    List(PlanRequest),
+    /// Takes every flock that lives here.
+    Evacuate(SiteMoveRequest),
+    /// Takes every flock whose home is the lost site.
+    Failover(FailoverRequest),
+    /// Takes every flock that came here by an evacuation or a failover of the destination.
+    Failback(SiteMoveRequest),
+}
+
+impl PlanCommand {
+    pub(super) fn purpose(&self) -> Purpose {
+        match self {
+            Self::List(_) => Purpose::List,
+            Self::Evacuate(_) => Purpose::Evacuate,
+            Self::Failover(_) => Purpose::Failover,
+            Self::Failback(_) => Purpose::Failback,
+        }
+    }
+
+    pub(super) fn request_id(&self) -> Option<&String> {
+        match self {
+            Self::List(it) => it.request_id.as_ref(),
+            Self::Evacuate(it) | Self::Failback(it) => it.request_id.as_ref(),
+            Self::Failover(it) => it.request_id.as_ref(),
+        }
+    }
+}
 
 /// Runs a list of moves and copies as one job.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -18,6 +51,9 @@ pub struct PlanRequest {
     /// When to give up the copies, and the moves that have not handed their flocks over.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub by: Option<Timestamp>,
+    /// The words that the times were worked out from, such as `2h`. A repeat is then known by these, and not by the times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed_times: Option<String>,
     /// Only the flocks whose name, or `PROJECT/NAME`, fits this. It may hold `*` and `?`.
     #[serde(rename = "match")]
     pub pattern: Option<String>,
@@ -65,6 +101,9 @@ pub struct SiteMoveRequest {
     #[serde(default)]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub by: Option<Timestamp>,
+    /// The words that the times were worked out from, such as `2h`. A repeat is then known by these, and not by the times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed_times: Option<String>,
     /// Only the flocks whose name, or `PROJECT/NAME`, fits this. It may hold `*` and `?`.
     #[serde(default, rename = "match")]
     pub pattern: Option<String>,

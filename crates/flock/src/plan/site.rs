@@ -11,25 +11,7 @@ use crate::runner::Runner;
 use crate::{Error, Flocks, MoveRequest, Result, transfer};
 
 impl Flocks {
-    /// Every flock that lives here, of one `project` or of all.
-    pub async fn draft_evacuation(
-        &self,
-        project: Option<&Name>,
-        request: &SiteMoveRequest,
-    ) -> Result<Draft> {
-        self.draft_moves(Purpose::Evacuate, project, request).await
-    }
-
-    /// Every flock that came here by an evacuation or a failover of the destination.
-    pub async fn draft_failback(
-        &self,
-        project: Option<&Name>,
-        request: &SiteMoveRequest,
-    ) -> Result<Draft> {
-        self.draft_moves(Purpose::Failback, project, request).await
-    }
-
-    async fn draft_moves(
+    pub(super) async fn draft_moves(
         &self,
         purpose: Purpose,
         project: Option<&Name>,
@@ -54,7 +36,7 @@ impl Flocks {
         let items = items?;
         let fits_none = items.is_empty() && flocks_in(self, &task.scope).await?.is_empty();
         let refusal = task.scope.misfit().filter(|_| fits_none).or((!answers).then_some(silence));
-        Draft::new(task, items, request, refusal)
+        Ok(Draft { task, items, refusal })
     }
 }
 

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
+use jiff::Timestamp;
 
 use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use super::{Draft, FailoverRequest, probe, site};
+use super::vigil::Vigil;
+use super::{Draft, FailoverRequest, site, third_sites};
 use crate::commands::unfolded::Unfoldable;
 use crate::records::{Flock, Outcome, Schedule};
 use crate::{Error, Flocks, Result};
@@ -16,21 +18,20 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Flocks {
     /// Every flock whose home is the lost site, of one `project` or of all. It needs no answer from there.
-    pub async fn draft_failover(
+    pub(super) async fn draft_failover(
         &self,
         project: Option<&Name>,
         request: &FailoverRequest,
     ) -> Result<Draft> {
-        let from = &Name::new(&request.from)?;
+        let (from, asked) = (&Name::new(&request.from)?, Some(Timestamp::now()));
         if *from == self.name {
             return Err(Error::Invalid(format!("this is site {from}; name the one that is lost")));
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
-        let is_able =
-            async { request.force && !request.even_if_up && probe::can_evacuate(self, from).await };
-        let (found, is_able) = tokio::join!(site::flocks_in(self, &scope), is_able);
+        let FailoverRequest { force, even_if_up, .. } = *request;
+        let is_able = force && !even_if_up && !Vigil::over(self, from).is_down_afresh().await?;
+        let found = site::flocks_in(self, &scope).await?;
         let (mut items, mut promotes) = (Vec::new(), false);
-        let found = found?;
         for (flock, schedule) in &found {
             if let Some(need) = need(flock, schedule.as_ref(), from, &self.name) {
                 promotes |= need == Need::Promotion;
@@ -43,19 +44,27 @@ impl Flocks {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
         }
         let refusal = match () {
-            () if !request.force => Some(Error::Invalid(format!(
+            () if !force => Some(Error::Invalid(format!(
                 "a failover gives up the work since each flock's last copy; add --force if site {from} is lost"
             ))),
-            () if is_able && (promotes || items.is_empty()) => Some(Error::Conflict(format!(
-                "site {from} is up and can still evacuate, which loses nothing: run `site evacuate {from} \
-                 {}`, with --force if its hosts are down. If that cannot work, add --even-if-up",
-                self.name
-            ))),
+            () if is_able && (promotes || items.is_empty()) => Some(is_up(from, &self.name)),
             () => scope.misfit().filter(|_| found.is_empty()),
         };
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
-        Draft::new(task, items, request, refusal)
+        Ok(Draft { task: PlanTask { even_if_up, asked, ..task }, items, refusal })
     }
+}
+
+fn is_up(from: &Name, me: &Name) -> Error {
+    Error::Conflict(format!(
+        "site {from} is up and can still evacuate, which loses nothing: run `site evacuate {from} \
+         {me}`, with --force if its hosts are down. If that cannot work, add --even-if-up"
+    ))
+}
+
+/// What outages and lost work are counted from.
+fn asked(turn: &Turn) -> Timestamp {
+    turn.plan.task.asked.unwrap_or(turn.plan.job.created)
 }
 
 #[derive(Debug, PartialEq)]
@@ -110,7 +119,7 @@ pub async fn run(turn: &Turn) -> Result<End> {
                 let job = turn.follow(&id, |_| false).await?;
                 let outcome = job.outcome.expect("it was followed to its end");
                 let up = job.ended.filter(|_| outcome == Outcome::Done);
-                let downtime = up.map(|up| up.duration_since(turn.plan.job.created));
+                let downtime = up.map(|up| up.duration_since(asked(turn)));
                 turn.note(|item| {
                     item.figures.downtime_s = downtime.map(|it| it.as_secs_f64().max(0.))
                 });
@@ -123,17 +132,13 @@ pub async fn run(turn: &Turn) -> Result<End> {
                 tokio::time::sleep(RETRY_PAUSE * attempts).await;
             }
         }
-        if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
-            let silent = probe::seek_later_home(turn.flocks(), &copy, &turn.plan.task.from).await?;
-            let doubt = |site| format!("site {site} did not say whether it had moved there");
-            turn.note(|item| item.note = silent.first().map(doubt));
-        }
-        let unfoldable = &turn.flocks().fold_for_promotion(&turn.item().flock).await?;
         let read =
             |tx, item: Item| async move { Ok((item.clone(), look(turn, &tx, &item).await?.0)) };
-        if let Err(error) =
-            turn.begin(|tx, item| async move { act(turn, &tx, item, unfoldable).await }).await
-        {
+        let begun = match turn.update(read).await? {
+            Need::Nothing(end) => return Ok(end),
+            need => Box::pin(begin(turn, &need)).await,
+        };
+        if let Err(error) = begun {
             return if let Need::Nothing(end) = turn.update(read).await? {
                 Ok(end)
             } else {
@@ -141,6 +146,27 @@ pub async fn run(turn: &Turn) -> Result<End> {
             };
         }
     }
+}
+
+/// Meets the `need`, if it is still the flock's. A promotion first needs the other sites' silence or answers.
+async fn begin(turn: &Turn, need: &Need) -> Result<()> {
+    let (flocks, PlanTask { from, even_if_up, .. }) = (turn.flocks(), &turn.plan.task);
+    let mut vigil = (*need == Need::Promotion && !even_if_up).then(|| Vigil::over(flocks, from));
+    if let Some(vigil) = &mut vigil
+        && !vigil.is_down().await?
+    {
+        return Err(is_up(from, &flocks.name));
+    }
+    let unfoldable = &flocks.fold_for_promotion(&turn.item().flock).await?;
+    if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
+        third_sites::consult(flocks, &copy, from).await?;
+    }
+    let vigil = &vigil;
+    turn.begin(|tx, item| async move {
+        let acted = act(turn, &tx, item, need, unfoldable).await?;
+        vigil.iter().try_for_each(Vigil::require_down).map(|()| acted)
+    })
+    .await
 }
 
 async fn look(
@@ -165,15 +191,15 @@ async fn act(
     turn: &Turn,
     tx: &Txn,
     mut item: Item,
+    need: &Need,
     unfoldable: &Unfoldable,
 ) -> Result<(Item, Option<String>)> {
     let flocks = turn.flocks();
-    let (need @ (Need::Promotion | Need::Launch), Some((mut flock, schedule))) =
-        look(turn, tx, &item).await?
-    else {
+    let (now, found) = look(turn, tx, &item).await?;
+    let Some((mut flock, schedule)) = found.filter(|_| now == *need) else {
         return Err(Error::Unavailable("it has just changed".into()));
     };
-    if need == Need::Promotion {
+    if *need == Need::Promotion {
         let is_back = flock.displaced_from.as_ref() == Some(&flocks.name);
         let term = flock.standing.term.clone();
         let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
@@ -181,7 +207,7 @@ async fn act(
         let label = &flock.entry(&name)?.label;
         let unchanged = schedule.and_then(|it| it.unchanged).filter(|(id, _)| *id == label.id);
         let as_of = unchanged.map_or(label.created, |(_, time)| time.max(label.created));
-        let age_s = turn.plan.job.created.duration_since(as_of).as_secs_f64();
+        let age_s = asked(turn).duration_since(as_of).as_secs_f64();
         (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), Some(age_s.max(0.)));
 
         flock = Flock::load(tx, &item.flock).await?;

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::intake::{self, Applicant};
 use super::record::{Action, End, Item, PlanTask, Purpose};
-use super::{Draft, send};
+use super::{Draft, PlanCommand, send};
 use crate::records::Outcome;
 use crate::{Error, EstimateRequest, Estimated, Flocks, Priority, Result};
 
@@ -45,8 +45,13 @@ pub struct TrialFlock {
 
 impl Flocks {
     /// Changes nothing. Costs show what the destination holds, which may be another project's.
-    pub async fn try_draft(&self, draft: Draft, shows_costs: bool) -> Result<PlanTrial> {
-        let Draft { ref task, mut items, refusal, .. } = draft;
+    pub async fn try_command(
+        &self,
+        project: Option<&Name>,
+        command: &PlanCommand,
+        shows_costs: bool,
+    ) -> Result<PlanTrial> {
+        let Draft { ref task, mut items, refusal } = Box::pin(self.draft(project, command)).await?;
         let mut problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         let is_refused = refusal.is_some();
         items.sort_by_key(Item::rank);

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use flock::{
-    CopyRequest, Draft, FailoverRequest, FlockState, JobState, JobView, LaunchRequest, MoveRequest,
-    PlanRequest, PlanStep, SiteMoveRequest,
+    CopyRequest, FailoverRequest, FlockState, JobState, JobView, LaunchRequest, MoveRequest,
+    PlanCommand, PlanRequest, PlanStep, SiteMoveRequest,
 };
 
 use crate::faults::{self, pause};
@@ -23,7 +23,7 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
     let work = async {
         let mut estate = Estate::found(stage, east).await?;
         estate.work().await?;
-        let evacuation = async |id| east.flocks.draft_evacuation(None, &towards(west, id)).await;
+        let evacuation = |id| PlanCommand::Evacuate(towards(west, id));
         let first = async {
             let id = &start(east, &evacuation).await?;
             pause(3000).await;
@@ -35,7 +35,7 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
         tokio::join!(rest, Box::pin(meddle(east, west)), faults::cut_link(stage, east, west)).0?;
         estate.check(west, east).await?;
 
-        let failback = async |id| west.flocks.draft_failback(None, &towards(east, id)).await;
+        let failback = |id| PlanCommand::Failback(towards(east, id));
         complete(stage, west, &failback).await?;
         // A failback leaves it if the rival move was the one that took it.
         let moving = Some(MoveRequest { to: "east".into(), force: true, ..Default::default() });
@@ -49,11 +49,11 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
             ..Default::default()
         };
         run_list(stage, east, RUNNING.iter().chain([&STOPPED]).map(copy).collect()).await?;
-        let failover = async |request_id| {
+        let failover = |request_id| {
             let (from, pattern) = ("east".into(), None);
             let request =
                 FailoverRequest { from, force: true, even_if_up: true, pattern, request_id };
-            west.flocks.draft_failover(None, &request).await
+            PlanCommand::Failover(request)
         };
         let taken = Box::pin(complete(stage, west, &failover));
         tokio::join!(faults::cut_link(stage, east, west), taken).1?;
@@ -83,13 +83,13 @@ async fn meddle(from: &Side, to: &Side) {
 }
 
 /// Drafts a plan under a request id.
-trait Drafter: AsyncFn(Option<String>) -> flock::Result<Draft> {}
+trait Drafter: Fn(Option<String>) -> PlanCommand {}
 
-impl<F: AsyncFn(Option<String>) -> flock::Result<Draft>> Drafter for F {}
+impl<F: Fn(Option<String>) -> PlanCommand> Drafter for F {}
 
 async fn start(side: &Side, draft: &impl Drafter) -> Result<String> {
     let id = request_id();
-    let attempt = async || Ok(side.flocks.start_plan(draft(id.clone()).await?).await?.job);
+    let attempt = async || Ok(side.flocks.start_plan(None, &draft(id.clone()), None).await?.job);
     persist("starting a plan", attempt).await
 }
 
@@ -115,9 +115,9 @@ async fn complete(stage: &Stage, side: &Side, draft: &impl Drafter) -> Result<()
 }
 
 async fn run_list(stage: &Stage, side: &Side, steps: Vec<PlanStep>) -> Result<()> {
-    let list = async |request_id| {
+    let list = |request_id| {
         let request = PlanRequest { steps: steps.clone(), request_id, ..Default::default() };
-        side.flocks.draft_list(None, &request).await
+        PlanCommand::List(request)
     };
     complete(stage, side, &list).await
 }

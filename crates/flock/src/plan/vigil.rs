@@ -1,0 +1,165 @@
+//! Whether the site that a failover names is still down.
+//!
+//! One watcher for each such site asks it without a break, for as long as anyone wants to know. Silence
+//! counts only while this node runs and reaches its own catalog, so its own faults prove nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use format::Name;
+use link::PairedSite;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::probe::{self, ASK_PAUSE, PATIENCE};
+use crate::{Error, Flocks, Result};
+
+/// A longer gap between two answers of this site's catalog breaks the watch.
+const GAP_MAX: Duration = Duration::from_secs(2);
+/// A watcher outlasts its last reader by this long, so that a failover goes on with the watch that admitted it.
+const LINGER: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
+
+#[derive(Clone, Copy)]
+struct Seen {
+    /// Throughout this stretch the site was asked, and never said that it could evacuate.
+    silent: (Instant, Instant),
+    /// When the latest question was sent to which it said so.
+    able: Option<Instant>,
+}
+
+impl Seen {
+    fn new(now: Instant) -> Self {
+        Self { silent: (now, now), able: None }
+    }
+
+    fn reach_own_site(&mut self, now: Instant) {
+        let (from, to) = self.silent;
+        self.silent = (if now - to > GAP_MAX { now } else { from }, now);
+    }
+
+    fn hear_able(&mut self, asked: Instant, now: Instant) {
+        *self = Self { able: self.able.max(Some(asked)), ..Self::new(now) };
+    }
+
+    /// Whether it has been silent for long enough until just now, counting from `since` at the earliest.
+    fn is_down(&self, since: Option<Instant>, now: Instant) -> bool {
+        let (from, to) = self.silent;
+        to - from.max(since.unwrap_or(from)) >= PATIENCE && now - to <= GAP_MAX
+    }
+}
+
+/// A reader of one site's watcher.
+pub struct Vigil {
+    site: Name,
+    seen: watch::Receiver<Seen>,
+}
+
+impl Vigil {
+    pub fn over(flocks: &Flocks, site: &Name) -> Self {
+        let mut all = flocks.vigils.0.lock();
+        let seen = all.entry(site.clone()).or_insert_with(|| {
+            let seen = watch::Sender::new(Seen::new(Instant::now()));
+            tokio::spawn(keep(flocks.clone(), site.clone(), seen.clone()));
+            seen
+        });
+        Self { site: site.clone(), seen: seen.subscribe() }
+    }
+
+    /// Gives the site all of its time to answer, from now on.
+    pub async fn is_down_afresh(&mut self) -> Result<bool> {
+        self.judge(Some(Instant::now())).await
+    }
+
+    /// Answers at once if the site has been silent for long enough already.
+    pub async fn is_down(&mut self) -> Result<bool> {
+        self.judge(None).await
+    }
+
+    /// The last step of a transaction that relies on [`Self::is_down`].
+    pub fn require_down(&self) -> Result<()> {
+        self.seen.borrow().is_down(None, Instant::now()).then_some(()).ok_or_else(|| self.doubt())
+    }
+
+    async fn judge(&mut self, since: Option<Instant>) -> Result<bool> {
+        let began = Some(Instant::now());
+        let is_known = |seen: &Seen| seen.able >= began || seen.is_down(since, Instant::now());
+        let known = timeout(PATIENCE + 2 * GAP_MAX, self.seen.wait_for(is_known)).await;
+        let is_down = known.ok().and_then(|seen| Some(seen.ok()?.able < began));
+        is_down.ok_or_else(|| self.doubt())
+    }
+
+    fn doubt(&self) -> Error {
+        Error::Unavailable(format!(
+            "it is not known whether site {} is down, since this link node lost touch with its own \
+             site while it asked; see `status`, or add --even-if-up",
+            self.site
+        ))
+    }
+}
+
+async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
+    let (mut questions, mut wanted) = (JoinSet::new(), Instant::now());
+    loop {
+        while questions.try_join_next().is_some() {}
+        questions.spawn(ask(flocks.clone(), site.clone(), seen.clone()));
+        let read = timeout(GAP_MAX, flocks.catalog().get::<PairedSite>(&site));
+        if let (Ok(Ok(_)), ()) = tokio::join!(read, sleep(ASK_PAUSE)) {
+            seen.send_modify(|seen| seen.reach_own_site(Instant::now()));
+        }
+        let mut all = flocks.vigils.0.lock();
+        if !seen.is_closed() {
+            wanted = Instant::now();
+        } else if wanted.elapsed() > LINGER {
+            all.remove(&site);
+            return;
+        }
+    }
+}
+
+async fn ask(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
+    let asked = Instant::now();
+    if probe::can_evacuate(&flocks, &site).await {
+        seen.send_modify(|seen| seen.hear_able(asked, Instant::now()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn watch_for(seen: &mut Seen, now: &mut Instant, time: Duration) {
+        let end = *now + time;
+        while *now < end {
+            *now += ASK_PAUSE;
+            seen.reach_own_site(*now);
+        }
+    }
+
+    #[test]
+    fn only_a_whole_unbroken_and_recent_silence_shows_that_a_site_is_down() {
+        let mut now = Instant::now();
+        let mut seen = Seen::new(now);
+        let breaks: [fn(&mut Seen, &mut Instant); 2] = [
+            |seen, now| seen.hear_able(*now, *now),
+            |seen, now| {
+                *now += GAP_MAX + ASK_PAUSE;
+                assert!(!seen.is_down(None, *now), "an old finding counts");
+                seen.reach_own_site(*now);
+            },
+        ];
+        watch_for(&mut seen, &mut now, PATIENCE);
+        for interrupt in breaks {
+            assert!(seen.is_down(None, now) && !seen.is_down(Some(now), now));
+            interrupt(&mut seen, &mut now);
+            watch_for(&mut seen, &mut now, PATIENCE - ASK_PAUSE);
+            assert!(!seen.is_down(None, now));
+            watch_for(&mut seen, &mut now, ASK_PAUSE);
+        }
+        assert!(seen.is_down(None, now));
+    }
+}
