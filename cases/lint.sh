@@ -9,5 +9,5 @@ tools=$(../scripts/python-tools.sh)
 "$tools/mypy" --strict --cache-dir ../.cache/mypy --explicit-package-bases run.py
 "$tools/mypy" --strict --cache-dir ../.cache/mypy ../scripts/check-docs.py
 diff <(grep -l '^# Expected to fail' ./*-*.py | cut -c3- | sort) \
-  <(grep -oP '\]\(\.\./cases/\K[^)]+\.py' ../docs/known-issues.md | sort)
+  <(grep -oP '\]\(cases/\K[^)]+\.py' ../README.md | sort)
 ../scripts/check-docs.py

@@ -11,7 +11,7 @@ A record is every request and answer of a [checker's run](../docs/promises.md). 
 |---|---|---|
 | Brief | A saved snapshot reads back whole with a node down in each site. So does a flushed write | Records |
 | Brief | One cut for all VMs. Exact bytes for an early launch. Nothing in use is collected | Records |
-| Brief | A move resumes without resending. A chunk crosses once, and not at all if it is held | Records, on a quiet cluster. Two [known issues](../docs/known-issues.md) break it for some blocks |
+| Brief | A move resumes without resending. A chunk crosses once, and not at all if it is held | Records, on a quiet cluster. Two [known issues](../README.md#known-issues) break it for some blocks |
 | Manual | One writer, and one guest in a live move | Records |
 | Manual | Wiped, rolled-back and damaged nodes catch up. Work goes on with two down, or one cut off | Records |
 | Manual | Damage shows and is mended, space comes back, jobs end with one outcome, a request id acts once | Records |

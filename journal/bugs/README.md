@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
-Those that are open are among [the known issues](../../docs/known-issues.md).
+Those that are open are among [the known issues](../../README.md#known-issues).
 
 - [A damaged label kept a node from starting](crash-damaged-label-keeps-node-down.md)
 - [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
