@@ -17,10 +17,12 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
-    Enrolment, EpochError, Taken, Takeover, can_serve_without, forget_epochs, keepers, partners,
-    take_epoch,
+    Enrolment, EpochError, Taken, Takeover, Vouchers, can_serve_without, forget_epochs, keepers,
+    partners, take_epoch,
 };
 pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};
-pub use server::{Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, restore};
+pub use server::{
+    Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, records_in, restore,
+};

@@ -72,6 +72,9 @@ pub struct Fitness {
     /// Others reach it only at its `last_address`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub name_is_gone: bool,
+    /// Its own folder lacks locks or revocations that it has failed to write there.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub cannot_remember: bool,
     /// Where its host name last led another node to it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub last_address: Option<String>,

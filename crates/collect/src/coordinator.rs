@@ -6,7 +6,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use catalog::{CatalogError, Members, Priority, Restored, Role};
+use catalog::{CatalogError, Epoch, Members, Priority, Restored, Role};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use rpc::metrics::register;
@@ -48,10 +48,15 @@ fn candidates(members: &Members) -> Vec<Peer> {
 ///
 /// What was pinned during the last cycle is freed by the second cycle from now.
 pub async fn run_cycle(site: &Site) -> Result<Report, Error> {
+    run_cycle_in(site, site.catalog().epoch().await?).await
+}
+
+/// As [`run_cycle`], for an order that was given in `epoch`. It does not end a later restore's reprieve.
+pub async fn run_cycle_in(site: &Site, epoch: Epoch) -> Result<Report, Error> {
     let members = site.catalog().members_loaded().await.borrow().clone();
     let mut failure = Error::Unavailable("no storage node is up".into());
     for peer in candidates(&members) {
-        match wire::call(site, &peer, &RunCycle).await {
+        match wire::call(site, &peer, &RunCycle(epoch)).await {
             Ok(outcome) => return outcome,
             Err(fault) => failure = Error::Node { node: peer.name, cause: fault.to_string() },
         }
@@ -66,6 +71,7 @@ struct Coordinator {
 }
 
 struct Outcome {
+    epoch: Epoch,
     started: Instant,
     ended: Instant,
     result: Result<Report, Error>,
@@ -74,9 +80,11 @@ struct Outcome {
 pub fn serve(site: Site, router: &Router, options: Options, stop: CancellationToken) {
     let coordinator = Arc::new(Coordinator { site, last: None.into() });
     let (shared, stopped) = (coordinator.clone(), stop.clone());
-    router.handle(move |_, RunCycle| {
+    router.handle(move |_, RunCycle(epoch)| {
         let (coordinator, stop) = (shared.clone(), stopped.clone());
-        async move { stop.run_until_cancelled(coordinator.run()).await.ok_or(wire::Fault::NotInCycle) }
+        async move {
+            stop.run_until_cancelled(coordinator.run(epoch)).await.ok_or(wire::Fault::NotInCycle)
+        }
     });
     tokio::spawn(
         stop.run_until_cancelled_owned(async move { coordinator.run_for_ever(options).await }),
@@ -85,13 +93,21 @@ pub fn serve(site: Site, router: &Router, options: Options, stop: CancellationTo
 
 impl Coordinator {
     /// Callers that arrive during one cycle share the next.
-    async fn run(&self) -> Result<Report, Error> {
+    async fn run(&self, epoch: Epoch) -> Result<Report, Error> {
         let asked = Instant::now();
         let mut last = self.last.lock().await;
-        if let Some(shared) = last.as_ref().filter(|last| last.started > asked) {
+        if let Some(shared) =
+            last.as_ref().filter(|last| last.started > asked && last.epoch == epoch)
+        {
             return shared.result.clone();
         }
         let started = Instant::now();
+        let result = self.site.catalog().within(epoch, Box::pin(self.collect())).await;
+        let result = result.unwrap_or(Err(Error::Restored));
+        last.insert(Outcome { epoch, started, ended: Instant::now(), result }).result.clone()
+    }
+
+    async fn collect(&self) -> Result<Report, Error> {
         let mut marked = Cycle::mark(&self.site).await;
         let (mut failed, mut left_out) = (Vec::new(), Vec::new());
         for _ in 1..ATTEMPTS {
@@ -117,7 +133,7 @@ impl Coordinator {
             Err(error) => Err(error),
         };
         self.publish(&result, has_run).await;
-        last.insert(Outcome { started, ended: Instant::now(), result }).result.clone()
+        result
     }
 
     async fn publish(&self, result: &Result<Report, Error>, has_run: bool) {
@@ -177,20 +193,20 @@ impl Coordinator {
             let is_due = since.elapsed() >= (took * REST_PER_CYCLE_TIME).max(options.rest)
                 || (since.elapsed() >= took.max(options.rest / 10)
                     && self.site.has_a_node_short_of_room().await);
-            if is_due && self.awaits_operator().await == Ok(false) {
+            if is_due && let Ok(Some(epoch)) = self.epoch_to_collect().await {
                 // `publish` has reported any failure.
-                let _ = Priority::Background.run(self.run()).await;
+                let _ = Priority::Background.run(self.run(epoch)).await;
             }
         }
     }
 
     /// After a restore, the first cycle is left to the operator. It deletes whatever was stored after
     /// the backup, and with it the chance to restore a newer one.
-    async fn awaits_operator(&self) -> Result<bool, CatalogError> {
+    async fn epoch_to_collect(&self) -> Result<Option<Epoch>, CatalogError> {
         let read = self.site.catalog().transact(|tx| async move {
             futures::try_join!(history(&tx), tx.get::<Restored>(Restored::KEY))
         });
         let (history, restored) = read.await?;
-        Ok(restored.is_some_and(|restored| history.cycle < restored.number_floor))
+        Ok(Some(Epoch::of(restored.as_ref())).filter(|epoch| history.cycle >= epoch.0))
     }
 }

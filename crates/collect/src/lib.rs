@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use site::{Site, Storage};
 use tokio_util::sync::CancellationToken;
 
-pub use crate::coordinator::run_cycle;
+pub use crate::coordinator::{run_cycle, run_cycle_in};
 pub use crate::cycle::Cycle;
 pub use crate::records::{Report, Status, stamp_ahead_of, status};
 
@@ -51,6 +51,11 @@ pub enum Error {
     Unavailable(String),
     #[error("a newer collection cycle took over; run it again")]
     Superseded,
+    #[error(
+        "collection stopped because the catalog was restored meanwhile; run it again once you are \
+         sure that no newer backup exists"
+    )]
+    Restored,
     #[error(
         "nothing was collected, because the map of `{pin}` is damaged: {cause}; \
          bring back any storage node that is down, or else repair or delete what `status` names \

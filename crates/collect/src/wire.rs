@@ -44,8 +44,9 @@ pub struct Visit {
     pub pin: u32,
 }
 
+/// Only the catalog of this epoch is collected.
 #[derive(Serialize, Deserialize)]
-pub struct RunCycle;
+pub struct RunCycle(pub catalog::Epoch);
 
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
@@ -133,7 +134,7 @@ pub struct End {
     pub accounted_below: u64,
 }
 
-rpc::method!(RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>);
+rpc::method!(RunCycle, "collect.run.v2" -> Result<Result<Report, Error>, Fault>);
 rpc::method!(Ping, "collect.ping.v1" -> ());
 rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);

@@ -74,7 +74,13 @@ fn unreachable(error: impl ToString) -> Fault {
 impl Worker {
     fn part(&self, cycle: u64) -> Result<Arc<Part>, Fault> {
         let current = self.current.lock();
-        current.1.clone().filter(|_| current.0 == cycle).ok_or(Fault::NotInCycle)
+        let is_current = current.0 == cycle && self.is_of_this_epoch(cycle);
+        current.1.clone().filter(|_| is_current).ok_or(Fault::NotInCycle)
+    }
+
+    /// A restored catalog may pin what the one before it called garbage.
+    fn is_of_this_epoch(&self, cycle: u64) -> bool {
+        cycle >= *self.site.catalog().latest_restore().borrow()
     }
 
     fn begin(&self, Begin { cycle, keep, least_stamp }: Begin) -> Result<u64, Fault> {

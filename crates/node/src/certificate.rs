@@ -37,6 +37,17 @@ impl SiteAuthority {
     pub fn issue(&self, node: &Node, public_pem: &str) -> Result<String, rpc::CertificateError> {
         self.0.issue(&node.name, &https_hosts(node.api_address.as_deref()), public_pem)
     }
+
+    /// For the key in `folder`, which is made if there is none.
+    pub fn identify(&self, node: &Node, folder: &Folder) -> anyhow::Result<Identity> {
+        let key = folder.key()?;
+        Ok(Identity {
+            name: node.name.clone(),
+            cert_pem: self.issue(node, &key.public_pem)?,
+            key_pem: key.key_pem,
+            ca_pem: self.0.cert_pem.clone(),
+        })
+    }
 }
 
 /// The certificate that the API presents, which renewal replaces.

@@ -123,12 +123,15 @@ pub struct Recover {
     /// The node's own folder
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
+    /// Each data folder of a node that has lost its own folder, which is then made again
+    #[arg(long, value_name = "DIR")]
+    data: Vec<PathBuf>,
 }
 
 impl Recover {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let lost = self.lost.into_iter().collect();
-        let done = crate::recover(&Folder::new(self.dir), &lost).await?;
+        let done = crate::recover(&Folder::new(self.dir), &self.data, &lost).await?;
         let Recovery { lost_nothing, from, revision, to_start, has_new_roles, token } = &done;
         let mut text = match lost_nothing {
             true => "Most voters are left, so they go on and nothing is lost.".to_owned(),
@@ -144,11 +147,15 @@ impl Recover {
             text +=
                 "\nThis node now has the link role. Put its API in your configuration's `urls`.";
         }
+        if !self.data.is_empty() {
+            text += "\nThe log lacks this node's other options, such as --capacity and hooks. \
+                     Repeat `node join` to give them.";
+        }
         if !lost.is_empty() {
             text += &format!("\nThen run `node remove --force` for {}.", listed(&lost));
         }
         if let Some(token) = token {
-            text += &format!("\nThe site had no admin left. A new token is {token}");
+            text += &format!("\nThe site's admins may be revoked or lost. A new token is {token}");
         }
         report(json, json!(done), text);
         Ok(())
@@ -182,6 +189,10 @@ fn describe(done: &Restoration) -> String {
     let mut text = format!("Restored {} records. Start this node.", done.records);
     text += &match &done.dropped {
         Some(dropped) => format!("\nDropped from the log of {}: {dropped}.", dropped.node),
+        None if done.kept_log => {
+            "\nIts data folder had a newer log than the backup, so the site goes on from that."
+                .into()
+        }
         None => {
             "\nNo newer log was found, so whatever was recorded after the backup is lost.".into()
         }
@@ -205,7 +216,7 @@ fn describe(done: &Restoration) -> String {
     ];
     for (kind, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {
         text += &format!(
-            "\nThese {kind} work again, unless another node remembers their revocation: {}.",
+            "\nThese {kind} work again, unless a node that did not answer remembers their revocation: {}.",
             names.join(", ")
         );
     }

@@ -17,6 +17,7 @@ const OWNER: &str = "owner";
 /// The certificate of the site's authority. A site that is founded again under its old name has
 /// another, and must not take the old one's catalog, stamps and seals for its own.
 const AUTHORITY: &str = "authority.pem";
+const CATALOG: &str = "catalog";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,6 +59,16 @@ impl DataFolder {
         Ok(String::from_utf8(bytes).ok().filter(|text| is_sound(text)))
     }
 
+    /// The site and the node that it belongs to.
+    pub(crate) fn owner(&self) -> anyhow::Result<(Name, Name)> {
+        self.label(OWNER, names_a_node)?.as_deref().and_then(node_in).with_context(|| {
+            format!(
+                "{} does not name a node; mount its disk, or else write SITE:NODE in that file",
+                self.data_dir.join(OWNER).display()
+            )
+        })
+    }
+
     /// False for a folder that nobody has claimed, and an error for one with another label.
     fn bears(&self, label: &str) -> anyhow::Result<bool> {
         let found = self.label(OWNER, names_a_node)?.unwrap_or_default();
@@ -96,14 +107,22 @@ impl DataFolder {
     }
 }
 
+fn node_in(label: &str) -> Option<(Name, Name)> {
+    let (site, name) = label.split([',', '\n']).next()?.split_once(':')?;
+    Name::new(site).ok().zip(Name::new(name).ok())
+}
+
 fn names_a_node(label: &str) -> bool {
-    let node = label.split([',', '\n']).next().and_then(|node| node.split_once(':'));
-    node.is_some_and(|(site, name)| Name::new(site).is_ok() && Name::new(name).is_ok())
-        && !label.trim_end().contains(|c: char| c.is_control())
+    node_in(label).is_some() && !label.trim_end().contains(|c: char| c.is_control())
 }
 
 pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
-    settings.data_dir.join("catalog")
+    settings.data_dir.join(CATALOG)
+}
+
+/// Those of the log in a stopped node's first data folder.
+pub(crate) fn records_in(data_dir: &Path) -> Result<Option<catalog::Dump>, catalog::StartError> {
+    catalog::records_in(&data_dir.join(CATALOG))
 }
 
 pub(crate) fn keeper(folder: &Folder, settings: &Settings) -> catalog::Keeper {

@@ -20,6 +20,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::remember::Unwritten;
+
 const TRIAL_PERIOD: Duration = Duration::from_secs(2);
 /// A disk that takes longer over one block has stalled, and is not merely busy.
 const TRIAL_TIME_MAX: Duration = Duration::from_secs(20);
@@ -41,7 +43,12 @@ pub(crate) struct Disks {
 }
 
 /// Sends heartbeats whenever the node can be reached, and says what else is wrong with it.
-pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
+pub(crate) async fn run(
+    catalog: Catalog,
+    me: Peer,
+    disks: Option<Disks>,
+    mut unwritten: watch::Receiver<Unwritten>,
+) {
     let (disk, port) = (Fault::default(), Fault::default());
     let found = watch::Sender::<Fitness>::default();
     let beat = async {
@@ -53,8 +60,15 @@ pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
             watch_disks(disks, &disk).await;
         }
     };
+    let watch_folder = async {
+        while unwritten.changed().await.is_ok() {
+            let has_failed = !unwritten.borrow_and_update().is_empty();
+            found.send_modify(|found| found.cannot_remember = has_failed);
+        }
+    };
     tokio::join!(
         beat,
+        watch_folder,
         watch_disks,
         watch_port(&catalog, &me, &port, &found),
         watch_storage(&catalog, &me, &found),
@@ -257,7 +271,7 @@ mod tests {
         let catalog = Catalog::connect(cluster.endpoint(&me.name), cluster.seeds());
         catalog.put(&me.name, &Node::new(me.clone(), [Role::Storage])).await.unwrap();
         let mut members = cluster.catalog().members();
-        tokio::spawn(run(catalog, me.clone(), disks));
+        tokio::spawn(run(catalog, me.clone(), disks, watch::channel(Unwritten::new()).1));
         members.wait_for(|members| members.is_up(&me.name)).await.unwrap();
         once_up();
         let down = members.wait_for(|members| !members.is_up(&me.name));

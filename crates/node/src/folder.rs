@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -43,6 +43,17 @@ impl Folder {
 
     pub(crate) fn path(&self) -> &Path {
         &self.0
+    }
+
+    pub(crate) fn require_own(&self) -> anyhow::Result<()> {
+        let is_anothers = |found: fs::Metadata| found.uid() != rustix::process::geteuid().as_raw();
+        anyhow::ensure!(
+            !self.0.metadata().is_ok_and(is_anothers),
+            "{} belongs to another user, who could not read what this writes; run it as that user, \
+             as in `sudo -u flockshift`",
+            self.0.display()
+        );
+        Ok(())
     }
 
     /// `None` until `site init` or `node join` has finished here.
@@ -170,8 +181,8 @@ impl Folder {
         self.json_or_default(REFUSED)
     }
 
-    pub(crate) fn save_refused(&self, refused: &Refused) -> anyhow::Result<()> {
-        self.save_json(REFUSED, refused)
+    pub(crate) fn add_refused(&self, more: Refused) -> anyhow::Result<()> {
+        self.update(REFUSED, |known: &mut Refused| known.extend(more))
     }
 
     /// Every site that this node has seen paired with its own.

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use api::{Config, Credential, SiteConfig, Token};
 use catalog::{Dump, Role};
 use format::Name;
-use rpc::{Authority, Endpoint, Identity};
+use rpc::{Authority, Endpoint};
 
 use crate::backup::{Backup, Keys, new_key};
 use crate::certificate::SiteAuthority;
@@ -62,7 +62,8 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
 }
 
 /// As [`init`], for a site that has lost its catalog nodes' machines. It keeps its authority and the
-/// backup's records, so its other nodes and their data still belong to it.
+/// backup's records, so its other nodes and their data still belong to it. A newer log in the data
+/// folder takes the backup's place, unless the operator forces its loss.
 pub async fn init_from_backup(
     site: Name,
     options: Options,
@@ -80,15 +81,12 @@ pub async fn init_from_backup(
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
     with_site(config, &settings, Token::generate().secret, backup_key.clone())?;
-    let key = folder.key()?;
-    let cert_pem = authority.issue(&node, &key.public_pem)?;
-    let (name, key_pem) = (settings.name.clone(), key.key_pem);
-    let endpoint = Endpoint::new(Identity {
-        name,
-        cert_pem: cert_pem.clone(),
-        key_pem,
-        ca_pem: ca_pem.clone(),
-    })?;
+    let identity = authority.identify(&node, &folder)?;
+    let (cert_pem, endpoint) = (identity.cert_pem.clone(), Endpoint::new(identity)?);
+    data::check(&settings, ca_pem)?;
+    let own_log = if losses.force { None } else { data::records_in(&settings.data_dir)? };
+    let own_log = own_log.filter(|log| log.revision() > dump.revision());
+    let (kept_log, dump) = (own_log.is_some(), own_log.unwrap_or(dump));
     let enrol = |dump: &mut Dump| restore::enrol(&folder, dump, node.clone());
     let listing = restore::Listing::Absent;
     let mut done =
@@ -99,7 +97,7 @@ pub async fn init_from_backup(
     folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;
     folder::write(config, &with_site(config, &settings, token, backup_key)?)?;
     folder.save(&settings, &cert_pem, ca_pem, &[settings.peer()])?;
-    Ok(done)
+    Ok(Restoration { kept_log, ..done })
 }
 
 fn require_first(settings: &Settings) -> anyhow::Result<()> {

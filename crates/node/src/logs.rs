@@ -85,17 +85,18 @@ pub struct Dropped {
 }
 
 impl Dropped {
-    pub(crate) async fn by(backup: &Dump, survey: &Survey) -> anyhow::Result<Option<Self>> {
+    /// With that log's records.
+    pub(crate) async fn by(backup: &Dump, survey: &Survey) -> anyhow::Result<Option<(Self, Dump)>> {
         let Some((node, _)) = survey.best().filter(|(_, last)| *last > backup.revision()) else {
             return Ok(None);
         };
         let newer = survey.records().await?;
         let mut keys = newer.differences(backup);
         let records = BTreeMap::from_iter(keys.iter().map(|(table, it)| (table.clone(), it.len())));
-        let snapshots = &snapshots_in(&newer)? - &snapshots_in(backup)?;
+        let snapshots = snapshots_only_in(&newer, backup)?;
         let flocks = keys.remove(Flock::TABLE).unwrap_or_default();
         let dropped = Self { node, revision: newer.revision(), snapshots, flocks, records };
-        Ok(Some(dropped).filter(|dropped| !dropped.records.is_empty()))
+        Ok((!dropped.records.is_empty()).then_some((dropped, newer)))
     }
 
     /// Fails if a restore of `backup` may drop what a log holds, other than those of the `lost`.
@@ -104,12 +105,15 @@ impl Dropped {
         survey: &Survey,
         lost: &BTreeSet<Name>,
     ) -> anyhow::Result<()> {
-        // The backup's own entry is completed after it was taken, and the lock clock ticks.
+        // The backup's own entry is completed after it was taken, the lock clock ticks, and a restore
+        // follows the newest roster.
         let is_expected = |(table, count): (&String, &usize)| {
-            *count == 1 && [AuditEntry::TABLE, flock::LockClock::TABLE].contains(&table.as_str())
+            *count == 1
+                && [AuditEntry::TABLE, flock::LockClock::TABLE, catalog::Vouchers::TABLE]
+                    .contains(&table.as_str())
         };
-        let matters = |dropped: &Self| !dropped.records.iter().all(is_expected);
-        if let Some(dropped) = Self::by(backup, survey).await?.filter(matters) {
+        let matters = |(dropped, _): &(Self, Dump)| !dropped.records.iter().all(is_expected);
+        if let Some((dropped, _)) = Self::by(backup, survey).await?.filter(matters) {
             bail!(
                 "node {} has a newer log than the backup, so a restore would drop {dropped}. Run \
                  `site recover` to keep all that, or add --force to drop it",
@@ -134,23 +138,40 @@ impl Dropped {
     }
 }
 
-/// As much of a flock's record as names its snapshots.
-#[derive(Serialize, Deserialize)]
+/// As much of a flock's record as tells its snapshots apart.
+#[derive(Default, Serialize, Deserialize)]
 struct Flock {
-    snapshots: Vec<serde_json::Value>,
+    snapshots: Vec<Snapshot>,
 }
 
 impl Record for Flock {
     const TABLE: &str = "flock";
 }
 
-fn snapshots_in(dump: &Dump) -> anyhow::Result<BTreeSet<String>> {
-    let each = |(key, flock): (String, Flock)| {
-        let name =
-            move |it: serde_json::Value| Some(format!("{key}@{}", it["label"]["name"].as_str()?));
-        flock.snapshots.into_iter().filter_map(name)
-    };
-    Ok(dump.list()?.into_iter().flat_map(each).collect())
+#[derive(Serialize, Deserialize)]
+struct Snapshot {
+    label: Label,
+    arriving: Option<serde_json::Value>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    id: String,
+    name: String,
+}
+
+/// A name may be used again, and a snapshot that is only arriving in the backup may never be whole.
+fn snapshots_only_in(newer: &Dump, backup: &Dump) -> anyhow::Result<BTreeSet<String>> {
+    let mut names = BTreeSet::new();
+    for (key, flock) in newer.list::<Flock>()? {
+        let kept = backup.get::<Flock>(&key)?.unwrap_or_default().snapshots;
+        let is_whole =
+            BTreeMap::from_iter(kept.iter().map(|it| (&it.label.id, it.arriving.is_none())));
+        let is_dropped = |it: &&Snapshot| is_whole.get(&it.label.id) < Some(&it.arriving.is_none());
+        let dropped = flock.snapshots.iter().filter(is_dropped);
+        names.extend(dropped.map(|it| format!("{key}@{}", it.label.name)));
+    }
+    Ok(names)
 }
 
 impl Display for Dropped {

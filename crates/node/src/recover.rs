@@ -1,6 +1,7 @@
 //! Bringing a catalog back from the logs that survive.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
@@ -11,6 +12,8 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::logs::{Logs, audit_entry, listed};
+use crate::memory::Memory;
+use crate::refound::Refounded;
 use crate::restore::{self, Listing};
 use crate::{Folder, Settings};
 
@@ -29,16 +32,27 @@ pub struct Recovery {
     pub to_start: Vec<Name>,
     /// Every link node was lost, so this node has taken that role.
     pub has_new_roles: bool,
-    /// A new admin's token, if the catalog has no other.
+    /// A new admin's token, if the catalog has no other, or this node has lost its folder.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,
 }
 
-/// The folder's node may be running or stopped.
-pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<Recovery> {
-    let settings = folder.required_settings()?;
+/// The folder's node may be running or stopped. If it has lost that folder, `data` are its data folders.
+pub async fn recover(
+    folder: &Folder,
+    data: &[PathBuf],
+    lost: &BTreeSet<Name>,
+) -> anyhow::Result<Recovery> {
+    folder.require_own()?;
+    let (identity, settings, refounded) = match folder.settings()? {
+        Some(settings) => (folder.identity(&settings)?, settings, None),
+        None => {
+            let node = Refounded::from_data(folder, data)?;
+            (node.identity.clone(), node.settings.clone(), Some(node))
+        }
+    };
     let stopped = folder.lock().ok();
-    let endpoint = Endpoint::new(folder.identity(&settings)?)?;
+    let endpoint = Endpoint::new(identity)?;
     ensure!(
         !lost.contains(&settings.name),
         "{} is this node; leave it out of --lost, even if its disk was lost",
@@ -46,11 +60,19 @@ pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<R
     );
     let logs = Logs::new(folder, &settings, &endpoint, &Dump::new(), stopped.is_some())?;
     let survey = logs.survey(lost).await?;
+    if let Some(refounded) = &refounded {
+        require_needed(&endpoint, &survey).await?;
+        refounded.save(folder)?;
+    }
     let mut plan = survey.plan(lost, true)?;
-    let records = survey.records().await?;
-    if !catalog::can_serve_without(&records, lost)? {
+    let mut records = survey.records().await?;
+    let listing = Listing::of(&records, folder, &settings.name)?;
+    // Only a new epoch lets a new key vouch in the place of a lost one.
+    let rekeyed = records.get::<Node>(&settings.name)?.filter(|_| listing == Listing::Absent);
+    if rekeyed.is_some() || !catalog::can_serve_without(&records, lost)? {
         plan = survey.plan(lost, false)?;
     }
+    rekeyed.map_or(Ok(()), |node| restore::enrol(folder, &mut records, node))?;
     let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
     let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
     if let Some(name) = lost.iter().find(|name| !is_known(name)) {
@@ -60,10 +82,14 @@ pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<R
     let mut to_start = BTreeSet::from_iter(survey.silent(lost));
     to_start.extend(stopped.as_ref().map(|_| settings.name.clone()));
     let (survey, token) = match plan {
-        Plan::Elect if stopped.is_some() => survey.give_up(lost).await.map(|()| (survey, None))?,
+        Plan::Elect if stopped.is_some() => {
+            survey.require_every_commit(lost)?;
+            survey.give_up(lost).await.map(|()| (survey, None))?
+        }
         Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| (survey, None))?,
         Plan::NewEpoch => {
-            begin_epoch(folder, &settings, &endpoint, &logs, (survey, records), lost).await?
+            begin_epoch(folder, &settings, &endpoint, &logs, (survey, records, listing), lost)
+                .await?
         }
     };
     let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
@@ -74,6 +100,17 @@ pub async fn recover(folder: &Folder, lost: &BTreeSet<Name>) -> anyhow::Result<R
     let (from, revision) = survey.best().ok_or(catalog::SurveyError::NoLog)?;
     let (lost_nothing, to_start) = (plan == Plan::Elect, Vec::from_iter(to_start));
     Ok(Recovery { lost_nothing, from, revision, to_start, has_new_roles, token })
+}
+
+/// A node that has lost its folder stops every flock by recovering, so it may not if the others will do.
+async fn require_needed(endpoint: &Endpoint, survey: &Survey) -> anyhow::Result<()> {
+    let catalog = Catalog::connect(endpoint.clone(), survey.found().collect());
+    ensure!(
+        !matches!(timeout(2 * ELECTION_WAIT, catalog.tick()).await, Ok(Ok(_))),
+        "the catalog serves without this node; `node remove --force` {}, and join it again",
+        endpoint.name()
+    );
+    Ok(())
 }
 
 /// Returns once the voters that are left have committed.
@@ -108,25 +145,30 @@ async fn begin_epoch(
     settings: &Settings,
     endpoint: &Endpoint,
     logs: &Logs,
-    (before, mut records): (Survey, Dump),
+    (before, mut records, listing): (Survey, Dump, Listing),
     lost: &BTreeSet<Name>,
 ) -> anyhow::Result<(Survey, Option<String>)> {
-    let listing = Listing::of(&records, folder, &settings.name)?;
-    ensure!(
-        settings.can_vote() && listing != Listing::Absent,
-        "this node cannot vote in the catalog that is left; run `site recover` on {}",
-        listed(before.best().map(|(name, _)| name))
-    );
+    let Some(node) = records.get::<Node>(&settings.name)?.filter(|_| settings.can_vote()) else {
+        bail!(
+            "this node cannot vote in the catalog that is left; run `site recover` on {}",
+            listed(before.best().map(|(name, _)| name))
+        )
+    };
     let taken = restore::take_epoch(folder, settings, endpoint, (&before, &records), lost).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(lost).await?;
     survey.plan(lost, false)?;
     if !survey.agrees_with(&before) {
         records = survey.records().await?;
+        if listing == Listing::Absent {
+            restore::enrol(folder, &mut records, node)?;
+        }
     }
     let (key, entry) = audit_entry("site recover", lost, false);
     records.put(&key, &entry);
-    let done = restore::rebuild(folder, settings, logs, records, Listing::CatalogNode, taken)?;
+    let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
+    let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
+    let done = restore::rebuild(&memories, settings, logs, records, listing, taken)?;
     folder.save_seeds(&[settings.peer()])?;
     Ok((survey, done.token))
 }

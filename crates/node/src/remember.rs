@@ -5,123 +5,110 @@ use std::time::Duration;
 
 use api::Credential;
 use catalog::{Catalog, CatalogError, Node, Restored, Txn};
+use flock::{Pledge, Withdrawal};
 use format::Name;
 use futures::future::join_all;
-use rpc::{Peer, Router};
-use serde::{Deserialize, Serialize};
+use link::PairedSite;
+use rpc::Peer;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
 use crate::Folder;
 use crate::enrol::{self, Enrolment};
-use crate::revoke::Refused;
+use crate::memory::{self, Memory};
+use crate::revoke::{Refused, Revoked};
 
-pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
-    tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
-    tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_locks(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_withdrawals(folder.clone(), catalog.clone()));
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// What the node has failed to write in its folder, and goes on trying to.
+pub(crate) type Unwritten = BTreeSet<&'static str>;
+
+pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) -> watch::Receiver<Unwritten> {
+    let scribe = Scribe { folder: folder.clone(), unwritten: watch::Sender::default() };
+    let unwritten = scribe.unwritten.subscribe();
+    tokio::spawn(follow_whereabouts(catalog.clone(), me.clone()));
+    tokio::spawn(scribe.run(catalog.clone(), me.name));
+    unwritten
 }
 
-/// Keeps the voters outside the data folder, so that the node finds them after losing that.
-async fn remember_voters(folder: Folder, catalog: Catalog) {
-    let mut voters = catalog.voters();
-    loop {
-        let current = voters.borrow_and_update().to_vec();
-        let stale = !current.is_empty() && folder.seeds().ok().as_ref() != Some(&current);
-        if stale && let Err(error) = folder.save_seeds(&current) {
-            tracing::warn!("cannot record the catalog's voters: {error:#}");
-        }
-        if voters.changed().await.is_err() {
-            return;
+struct Scribe {
+    folder: Folder,
+    unwritten: watch::Sender<Unwritten>,
+}
+
+impl Scribe {
+    /// Besides its [`Memory`], a node keeps the voters, so that it finds them after losing its data
+    /// folder. A catalog may be restored on a node that had no vote, so it keeps the spares too.
+    async fn run(self, catalog: Catalog, me: Name) {
+        tokio::join!(
+            self.keep("the voters", async { catalog.voters() }, |folder, voters| {
+                let is_news = !voters.is_empty() && folder.seeds().ok().as_ref() != Some(voters);
+                if is_news { folder.save_seeds(voters) } else { Ok(()) }
+            }),
+            self.keep("the spares", catalog.members_loaded(), move |folder, members| {
+                folder.save_spares(spares(members))?;
+                members.get(&me).map_or(Ok(()), |node| folder.save_place(node))
+            }),
+            self.keep("the paired sites", catalog.mirror::<PairedSite>(""), |folder, sites| {
+                folder.add_paired(sites.values().map(|site| site.name.clone()))
+            }),
+            self.keep("revoked credentials", catalog.mirror::<Credential>(""), |folder, all| {
+                folder.add_revoked_credentials(memory::revoked(&**all).collect())
+            }),
+            self.keep("removed nodes' keys", catalog.mirror::<Revoked>(""), |folder, all| {
+                folder.add_refused(Refused::of(all.iter()))
+            }),
+            self.keep("withdrawn rights", catalog.mirror::<Withdrawal>(""), |folder, all| {
+                folder.add_withdrawals(all)
+            }),
+            self.keep("the locks", catalog.mirror::<Pledge>(""), |folder, all| folder
+                .add_locks(all)),
+        );
+    }
+
+    /// Writes each value of `source`, and tries again until that works.
+    async fn keep<T: Clone + Send + 'static>(
+        &self,
+        what: &'static str,
+        source: impl Future<Output = watch::Receiver<T>>,
+        write: impl Fn(&Folder, &T) -> anyhow::Result<()> + Clone + Send + 'static,
+    ) {
+        let mut source = source.await;
+        loop {
+            let value = source.borrow_and_update().clone();
+            let (folder, write) = (self.folder.clone(), write.clone());
+            match rpc::joined(rpc::spawn_blocking(move || write(&folder, &value))).await {
+                Ok(()) => {
+                    self.unwritten.send_if_modified(|all| all.remove(what));
+                    if source.changed().await.is_err() {
+                        return;
+                    }
+                }
+                Err(error) => {
+                    if self.unwritten.send_if_modified(|all| all.insert(what)) {
+                        tracing::warn!("cannot record {what}, and will try again: {error:#}");
+                    }
+                    if let Ok(Err(_)) = timeout(RETRY_PAUSE, source.changed()).await {
+                        return;
+                    }
+                }
+            }
         }
     }
 }
 
-/// A backup from before a pairing cannot say where its flocks may have gone, so each node keeps
-/// the sites' names in its own folder.
-async fn remember_pairings(folder: Folder, catalog: Catalog) {
-    let mut paired = catalog.mirror::<link::PairedSite>("").await;
-    loop {
-        let sites = paired.borrow_and_update().clone();
-        if let Err(error) = folder.add_paired(sites.values().map(|site| site.name.clone())) {
-            tracing::warn!("cannot record the paired sites: {error:#}");
-        }
-        if paired.changed().await.is_err() {
-            return;
-        }
-    }
+/// With the address that each will have from its next start.
+fn spares(members: &catalog::Members) -> Vec<Peer> {
+    members.nodes().filter(|node| node.can_vote()).flat_map(Node::whereabouts).collect()
 }
 
-/// A catalog may be restored on a node that had no vote, and must then be looked for there. So
-/// must a voter at the address that it will have from its next start.
-async fn remember_nodes(folder: Folder, catalog: Catalog, me: Peer) {
+async fn follow_whereabouts(catalog: Catalog, me: Peer) {
     let mut members = catalog.members_loaded().await;
-    loop {
-        let now = members.borrow_and_update().clone();
-        let spares =
-            Vec::from_iter(now.nodes().filter(|node| node.can_vote()).flat_map(Node::whereabouts));
-        catalog.endpoint().set_whereabouts(spares.iter().chain([&me]).cloned());
-        let saved = folder
-            .save_spares(spares)
-            .and_then(|()| now.get(&me.name).map_or(Ok(()), |node| folder.save_place(node)));
-        if let Err(error) = saved {
-            tracing::warn!("cannot record the site's catalog nodes: {error:#}");
-        }
-        if members.changed().await.is_err() {
-            return;
-        }
+    members.mark_changed();
+    while members.changed().await.is_ok() {
+        let spares = spares(&members.borrow_and_update());
+        catalog.endpoint().set_whereabouts(spares.into_iter().chain([me.clone()]));
     }
-}
-
-async fn remember_revocations(folder: Folder, catalog: Catalog) {
-    let mut credentials = catalog.mirror::<Credential>("").await;
-    loop {
-        let all = credentials.borrow_and_update().clone();
-        let revoked = all.iter().filter(|(_, one)| one.revoked).map(|(key, _)| key.clone());
-        if let Err(error) = folder.add_revoked_credentials(revoked.collect()) {
-            tracing::warn!("cannot record the revoked credentials: {error:#}");
-        }
-        if credentials.changed().await.is_err() {
-            return;
-        }
-    }
-}
-
-async fn remember_withdrawals(folder: Folder, catalog: Catalog) {
-    let mut withdrawals = catalog.mirror::<flock::Withdrawal>("").await;
-    loop {
-        let all = withdrawals.borrow_and_update().clone();
-        if let Err(error) = folder.add_withdrawals(&all) {
-            tracing::warn!("cannot record the withdrawn grants and pairings: {error:#}");
-        }
-        if withdrawals.changed().await.is_err() {
-            return;
-        }
-    }
-}
-
-async fn remember_locks(folder: Folder, catalog: Catalog) {
-    let mut locks = catalog.mirror::<flock::Pledge>("").await;
-    loop {
-        let all = locks.borrow_and_update().clone();
-        if let Err(error) = folder.add_locks(&all) {
-            tracing::warn!("cannot record the locks: {error:#}");
-        }
-        if locks.changed().await.is_err() {
-            return;
-        }
-    }
-}
-
-/// Asks a node for the sites that it has seen paired.
-#[derive(Serialize, Deserialize)]
-struct EverPaired;
-
-rpc::method!(EverPaired, "node.ever_paired.v1" -> Option<BTreeSet<Name>>);
-
-pub(crate) fn serve(folder: &Folder, router: &Router) {
-    router.handle_with(folder, |folder, _, EverPaired| async move { folder.ever_paired().ok() });
 }
 
 /// The pairings that those of the `known` nodes have seen which the backup lacks. No flock waits for
@@ -131,8 +118,13 @@ async fn ask_unlisted(catalog: &Catalog, known: &[Peer]) -> Result<BTreeSet<Name
     let listed =
         BTreeSet::from_iter(catalog.list::<Node>("").await?.into_iter().map(|it| it.1.name));
     let unlisted = known.iter().filter(|peer| !listed.contains(&peer.name));
-    let calls = unlisted.map(|peer| catalog.endpoint().call(peer, &EverPaired, TIMEOUT));
-    Ok(join_all(Vec::from_iter(calls)).await.into_iter().flatten().flatten().flatten().collect())
+    let calls = unlisted.map(|peer| Memory::of(catalog.endpoint(), peer, TIMEOUT));
+    Ok(join_all(Vec::from_iter(calls))
+        .await
+        .into_iter()
+        .flatten()
+        .flat_map(|it| it.ever_paired)
+        .collect())
 }
 
 /// Tells each restored catalog what this node has kept, whether or not the backup lists the node.
@@ -143,23 +135,13 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Ve
         if flock::ForgottenSite::has_heard(&catalog, &me).await? {
             return anyhow::Ok(());
         }
-        let (refused, credentials) = (folder.refused()?, folder.revoked_credentials()?);
+        let memory = Memory::in_folder(&folder)?;
+        memory.repeat(&catalog).await?;
         let own = Enrolment { public_pem: folder.key()?.public_pem };
-        catalog.transact(|tx| revoke_again(tx, &refused, &credentials, &me, &own)).await?;
-        let withdrawals = &folder.withdrawals()?;
-        let withdraw = |tx: Txn| async move {
-            for withdrawal in withdrawals.values() {
-                withdrawal.repeat(&tx).await?;
-            }
-            Ok::<_, CatalogError>(())
-        };
-        catalog.transact(withdraw).await?;
-        for (key, pledge) in &folder.locks()? {
-            catalog.transact(|tx| pledge.repeat(key, tx)).await?;
-        }
+        catalog.transact(|tx| enrol_again(tx, &me, &own)).await?;
         let (home, seen) = (
             folder.required_settings()?.site,
-            &folder.ever_paired()? | &ask_unlisted(&catalog, &known).await?,
+            &memory.ever_paired | &ask_unlisted(&catalog, &known).await?,
         );
         Ok(flock::ForgottenSite::report(&catalog, &home, &me, &Vec::from_iter(seen)).await?)
     };
@@ -173,33 +155,22 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Ve
             && let Err(error) = recall().await
         {
             tracing::warn!("cannot tell the restored catalog what it has missed: {error:#}");
-            tokio::time::sleep(Duration::from_secs(1)).await;
+            sleep(RETRY_PAUSE).await;
         } else if restores.changed().await.is_err() {
             return;
         }
     }
 }
 
-async fn revoke_again(
-    tx: Txn,
-    refused: &Refused,
-    credentials: &BTreeSet<String>,
-    me: &Name,
-    own: &Enrolment,
-) -> Result<(), CatalogError> {
-    for (key, revoked) in refused.records() {
-        if revoked.adds_to(tx.get(key).await?) {
-            tx.put(key, &revoked);
-        }
-    }
-    for key in credentials {
-        if let Some(credential) = tx.get::<Credential>(key).await?.filter(|one| !one.revoked) {
-            tx.put(key, &Credential { revoked: true, ..credential });
-        }
-    }
-    // It was removed and joined again since the backup. Its next removal must revoke its present key.
-    if enrol::is_revoked(&tx, tx.get(me).await?.as_ref()).await? {
+/// A node has a newer key than the catalog's if it was removed and joined again since the backup, or
+/// has lost its folder. Its next removal must revoke its present key.
+async fn enrol_again(tx: Txn, me: &Name, own: &Enrolment) -> Result<(), CatalogError> {
+    if let Some(known) = tx.get::<Enrolment>(me).await?.filter(|it| it.public_pem != own.public_pem)
+        && !enrol::is_revoked(&tx, Some(own)).await?
+    {
+        Revoked::record(&tx, &known);
         tx.put(me, own);
+        flock::ForgottenSite::note_new_machine(&tx, me).await?;
     }
     Ok(())
 }

@@ -19,6 +19,7 @@ use store::Store;
 use crate::backup::{Backup, Keys};
 use crate::enrol::Enrolment;
 use crate::logs::{Dropped, Logs, audit_entry};
+use crate::memory::Memory;
 use crate::revoke::{Refused, Revoked};
 use crate::{Folder, Settings, data};
 
@@ -36,6 +37,8 @@ pub struct Losses {
 #[derive(Debug, Default, Serialize)]
 pub struct Restoration {
     pub records: usize,
+    /// The records are those of a newer log in the node's data folder, and not the backup's.
+    pub kept_log: bool,
     pub dropped: Option<Dropped>,
     /// The voters whose logs could not be read. What only they hold is dropped too.
     pub unread: Vec<Name>,
@@ -63,6 +66,7 @@ pub async fn restore(
         "this folder holds no node; give the --dir of one that is left, or rebuild a lost one with \
          `site init --backup`",
     )?;
+    folder.require_own()?;
     let _stopped = folder.lock()?;
     let Backup { dump, authority, .. } = keys.open(backup)?;
     let endpoint = Endpoint::new(folder.identity(&earlier)?)?;
@@ -110,10 +114,13 @@ pub(crate) async fn pass_over_logs(
         checked
             .context("the old catalog is stopped now, until `site recover` or another restore")?;
     }
-    let (dropped, unread) = (Dropped::by(&backup, &survey).await?, survey.silent(&lost));
+    let mut memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
+    let (dropped, newer) = Dropped::by(&backup, &survey).await?.unzip();
+    memories.extend(newer.as_ref().map(Memory::in_log).transpose()?);
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
-    Ok(Restoration { dropped, unread, ..rebuild(folder, settings, &logs, dump, listing, taken)? })
+    let done = rebuild(&memories, settings, &logs, dump, listing, taken)?;
+    Ok(Restoration { dropped, unread: survey.silent(&lost), ..done })
 }
 
 /// What a backup says of the node that restores it.
@@ -190,17 +197,19 @@ pub(crate) async fn take_epoch(
 
 /// Creates the catalog in the node's data folder.
 pub(crate) fn rebuild(
-    folder: &Folder,
+    memories: &[Memory],
     settings: &Settings,
     logs: &Logs,
     mut dump: Dump,
     listing: Listing,
     taken: Taken,
 ) -> anyhow::Result<Restoration> {
-    let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
+    let records = dump.records();
+    let mut ever_paired =
+        BTreeSet::from_iter(memories.iter().flat_map(|it| it.ever_paired.clone()));
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
     ever_paired.extend(paired_sites(&dump)?);
-    let (credentials, token) = revoke_again(folder, &mut dump, listing != Listing::CatalogNode)?;
+    let (credentials, token) = revoke_again(memories, &mut dump, listing != Listing::CatalogNode)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let adjust = |dump: &mut Dump, floor| {
@@ -224,29 +233,14 @@ fn grants(dump: &Dump) -> anyhow::Result<Vec<String>> {
     Ok(dump.list()?.into_iter().flat_map(each).collect())
 }
 
-/// Revokes what this node has seen revoked. Returns the credentials that are left, and a new
+/// Revokes what the nodes have seen revoked. Returns the credentials that are left, and a new
 /// admin's token if the site `needs_admin` or would otherwise have none.
 fn revoke_again(
-    folder: &Folder,
+    memories: &[Memory],
     dump: &mut Dump,
     needs_admin: bool,
 ) -> anyhow::Result<(Vec<String>, Option<String>)> {
-    for withdrawal in folder.withdrawals()?.values() {
-        withdrawal.repeat_in_backup(dump)?;
-    }
-    for (key, pledge) in &folder.locks()? {
-        pledge.repeat_in_backup(key, dump)?;
-    }
-    for (key, revoked) in folder.refused()?.records() {
-        if revoked.adds_to(dump.get(key)?) {
-            dump.put(key, &revoked);
-        }
-    }
-    for key in folder.revoked_credentials()? {
-        if let Some(credential) = dump.get::<Credential>(&key)? {
-            dump.put(&key, &Credential { revoked: true, ..credential });
-        }
-    }
+    memories.iter().try_for_each(|memory| memory.repeat_in_backup(dump))?;
     let mut working = Vec::from_iter(dump.list::<Credential>()?.into_iter().map(|(_, one)| one));
     working.retain(|one| one.works_at(Timestamp::now()));
     let is_admin = |one: &Credential| {
@@ -275,10 +269,14 @@ mod tests {
         let (dir, mut dump) = (tempfile::tempdir().unwrap(), Dump::new());
         let folder = Folder::new(dir.path());
         dump.put("old", &Credential::first_admin());
-        assert_eq!(revoke_again(&folder, &mut dump, false).unwrap(), (vec!["admin".into()], None));
+        let memories = || [Memory::default(), Memory::in_folder(&folder).unwrap()];
+        assert_eq!(
+            revoke_again(&memories(), &mut dump, false).unwrap(),
+            (vec!["admin".into()], None)
+        );
 
         folder.add_revoked_credentials(vec!["old".into()]).unwrap();
-        let (left, token) = revoke_again(&folder, &mut dump, false).unwrap();
+        let (left, token) = revoke_again(&memories(), &mut dump, false).unwrap();
         assert!(left.is_empty() && dump.get::<Credential>("old").unwrap().unwrap().revoked);
         let new = dump.get::<Credential>(&Token::from_secret(token.unwrap()).key).unwrap();
         assert!(new.is_some_and(|new| new.works_at(Timestamp::now())));

@@ -51,17 +51,22 @@ impl Revoked {
 }
 
 /// What a node keeps in its own folder, since it answers calls before it has reached the catalog.
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Refused {
     pub here: BTreeSet<KeyId>,
     pub anywhere: BTreeSet<KeyId>,
 }
 
 impl Refused {
-    fn of<'a>(records: impl Iterator<Item = (&'a String, &'a Revoked)> + Clone) -> Self {
+    pub fn of<'a>(records: impl Iterator<Item = (&'a String, &'a Revoked)> + Clone) -> Self {
         let key = |(key, _): (&String, _)| KeyId(key.clone());
         let here = records.clone().filter(|(_, revoked)| revoked.by_this_site).map(key).collect();
         Self { here, anywhere: records.map(key).collect() }
+    }
+
+    pub fn extend(&mut self, more: Self) {
+        self.here.extend(more.here);
+        self.anywhere.extend(more.anywhere);
     }
 
     /// The records that say so, by their keys.
@@ -70,21 +75,15 @@ impl Refused {
     }
 }
 
-/// Keeps a node's endpoints and its folder in step with the catalog. The list only grows, since a
+/// Keeps a node's endpoints in step with the catalog. The list only grows, since a
 /// restored catalog has forgotten the removals after its backup.
 pub(crate) async fn follow(folder: Folder, catalog: Catalog, wan: Option<Endpoint>) {
     let mut records = catalog.mirror::<Revoked>("").await;
     let mut refused = folder.refused().unwrap_or_default();
     loop {
-        let listed = Refused::of(records.borrow_and_update().iter());
-        refused.here.extend(listed.here);
-        refused.anywhere.extend(listed.anywhere);
+        refused.extend(Refused::of(records.borrow_and_update().iter()));
         catalog.endpoint().set_revoked(refused.here.clone());
         wan.iter().for_each(|wan| wan.set_revoked(refused.anywhere.clone()));
-        let stale = folder.refused().ok().as_ref() != Some(&refused);
-        if stale && let Err(error) = folder.save_refused(&refused) {
-            tracing::warn!("cannot record the keys of removed nodes: {error:#}");
-        }
         if records.changed().await.is_err() {
             return;
         }

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::address::{advertised, bind_address};
 use crate::certificate::{Presented, Renewal};
-use crate::{Folder, Settings, data, enrol, fitness, publish, remember, revoke, usage};
+use crate::{Folder, Settings, data, enrol, fitness, memory, publish, remember, revoke, usage};
 
 /// Why a node stops, and is not worth starting again.
 #[derive(Debug)]
@@ -89,7 +89,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
-    remember::serve(&folder, &router);
+    memory::serve(&folder, &router);
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
     // The voters may all have moved since the catalog last met, this node among them.
     let known = Vec::from_iter(seeds.iter().cloned().chain(folder.spares()?));
@@ -102,7 +102,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
             data::keeper(&folder, &settings).run(catalog.clone(), router.clone(), stop.clone());
         vital.spawn(async move { kept.await.context("this node's catalog has stopped") });
     }
-    remember::start(&folder, &catalog, settings.peer());
+    let unwritten = remember::start(&folder, &catalog, settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
@@ -125,7 +125,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
         node.start_metrics(address)?;
     }
     // Last, so that nobody is sent here before every role answers.
-    let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
+    let beating = fitness::run(catalog.clone(), node.settings.peer(), disks, unwritten);
     tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
     let mut upkeep = node.start_upkeep(&folder, wan, presented.clone());
     let release = env!("CARGO_PKG_VERSION");

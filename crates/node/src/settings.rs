@@ -1,9 +1,7 @@
 //! What an operator says about a node, and the `node.toml` that keeps it.
 
 use std::collections::BTreeSet;
-use std::fs::Metadata;
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,6 +11,7 @@ use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
+use crate::Folder;
 use crate::address::advertised;
 use crate::data::{self, DataFolder};
 
@@ -115,6 +114,30 @@ pub struct Settings {
 }
 
 impl Options {
+    /// As far as a node's record tells them.
+    pub(crate) fn of(node: Node, dir: &Path, data: &[PathBuf]) -> Self {
+        Self {
+            name: node.name,
+            address: node.next_address.unwrap_or(node.address),
+            roles: Vec::from_iter(node.roles),
+            dir: dir.into(),
+            data: data.into(),
+            rack: node.rack,
+            weight: node.weight,
+            api_address: node.api_address,
+            wan_address: node.wan_address,
+            capacity: None,
+            wan_listen: None,
+            metrics_listen: None,
+            cache: None,
+            run_dir: None,
+            start_hook: None,
+            stop_hook: None,
+            status_hook: None,
+            qemu_hook: None,
+        }
+    }
+
     /// The node's settings and its record in the catalog.
     pub(crate) fn resolve(
         self,
@@ -122,13 +145,7 @@ impl Options {
         earlier: Option<&Settings>,
     ) -> anyhow::Result<(Settings, Node)> {
         advertised(&self.address)?;
-        let stranger = |found: Metadata| found.uid() != rustix::process::geteuid().as_raw();
-        ensure!(
-            !self.dir.metadata().is_ok_and(stranger),
-            "{} belongs to another user, who could not read what this writes; run it as that user, \
-             as in `sudo -u flockshift`",
-            self.dir.display()
-        );
+        Folder::new(&self.dir).require_own()?;
         let host_config = self.host_config(earlier)?;
         let roles = BTreeSet::from_iter(self.roles);
         let for_link = |given: Option<String>, step: u16| {

@@ -6,7 +6,9 @@
 
 mod enrolment;
 pub mod keepers;
-mod lease;
+pub(crate) mod lease;
+#[cfg(test)]
+mod lease_model;
 #[cfg(test)]
 mod model;
 pub mod partners;
@@ -18,4 +20,5 @@ pub(crate) mod witness;
 
 pub use enrolment::Enrolment;
 pub use pledge::forget_epochs;
+pub use roster::Vouchers;
 pub use takeover::{EpochError, Taken, Takeover, can_serve_without, take_epoch};

@@ -1,11 +1,13 @@
 //! Which storage nodes vouch for an epoch, and how many are enough. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
+use super::lease::{LEASE, ROSTER_LEASE};
 use super::witness::key_in;
 use crate::{Node, Record, Role};
 
@@ -34,6 +36,15 @@ pub struct Roster {
     /// See [`super::partners`].
     #[serde(default)]
     pub pairings: BTreeMap<String, u64>,
+    /// The number of the version that last changed the members, or gave notice of a change.
+    #[serde(default)]
+    pub seated: u64,
+    /// The members may be about to change. That waits until enough of them have stored this notice.
+    #[serde(default)]
+    pub is_under_notice: bool,
+    /// Members of earlier rosters that may have missed a recent change, as a host beside them may.
+    #[serde(default)]
+    pub behind: BTreeSet<Name>,
 }
 
 #[derive(
@@ -116,8 +127,40 @@ impl Roster {
             version,
             keepers: self.keepers.iter().chain(members.keys()).cloned().collect(),
             members,
+            seated: version.number,
+            is_under_notice: false,
+            behind: self.behind.iter().chain(self.members.keys()).cloned().collect(),
             ..self.clone()
         })
+    }
+
+    /// Gives notice of a change of members, or takes that back.
+    pub fn with_notice(&self, is_under_notice: bool) -> Self {
+        let version = Version { number: self.version.number + 1, ..self.version };
+        Self { version, seated: version.number, is_under_notice, ..self.clone() }
+    }
+
+    /// A node renews no lease for a host whose roster has an earlier one than its own.
+    pub fn seating(&self) -> Version {
+        Version { number: self.seated, ..self.version }
+    }
+
+    /// Whether no change of members can have begun, if those that `vouch` have had no notice of one.
+    pub fn is_shown_current_by(&self, vouch: impl Fn(&Name) -> bool) -> bool {
+        !self.is_under_notice && !self.serves_with(|name| !vouch(name))
+    }
+
+    /// For how long a host may go on confirming once a restore has fenced the nodes that `answer`.
+    /// It takes a journal on two others.
+    pub fn lease_to_outlast(
+        &self,
+        answer: impl Fn(&Name) -> bool,
+        lost: &BTreeSet<Name>,
+    ) -> Option<Duration> {
+        let all = self.members.keys().chain(&self.behind);
+        let unfenced = BTreeSet::from_iter(all.filter(|name| !answer(name)));
+        let may_be_outdated = self.behind.difference(lost).any(|name| !answer(name));
+        (unfenced.len() > 1).then_some(if may_be_outdated { ROSTER_LEASE } else { LEASE })
     }
 
     /// The first roster of a new epoch.
@@ -127,7 +170,16 @@ impl Roster {
         let mut keepers = &self.keepers - lost;
         // A stored roster may be from before there were keepers.
         keepers.extend(members.keys().cloned());
-        Self { version: Version { epoch, number: 0 }, members, keepers, ..self.clone() }
+        let (version, behind) = (Version { epoch, number: 0 }, &self.behind - lost);
+        Self {
+            version,
+            members,
+            keepers,
+            seated: 0,
+            is_under_notice: false,
+            behind,
+            ..self.clone()
+        }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = Peer> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rpc::Peer;
@@ -38,25 +39,29 @@ impl Panel {
 
     /// Whether enough of the `vouchers` vouch from now on.
     pub async fn ask(&mut self, catalog: &Catalog, vouchers: &Vouchers) -> bool {
-        let request = Vouch { epoch: vouchers.roster.version.epoch, roster: None };
-        self.round(catalog, vouchers, &request).await
+        let request = Vouch { epoch: vouchers.roster.version.epoch, roster: None, seating: None };
+        self.round(catalog, &request, |keys| vouchers.accept(keys)).await
     }
 
     /// As [`Self::ask`], and each first stores the new roster.
     pub async fn hand_out(&mut self, catalog: &Catalog, vouchers: &Vouchers) -> bool {
-        let roster = vouchers.roster.clone();
-        let request = Vouch { epoch: roster.version.epoch, roster: Some(roster) };
-        self.round(catalog, vouchers, &request).await
+        self.round(catalog, &Vouch::storing(&vouchers.roster), |keys| vouchers.accept(keys)).await
     }
 
-    async fn round(&mut self, catalog: &Catalog, vouchers: &Vouchers, request: &Vouch) -> bool {
+    /// Whether those that vouch, each with its key, come to be `enough`.
+    pub(super) async fn round(
+        &mut self,
+        catalog: &Catalog,
+        request: &Vouch,
+        enough: impl Fn(&BTreeMap<Name, u64>) -> bool,
+    ) -> bool {
         let (mut keys, mut willing) = (BTreeMap::new(), Vec::new());
         {
             let peers = &self.peers;
             let ask = async |at: usize| (at, catalog.ask_to_vouch(&peers[at], request).await);
             let (mut unasked, mut calls) = ((0..peers.len()).map(&ask), FuturesUnordered::new());
             calls.extend(unasked.by_ref().take(self.sufficed));
-            while !((keys.len() >= self.sufficed || unasked.len() == 0) && vouchers.accept(&keys)) {
+            while !((keys.len() >= self.sufficed || unasked.len() == 0) && enough(&keys)) {
                 match timeout(PATIENCE, calls.next()).await {
                     Ok(Some((at, Some(key)))) => {
                         keys.insert(peers[at].name.clone(), key);
@@ -79,7 +84,7 @@ impl Panel {
 }
 
 impl Catalog {
-    async fn ask_to_vouch(&self, peer: &Peer, request: &Vouch) -> Option<u64> {
+    pub(crate) async fn ask_to_vouch(&self, peer: &Peer, request: &Vouch) -> Option<u64> {
         let answer = if peer.name == *self.endpoint().name() {
             self.vouch(request).await
         } else {

@@ -11,7 +11,6 @@ use futures::stream::FuturesUnordered;
 use rpc::{Endpoint, Peer};
 use tokio::time::{Instant, sleep};
 
-use super::lease::LEASE;
 use super::pledge::Pledge;
 use super::roster::{Roster, Vouchers};
 use super::rounds::{CALL_TIMEOUT, LANE};
@@ -50,6 +49,8 @@ pub struct Taken {
     pub keepers: BTreeSet<Name>,
     /// Lost or replaced nodes that could have let another join without any that answered.
     pub lost_witnesses: BTreeSet<Name>,
+    /// The other nodes, of every role, that took the new roster, each where it answered.
+    pub fenced: BTreeSet<Peer>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -107,10 +108,11 @@ pub async fn take_epoch(
     })?;
     restore.fence(endpoint, dir).await?;
     restore.roster.keepers.extend(stores.then(|| endpoint.name().clone()));
-    restore.hand_out_roster(endpoint, dir).await?;
+    let mut fenced = restore.hand_out_roster(endpoint, dir).await?.peers;
+    fenced.retain(|peer| peer.name != *endpoint.name());
     let Roster { keepers, lost_witnesses, .. } =
         restore.roster.without(&restore.lost, restore.epoch);
-    Ok(Taken { epoch: Epoch(restore.epoch), keepers, lost_witnesses })
+    Ok(Taken { epoch: Epoch(restore.epoch), keepers, lost_witnesses, fenced })
 }
 
 /// Whether a catalog of these records could confirm changes without these nodes. If not, only a new
@@ -142,6 +144,7 @@ struct Restore {
 struct Heard {
     keys: BTreeMap<Name, u64>,
     promises: BTreeMap<Name, u64>,
+    peers: BTreeSet<Peer>,
 }
 
 impl Restore {
@@ -202,17 +205,23 @@ impl Restore {
 
     /// Lets any later restore find the new roster, and outlasts the lease of any host that may
     /// have a journal wholly on nodes that are not fenced.
-    async fn hand_out_roster(&mut self, endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
+    async fn hand_out_roster(
+        &mut self,
+        endpoint: &Endpoint,
+        dir: &Path,
+    ) -> Result<Heard, EpochError> {
         let roster = Some(self.roster.without(&self.lost, self.epoch));
-        let (promise, until) = (Promise { epoch: self.epoch, roster }, Instant::now() + LEASE);
+        let (promise, fenced_at) = (Promise { epoch: self.epoch, roster }, Instant::now());
         let mut heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
-        while self.roster.members.keys().filter(|it| !heard.keys.contains_key(*it)).count() > 1
-            && Instant::now() < until + RETRY_PAUSE
+        while self
+            .roster
+            .lease_to_outlast(|name| heard.keys.contains_key(name), &self.lost)
+            .is_some_and(|lease| fenced_at.elapsed() < lease + RETRY_PAUSE)
         {
             sleep(RETRY_PAUSE).await;
             heard = self.ask(endpoint, dir, &promise, heard).await?;
         }
-        self.judge(&heard)
+        self.judge(&heard).map(|()| heard)
     }
 
     fn judge(&self, heard: &Heard) -> Result<(), EpochError> {
@@ -234,7 +243,7 @@ impl Restore {
     ) -> io::Result<Heard> {
         let call = async |peer: Peer| {
             let answer = endpoint.call_on(LANE, &peer, request, CALL_TIMEOUT).await;
-            Some((peer.name, answer.ok()??))
+            Some((peer, answer.ok()??))
         };
         // This node is called as well, in case it is running.
         let done = BTreeSet::from_iter(heard.keys.keys().cloned());
@@ -256,7 +265,8 @@ impl Restore {
                 }
             }
             let Some(next) = calls.next().await else { return Ok(heard) };
-            answer = next;
+            heard.peers.extend(next.as_ref().map(|(peer, _)| peer.clone()));
+            answer = next.map(|(peer, answer)| (peer.name, answer));
         }
     }
 }

@@ -13,28 +13,41 @@ use tokio_util::sync::CancellationToken;
 
 use super::lease::Lease;
 use super::pledge::Pledge;
-use super::roster::{Roster, Vouchers};
+use super::roster::{Roster, Version, Vouchers};
 use crate::Catalog;
 use crate::protocol::NotLeader;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
-/// Asks a node to vouch for this epoch, after storing this roster. Only the end of a change of roster
+/// Asks a node to vouch for this epoch, after storing this roster. Only a change of roster
 /// sends one, so that a full disk stops no commit.
 #[derive(Serialize, Deserialize)]
 pub struct Vouch {
     pub epoch: u64,
     pub roster: Option<Roster>,
+    /// The [`Roster::seating`] by which a host counts the answers.
+    pub seating: Option<Version>,
+}
+
+impl Vouch {
+    pub fn storing(roster: &Roster) -> Self {
+        Self { epoch: roster.version.epoch, roster: Some(roster.clone()), seating: None }
+    }
+
+    pub fn for_lease(roster: &Roster) -> Self {
+        Self { epoch: roster.version.epoch, roster: None, seating: Some(roster.seating()) }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Refusal {
     HasPromised(u64),
     CannotStore,
+    HasLaterRoster,
 }
 
 // The answer is the node's key.
-rpc::method!(Vouch, "catalog.vouch.v1" -> Result<u64, Refusal>);
+rpc::method!(Vouch, "catalog.vouch.v2" -> Result<u64, Refusal>);
 
 /// Has a node promise this epoch and store this roster. With neither, it only says what it knows.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -58,6 +71,8 @@ rpc::method!(Announce, "catalog.announce.v1" -> Result<(), NotLeader>);
 pub struct Witness {
     dir: PathBuf,
     key: u64,
+    /// That of the roster in `dir`.
+    seating: Mutex<Version>,
     /// As the catalog last listed them.
     pub(super) vouchers: Mutex<Option<Arc<Vouchers>>>,
     pub(super) lease: Lease,
@@ -92,6 +107,7 @@ impl Catalog {
         self.witness.get_or_init(|| Witness {
             dir: dir.to_owned(),
             key,
+            seating: Mutex::new(pledge.roster.as_ref().map(Roster::seating).unwrap_or_default()),
             vouchers: Mutex::default(),
             lease: Lease::default(),
         });
@@ -126,7 +142,10 @@ impl Catalog {
         Ok(pledge.roster.filter(|roster| roster.version.epoch == epoch))
     }
 
-    pub(super) async fn vouch(&self, Vouch { epoch, roster }: &Vouch) -> Result<u64, Refusal> {
+    pub(super) async fn vouch(
+        &self,
+        Vouch { epoch, roster, seating }: &Vouch,
+    ) -> Result<u64, Refusal> {
         let witness = self.witness.get().ok_or(Refusal::CannotStore)?;
         if roster.is_some() {
             let promise = Promise { epoch: *epoch, roster: roster.clone() };
@@ -134,7 +153,13 @@ impl Catalog {
         }
         // Only now, so that a restore either hears of the roster or stops this answer.
         let promise = *self.latest_restore().borrow();
-        if promise > *epoch { Err(Refusal::HasPromised(promise)) } else { Ok(witness.key) }
+        if promise > *epoch {
+            Err(Refusal::HasPromised(promise))
+        } else if seating.is_some_and(|seating| seating < *witness.seating.lock()) {
+            Err(Refusal::HasLaterRoster)
+        } else {
+            Ok(witness.key)
+        }
     }
 
     async fn promise(&self, Promise { epoch, roster }: Promise) -> Option<Pledge> {
@@ -143,7 +168,10 @@ impl Catalog {
         let dir = witness.dir.clone();
         let raised = rpc::joined(rpc::spawn_blocking(move || Pledge::raise(&dir, epoch, roster)));
         let warn = |error: &_| tracing::warn!(%error, "cannot record the catalog's epoch");
-        raised.await.inspect_err(warn).ok()
+        let pledge = raised.await.inspect_err(warn).ok()?;
+        let mut seating = witness.seating.lock();
+        *seating = pledge.roster.iter().map(Roster::seating).fold(*seating, Version::max);
+        Some(pledge)
     }
 
     async fn keep_rosters(&self) -> Option<()> {

@@ -14,11 +14,11 @@ use rpc::{Endpoint, Peer, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use super::disk::Image;
+use super::disk::{Contents, Image};
 use super::mark::Mark;
 use super::packed::Packed;
 use super::records::{Key, Records};
-use super::recovery::{Gate, Position, Report, Standing};
+use super::recovery::{Gate, Position, Report, Standing, holds_every_commit};
 use super::survivors::{self, Way};
 use super::types::{Entry, Id, id_of, standing_of, vote_for};
 use super::{Keeper, StartError, Voter, folder};
@@ -284,11 +284,21 @@ impl Survey {
         match self.way_on(lost, may_keep_epoch && !has_ended) {
             Way::Elect => Ok(Plan::Elect),
             Way::NewEpoch => Ok(Plan::NewEpoch),
-            Way::AskFirst(_) => {
-                Err(SurveyError::Silent(self.silent(lost).iter().map(Name::to_string).collect()))
-            }
+            Way::AskFirst(_) => Err(self.awaiting(lost)),
             Way::NoLog => Err(SurveyError::NoLog),
         }
+    }
+
+    /// [`Plan::Elect`] hopes the best of silent voters. This fails unless those that answered prove it.
+    pub fn require_every_commit(&self, lost: &BTreeSet<Name>) -> Result<(), SurveyError> {
+        let reports = self.reports();
+        let (_, best) = survivors::best(&reports).ok_or(SurveyError::NoLog)?;
+        let is_proven = holds_every_commit(&best.standing.voters, |id| reports.get(id));
+        if is_proven { Ok(()) } else { Err(self.awaiting(lost)) }
+    }
+
+    fn awaiting(&self, lost: &BTreeSet<Name>) -> SurveyError {
+        SurveyError::Silent(self.silent(lost).iter().map(Name::to_string).collect())
     }
 
     /// Has the voters do without the `lost` and the [unread](Self::unread) until their next commit.
@@ -355,6 +365,17 @@ async fn inquire(endpoint: &Endpoint, peer: &Peer) -> Option<Account> {
     }
 }
 
+fn records_of(contents: Contents) -> Option<Dump> {
+    let (revision, rows) = replay(contents.image, contents.log)?;
+    Some(Dump::of_rows(revision, rows.into_iter()))
+}
+
+/// The records as of the end of the log in a stopped node's folder, if it has one.
+pub fn records_in(dir: &Path) -> Result<Option<Dump>, StartError> {
+    let opened = folder::may_have_file(dir).then(|| folder::open_briefly(dir)).transpose()?;
+    Ok(opened.and_then(|(_, contents)| records_of(contents)))
+}
+
 fn read_folder(keeper: &Keeper) -> Result<(Account, Option<Dump>), StartError> {
     let contents = match folder::may_have_file(&keeper.dir)
         .then(|| folder::open_briefly(&keeper.dir))
@@ -373,7 +394,6 @@ fn read_folder(keeper: &Keeper) -> Result<(Account, Option<Dump>), StartError> {
     let members = changed.unwrap_or(contents.image.head.membership.membership());
     let vote = contents.vote.unwrap_or(vote_for(Ballot::default()));
     let (standing, peers) = standing_of(&vote, contents.last().as_ref(), members);
-    let records = replay(contents.image, contents.log);
-    let records = records.map(|(revision, rows)| Dump::of_rows(revision, rows.into_iter()));
+    let records = records_of(contents);
     Ok((Account::new(Some((Gate::new(held).report(standing), peers)), None), records))
 }

@@ -7,18 +7,20 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use format::Name;
+use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
 use super::presence::TICK;
 use super::types::Batch;
-use crate::epoch::roster::{Roster, Vouchers};
+use crate::epoch::lease::ROSTER_LEASE;
+use crate::epoch::roster::{Roster, Version, Vouchers};
 use crate::epoch::rounds::Panel;
-use crate::epoch::witness::Announce;
+use crate::epoch::witness::{Announce, Vouch};
 use crate::protocol::{Ballot, CATCH_UP_WAIT, Commit, NotLeader, Outcome};
 use crate::record::{decode, encode, path};
 use crate::{Catalog, Enrolment, Epoch, Node, Record, Restored};
@@ -118,7 +120,14 @@ impl Voter {
                 sleep(RETRY_PAUSE).await;
             }
         };
-        tokio::join!(biased; changes, retries);
+        let stragglers = async {
+            let mut seen = None;
+            loop {
+                self.catch_up(client, &mut seen).await;
+                sleep(TICK).await;
+            }
+        };
+        tokio::join!(biased; changes, retries, stragglers);
     }
 
     async fn record_first_roster(&self, client: &Catalog) -> Option<()> {
@@ -138,11 +147,19 @@ impl Voter {
     /// Ends the change that is under way, or makes one that is due. Returns the roster's size.
     async fn change_roster(&self, client: &Catalog) -> Option<usize> {
         let (version, Vouchers { roster, previous }) = self.record(Vouchers::KEY)?;
-        let next = roster.next(&self.all_nodes()?, &self.vouching.announced.lock());
-        if let Some(next) = next.filter(|_| previous.is_none()) {
-            let both = Vouchers { roster: next, previous: Some(roster.clone()) };
+        let is_due = self.next_roster(&roster)?.is_some();
+        if previous.is_none() && is_due != roster.is_under_notice {
+            self.write_vouchers(Some(version), &roster.with_notice(is_due).into()).await?;
+        }
+        if let (version, notice @ Vouchers { previous: None, .. }) = self.record(Vouchers::KEY)?
+            && notice.roster.is_under_notice
+            && let Some(next) = self.next_roster(&notice.roster)?
+        {
+            let both = Vouchers { roster: next, previous: Some(notice.roster.clone()) };
             // A change that could not end would stop the catalog.
-            if self.panel(client, &both).ask(client, &both).await {
+            if self.panel(client, &notice).hand_out(client, &notice).await
+                && self.panel(client, &both).ask(client, &both).await
+            {
                 self.write_vouchers(Some(version), &both).await?;
             }
         }
@@ -152,6 +169,43 @@ impl Voter {
             self.write_vouchers(Some(version), &both.roster.into()).await?;
         }
         Some(roster.members.len())
+    }
+
+    fn next_roster(&self, roster: &Roster) -> Option<Option<Roster>> {
+        Some(roster.next(&self.all_nodes()?, &self.vouching.announced.lock()))
+    }
+
+    /// Strikes off the nodes that were [behind](Roster::behind) and have the roster now, or all once
+    /// no host can count by an earlier one. `seen` is a seating, and since when this leader has had it.
+    async fn catch_up(
+        &self,
+        client: &Catalog,
+        seen: &mut Option<(Version, Instant)>,
+    ) -> Option<()> {
+        let Vouchers { roster, previous } = self.record(Vouchers::KEY)?.1;
+        seen.take_if(|(seating, _)| *seating != roster.seating());
+        let (_, since) = seen.get_or_insert((roster.seating(), Instant::now()));
+        if roster.behind.is_empty() || previous.is_some() {
+            return None;
+        }
+        let mut behind = roster.behind.clone();
+        if since.elapsed() > ROSTER_LEASE {
+            behind.clear();
+        }
+        let request = &Vouch::storing(&roster);
+        let tell = async |peer: Peer| {
+            Some((peer.name.clone(), client.ask_to_vouch(&peer, request).await?))
+        };
+        let calls = Vec::from_iter(roster.peers().filter(|it| behind.contains(&it.name)).map(tell));
+        let keys = BTreeMap::from_iter(join_all(calls).await.into_iter().flatten());
+        behind.retain(|name| !roster.is_among(name, &keys));
+        let (version, mut now) = self.record::<Vouchers>(Vouchers::KEY)?;
+        if behind == roster.behind || now.roster.seating() != roster.seating() {
+            return None;
+        }
+        now.roster.behind = behind;
+        now.roster.version.number += 1;
+        self.write_vouchers(Some(version), &now).await
     }
 
     fn panel(&self, client: &Catalog, vouchers: &Vouchers) -> Panel {

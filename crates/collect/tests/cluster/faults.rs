@@ -281,3 +281,19 @@ async fn after_a_restore_nodes_copy_back_what_they_had_swept() {
     site.catalog().put(Restored::KEY, &Restored { number_floor: 1 << 51 }).await.unwrap();
     eventually("three copies", async || copies(&cluster) == 3 * ids.len() as u64).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_an_order_from_after_a_restore_ends_its_reprieve() {
+    let cluster = cluster(3).await;
+    let (site, catalog) = (&cluster.site(), cluster.site().catalog().clone());
+    let before = catalog.epoch().await.unwrap();
+    catalog.put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
+    catalog.put(Restored::KEY, &Restored { number_floor: 1 << 51 }).await.unwrap();
+    let holds =
+        async || catalog.get::<site::Reprieve>(site::Reprieve::KEY).await.unwrap().is_some();
+
+    assert_eq!(collect::run_cycle_in(site, before).await, Err(Error::Restored));
+    assert!(holds().await);
+    collect::run_cycle(site).await.unwrap();
+    assert!(!holds().await);
+}

@@ -34,9 +34,10 @@ impl Clock {
         Self { now_ms: 0, origin: Timestamp::now() }
     }
 
-    pub fn start_in_backup(dump: &mut Dump) -> Result<(), CatalogError> {
-        dump.put(KEY, &dump.get(KEY)?.unwrap_or_else(Self::started));
-        Ok(())
+    pub fn start_in_backup(dump: &mut Dump) -> Result<Self, CatalogError> {
+        let clock = dump.get(KEY)?.unwrap_or_else(Self::started);
+        dump.put(KEY, &clock);
+        Ok(clock)
     }
 
     /// A scan, so that its ticks conflict with nothing.

@@ -184,7 +184,8 @@ impl Flocks {
             flock.save(&tx);
             let clock = Clock::read_or_start(&tx).await?;
             let mut locks = Locks { clock, ..Locks::of(&tx, key).await? };
-            locks.own.extend(&id, End { at_ms: clock.start_ms() + length_ms, date: until });
+            let (at_ms, since_ms) = (clock.start_ms() + length_ms, Some(clock.start_ms()));
+            locks.own.extend(&id, End { at_ms, date: until, since_ms });
             locks.own.save(&tx, &key.path());
             let locked_until = locks.until(flock.entry(name)?).unwrap_or(until);
             Ok(Locked { flock: key.to_string(), snapshot: name.to_string(), locked_until })

@@ -54,10 +54,20 @@ impl Policy {
         self.periods.iter().map(|it| it.end_ms(came_ms)).max()
     }
 
+    /// Puts it off, if it was set at an earlier reading than `start_ms`.
+    pub fn count_from(&mut self, start_ms: u64) {
+        let delay_ms = start_ms.saturating_sub(self.set_ms);
+        self.set_ms += delay_ms;
+        for period in &mut self.periods {
+            period.since_ms += delay_ms;
+            period.replaced_ms = period.replaced_ms.map(|it| it + delay_ms);
+        }
+    }
+
     /// The later of two. If that was set in a catalog that had forgotten the other, it shortens it.
     pub fn merged(self, other: Self) -> Self {
-        let (earlier, mut later) =
-            if self.number < other.number { (self, other) } else { (other, self) };
+        let is_earlier = (self.number, self.set_ms) < (other.number, other.set_ms);
+        let (earlier, mut later) = if is_earlier { (self, other) } else { (other, self) };
         for mut old in earlier.periods {
             let replaced_ms = *old.replaced_ms.get_or_insert(later.set_ms.max(earlier.set_ms));
             let is_covered = |came_ms| later.end_ms(came_ms) >= Some(old.end_ms(came_ms));

@@ -1,0 +1,147 @@
+//! The facts that no restore may undo: locks, revocations, withdrawn rights and pairings.
+//!
+//! Every node keeps them in its own folder. A restore gathers them from the nodes that it has fenced,
+//! so the restored catalog has them before it obeys anyone. A node that it missed reports later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use api::Credential;
+use catalog::{Catalog, CatalogError, Dump, Txn};
+use flock::{Pledge, Withdrawal};
+use format::Name;
+use futures::{StreamExt, TryStreamExt, stream};
+use link::PairedSite;
+use rpc::{Endpoint, Peer, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::Folder;
+use crate::revoke::{Refused, Revoked};
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+const ASKED_AT_ONCE: usize = 32;
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    refused: Refused,
+    revoked_credentials: BTreeSet<String>,
+    withdrawals: BTreeMap<String, Withdrawal>,
+    locks: BTreeMap<String, Pledge>,
+    pub ever_paired: BTreeSet<Name>,
+}
+
+/// Asks a node for its [`Memory`]. That comes as JSON, the only form that records have.
+#[derive(Serialize, Deserialize)]
+struct Recite;
+
+rpc::method!(Recite, "node.recite.v1" -> Result<String, String>);
+
+pub(crate) fn serve(folder: &Folder, router: &Router) {
+    router.handle_with(folder, |folder, _, Recite| async move {
+        let recite = move || anyhow::Ok(serde_json::to_string(&Memory::in_folder(&folder)?)?);
+        rpc::joined(rpc::spawn_blocking(recite)).await.map_err(|error| format!("{error:#}"))
+    });
+}
+
+pub(crate) fn revoked<'a>(
+    credentials: impl IntoIterator<Item = (&'a String, &'a Credential)>,
+) -> impl Iterator<Item = String> {
+    credentials.into_iter().filter(|(_, it)| it.revoked).map(|(key, _)| key.clone())
+}
+
+impl Memory {
+    pub fn in_folder(folder: &Folder) -> anyhow::Result<Self> {
+        Ok(Self {
+            refused: folder.refused()?,
+            revoked_credentials: folder.revoked_credentials()?,
+            withdrawals: folder.withdrawals()?,
+            locks: folder.locks()?,
+            ever_paired: folder.ever_paired()?,
+        })
+    }
+
+    /// For a log that a restore drops. The nodes may have had no time or room to copy it.
+    pub fn in_log(records: &Dump) -> Result<Self, CatalogError> {
+        Ok(Self {
+            refused: Refused::of(BTreeMap::from_iter(records.list::<Revoked>()?).iter()),
+            revoked_credentials: revoked(&BTreeMap::from_iter(records.list()?)).collect(),
+            withdrawals: BTreeMap::from_iter(records.list()?),
+            locks: BTreeMap::from_iter(records.list()?),
+            ever_paired: records.list::<PairedSite>()?.into_iter().map(|(_, it)| it.name).collect(),
+        })
+    }
+
+    pub async fn of(endpoint: &Endpoint, node: &Peer, limit: Duration) -> anyhow::Result<Self> {
+        let text = endpoint.call(node, &Recite, limit).await?.map_err(|cause| anyhow!(cause))?;
+        Ok(serde_json::from_str(&text)?)
+    }
+
+    /// Those that differ, of this node's and the `others'`. Fails unless each answers.
+    pub async fn gather(
+        folder: &Folder,
+        endpoint: &Endpoint,
+        others: &BTreeSet<Peer>,
+    ) -> anyhow::Result<Vec<Self>> {
+        let ask = async |node: &Peer| {
+            Self::of(endpoint, node, TIMEOUT).await.with_context(|| {
+                format!(
+                    "node {} did not say which locks and revocations it keeps, and the old catalog \
+                     is stopped already; mend that node, and repeat this command",
+                    node.name
+                )
+            })
+        };
+        let mut answers =
+            stream::iter(Vec::from_iter(others.iter().map(ask))).buffer_unordered(ASKED_AT_ONCE);
+        let mut all = vec![Self::in_folder(folder)?];
+        while let Some(memory) = answers.try_next().await? {
+            if !all.contains(&memory) {
+                all.push(memory);
+            }
+        }
+        Ok(all)
+    }
+
+    pub fn repeat_in_backup(&self, dump: &mut Dump) -> Result<(), CatalogError> {
+        self.withdrawals.values().try_for_each(|it| it.repeat_in_backup(dump))?;
+        self.locks.iter().try_for_each(|(key, pledge)| pledge.repeat_in_backup(key, dump))?;
+        for (key, revoked) in self.refused.records() {
+            if revoked.adds_to(dump.get(key)?) {
+                dump.put(key, &revoked);
+            }
+        }
+        for key in &self.revoked_credentials {
+            if let Some(credential) = dump.get::<Credential>(key)? {
+                dump.put(key, &Credential { revoked: true, ..credential });
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Self::repeat_in_backup`], once the backup has become the catalog.
+    pub async fn repeat(&self, catalog: &Catalog) -> Result<(), CatalogError> {
+        let revoke = |tx: Txn| async move {
+            for (key, revoked) in self.refused.records() {
+                if revoked.adds_to(tx.get(key).await?) {
+                    tx.put(key, &revoked);
+                }
+            }
+            for key in &self.revoked_credentials {
+                if let Some(credential) = tx.get::<Credential>(key).await?.filter(|it| !it.revoked)
+                {
+                    tx.put(key, &Credential { revoked: true, ..credential });
+                }
+            }
+            for withdrawal in self.withdrawals.values() {
+                withdrawal.repeat(&tx).await?;
+            }
+            Ok::<_, CatalogError>(())
+        };
+        catalog.transact(revoke).await?;
+        for (key, pledge) in &self.locks {
+            catalog.transact(|tx| pledge.repeat(key, tx)).await?;
+        }
+        Ok(())
+    }
+}
