@@ -37,6 +37,7 @@ mod patched_disks;
 mod projects;
 mod protect;
 mod release_fixture;
+mod request_ids;
 mod safe_defaults;
 mod space;
 mod stranded;

@@ -2,7 +2,10 @@
 //!
 //! A fixture is a local cluster that was killed with a live disk unfolded and a copy committed.
 //! Its keys are in the archive, and are trusted by nothing else.
-//! To add one for a new release, run this file's ignored test.
+//! To add one for a new release, run this file's ignored test with that release's binary in
+//! `FLOCKSHIFT_BIN`.
+
+mod later_formats;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -32,24 +35,31 @@ fn tar(args: &[&str]) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "writes this release's fixture"]
+#[ignore = "writes a release's fixture"]
 async fn write_fixture() -> Result<()> {
-    let lab = Lab::up(env!("CARGO_BIN_EXE_flockshift"), &OPTIONS).await?;
+    let binary = std::env::var("FLOCKSHIFT_BIN")?;
+    let version = String::from_utf8(Command::new(&binary).arg("--version").output()?.stdout)?;
+    let lab = Lab::up(binary, &OPTIONS).await?;
     let uris = serve_at_east(&lab, &flock(1)).await?;
     flock(1).boot(0).replay(&uris).await?;
     flock(2).write_changes(&flock(1), &uris).await?;
     run(&lab, "snapshot east:flock0@s2").await?;
     run(&lab, "copy east:flock0@s2 west").await?;
+    // `rehouse` takes the authorities from plain backups.
+    let (config, keyless) = (lab.dir().join("config.toml"), lab.dir().join("keyless.toml"));
+    fs::write(&keyless, fs::read_to_string(config)?.replace("backup_key", "#"))?;
     for site in ["east", "west"] {
         let backup = lab.dir().join(format!("{site}.json"));
         run(&lab, format!("gc {site}")).await?;
-        lab.json(&["site", "backup", site, text(&backup)]).await?;
+        lab.json(&["site", "backup", site, text(&backup), "--config", text(&keyless)]).await?;
     }
+    later_formats::write(&lab).await?;
     flock(3).write_changes(&flock(2), &uris).await?;
     lab.dev(&["down"]).await?;
 
     fs::create_dir_all(fixtures())?;
-    let archive = fixtures().join(concat!(env!("CARGO_PKG_VERSION"), ".tar.xz"));
+    let archive =
+        fixtures().join(format!("{}.tar.xz", version.trim_start_matches("flockshift").trim()));
     let left_out = ["--exclude=*-1/log", "--exclude=link", "--exclude=pid", "--exclude=reserve"];
     tar(&[&left_out[..], &["-cJf", text(&archive), "-C", text(lab.dir()), "."]].concat())
 }
@@ -92,12 +102,18 @@ async fn every_release_opens() -> Result<()> {
         })
         .await?;
         assert_eq!(snapshots(&lab, "east:flock0").await?, ["s1", "s2"]);
+        if later_formats::are_in(&lab) {
+            later_formats::check(&lab).await?;
+        }
         for site in ["east", "west", "east", "west", "east", "west"] {
             run(&lab, format!("gc {site}")).await?;
         }
         check_snapshot(&lab, "east", "s1", &flock(1)).await?;
         check_snapshot(&lab, "west", "s2", &flock(2)).await?;
         flock(3).check(&served(&lab, "move east:flock0 west --disks-only").await?).await?;
+        if later_formats::are_in(&lab) {
+            later_formats::check_restore(&lab).await?;
+        }
     }
     Ok(())
 }
