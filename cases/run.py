@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs cases side by side. Fails unless each one passes, is skipped, or is expected to fail."""
+"""Runs cases side by side. Fails if a fixed bug shows, or if any case cannot be set up."""
 
 import argparse
 import os
@@ -40,13 +40,15 @@ class Case:
         if status == SKIPPED:
             return "skipped"
         if self.is_open and not control:
-            return {RIGHT: "open, missed", WRONG: "open"}.get(status, "open, undecided")
+            return {RIGHT: "open, missed", WRONG: "open"}.get(status, "failed")
         return "passed" if status == RIGHT else "failed"
 
 
-def prepare() -> None:
+def prepare(cases: list[Case]) -> None:
     """A case in a network of its own can download nothing."""
-    subprocess.run(["scripts/tiny-guest.sh"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+    upgrades = any("last_release" in case.path.read_text() for case in cases)
+    for script in ["scripts/tiny-guest.sh", *["scripts/old-release.sh"] * upgrades]:
+        subprocess.run([script], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
 
 
 def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
@@ -98,7 +100,7 @@ def main() -> int:
     paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
     cases = [case for case in cases if options.only in (None, case.kind())]
-    prepare()
+    prepare(cases)
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda case: run(case, binary, options.control), cases))
     # Once more, since the end of a long log may be all that is kept.

@@ -15,6 +15,7 @@ scripts/stages.sh $(($(nproc) / 6 + 1)) \
   "FLOCKSHIFT_TIGHT=1 checker/run.sh $binary --seed 2" \
   "checker/run.sh $binary --halfway --seed 3" \
   "checker/run.sh $binary --restores 2 --seed 4" \
+  "checker/run.sh $binary --plans --seed 5" \
   "scripts/check-manual.sh $binary" \
   "scripts/check-bridge.sh $binary" \
   "scripts/check-page.sh $binary" \
