@@ -1,6 +1,5 @@
 //! The way from a fold to the site.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -19,7 +18,6 @@ pub(crate) struct Batches {
     sink: Box<dyn ChunkSink>,
     cache: Arc<Cache>,
     waiting: Mutex<(Vec<Chunk>, usize)>,
-    stored: Mutex<HashSet<Fingerprint>>,
     /// The batches that have left and are not known to be durable.
     unconfirmed: AtomicUsize,
 }
@@ -30,14 +28,8 @@ impl Batches {
             sink: Box::new(sink),
             cache,
             waiting: Mutex::default(),
-            stored: Mutex::default(),
             unconfirmed: 0.into(),
         })
-    }
-
-    /// Takes these chunks for durable and held, should they be given to it.
-    pub fn skip<'a>(&self, chunks: impl Iterator<Item = &'a Chunk>) {
-        self.stored.lock().extend(chunks.map(Chunk::id));
     }
 
     pub async fn finish(&self) -> Result<(), WriteError> {
@@ -59,12 +51,10 @@ impl Batches {
 
 #[async_trait]
 impl ChunkSink for Batches {
-    async fn put(&self, mut chunks: Vec<Chunk>) -> Result<(), WriteError> {
+    async fn put(&self, chunks: Vec<Chunk>) -> Result<(), WriteError> {
         // A guest often reads back what it wrote, and the next fold starts from these pages.
         chunks.iter().for_each(|chunk| self.cache.keep(chunk));
         let is_due = {
-            let stored = self.stored.lock();
-            chunks.retain(|chunk| !stored.contains(&chunk.id()));
             let (waiting, bytes) = &mut *self.waiting.lock();
             *bytes += chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>();
             waiting.extend(chunks);

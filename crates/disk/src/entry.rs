@@ -52,11 +52,6 @@ impl Entry {
         Self { position, range, data, named: None, _budget: None }
     }
 
-    /// Its data, if the journal does not have that.
-    pub fn named_bytes(&self) -> u64 {
-        if self.named.is_some() { self.range.end - self.range.start } else { 0 }
-    }
-
     /// The position of the next entry.
     pub fn end(&self) -> u64 {
         let bytes = match &self.named {
@@ -125,13 +120,7 @@ impl Entry {
             position,
             range,
             data: (kind == DATA).then(|| stream.slice(HEADER_BYTES..end)),
-            named: (kind == NAMES).then(|| {
-                Box::new(Named {
-                    list: stream.slice(LIST_START..end),
-                    floor: 0,
-                    chunks: Vec::new(),
-                })
-            }),
+            named: (kind == NAMES).then(|| Box::new(Named { list: stream.slice(LIST_START..end) })),
             _budget: None,
         })
     }

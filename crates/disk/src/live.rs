@@ -28,7 +28,6 @@ use crate::notices::Ear;
 use crate::overlay::{Overlay, Part};
 use crate::record::{Arriving, DiskRecord, Lease};
 use crate::upkeep::{Folding, Goal};
-use crate::write::Naming;
 use crate::{DiskError, DiskState, Held, Run, read};
 
 /// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
@@ -95,7 +94,6 @@ pub(crate) struct State {
     /// The bytes that cuts and checkpoints have folded since the last fold in the background.
     pub folded_in_haste: u64,
     pub carried: Carried,
-    pub naming: Naming,
     /// The number of [`Held`]s. New writes wait while there is one.
     pub holds: usize,
     /// The positions that cuts still need. The root must not pass any of them.
@@ -109,9 +107,7 @@ pub(crate) struct State {
 
 impl State {
     pub fn unfolded_bytes(&self) -> u64 {
-        self.end - self.folded
-            + self.naming.bytes
-            + (self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
+        self.end - self.folded + (self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
     }
 }
 
@@ -151,7 +147,6 @@ impl LiveDisk {
             drafted_stretches: 0,
             folded_in_haste: 0,
             carried: Carried::default(),
-            naming: Naming::new(&record.journal),
             holds: 0,
             cuts: Vec::new(),
             idle_cuts: Vec::new(),
@@ -233,8 +228,7 @@ impl LiveDisk {
         let written = self.range(offset, data.len() as u64)?;
         self.disk.record_use(&written);
         let write = async {
-            let streaming = self.disk.streaming(data.len());
-            let end = self.disk.write(offset, data, streaming.as_ref()).await?;
+            let end = self.disk.write(offset, data).await?;
             self.disk.journal.reach(end, durability(fua)).await
         };
         self.disk.serve(write).await
@@ -244,7 +238,7 @@ impl LiveDisk {
     pub async fn zero(&self, offset: u64, len: u64, fua: bool) -> Result<(), DiskError> {
         let range = self.range(offset, len)?;
         let zero = async {
-            let end = if range.is_empty() { 0 } else { self.disk.apply(range, None, None).await? };
+            let end = if range.is_empty() { 0 } else { self.disk.apply(range, None).await? };
             self.disk.journal.reach(end, durability(fua)).await
         };
         self.disk.serve(zero).await

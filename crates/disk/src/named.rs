@@ -1,22 +1,17 @@
-//! Large writes go straight to chunks, and the journal has only their names.
+//! Reading the large writes that release 0.8.0 stored as chunks, and journalled only by name.
 //!
 //! No pin reaches such a chunk until a fold does. Meanwhile a hold keeps it, which never expires
-//! and whose floor is in the disk's [`Chain`](crate::journal::Chain). These rules keep every
-//! acknowledged name at or above that floor, and `journal/names_model.rs` searches them:
+//! and whose floor is in the disk's [`Chain`](crate::journal::Chain). The hold ends once a fence has
+//! folded the journal, or the next writer has journalled the bytes. Until then anyone may [`renew`] it.
 //!
-//! - A fold raises the floor, or ends the hold, only as far as later writes and the listed segments allow.
-//! - Anyone may [`renew`] the hold. That fences the journal and changes its ticket.
-//! - A writer that finds the floor above an entry's stores its chunks again, and so does a fold.
-//!
-//! See journal/large-writes.md.
+//! See journal/one-path-for-writes.md.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use catalog::Txn;
-use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Chunk, Fingerprint, Leaf, SPAN_BYTES};
+use format::Fingerprint;
 use futures::{StreamExt, stream};
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
@@ -29,64 +24,22 @@ use crate::fence::Lack;
 use crate::journal::{Nodes, recover};
 use crate::record::DiskRecord;
 
-const BLOCK: u64 = BLOCK_BYTES as u64;
 const READS_AT_ONCE: usize = 16;
 
-/// A write's bytes as the journal has them.
+/// A write's [`Piece`]s, encoded.
 #[derive(Debug)]
 pub(crate) struct Named {
-    /// The [`Piece`]s, encoded.
     pub list: Bytes,
-    /// The chunks are stamped this or later.
-    pub floor: u64,
-    /// Empty in an entry that was read back.
-    pub chunks: Vec<Chunk>,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Piece {
+pub(crate) enum Piece {
     Bytes(Bytes),
     Zeros(u32),
     Chunk(Fingerprint),
 }
 
 impl Named {
-    /// Cuts a write as a fold will. Where its first and last chunks end depends on the writes beside
-    /// it, so those stay bytes. `None` if that leaves no chunk.
-    pub fn cut(range: Range<u64>, data: &Bytes, floor: u64) -> Option<Self> {
-        let within = |offset: u64| (offset - range.start) as usize;
-        let (mut pieces, mut chunks, mut listed) = (Vec::new(), Vec::new(), 0);
-        let gap = |gap: Range<usize>| match data.slice(gap) {
-            bytes if bytes.is_empty() => None,
-            bytes if format::is_zero(&bytes) => Some(Piece::Zeros(bytes.len() as u32)),
-            bytes => Some(Piece::Bytes(bytes)),
-        };
-        let (mut start, last) = (range.start.next_multiple_of(BLOCK), range.end / BLOCK * BLOCK);
-        while start < last {
-            let end = last.min((start + 1).next_multiple_of(SPAN_BYTES));
-            let (leaf, cut) = Leaf::cut(data.slice(within(start)..within(end)));
-            let (mut is_in_step, mut blocks_before) = (start.is_multiple_of(SPAN_BYTES), 0);
-            for (extent, chunk) in leaf.extents.iter().zip(cut) {
-                let (block, blocks) = (usize::from(extent.block), usize::from(extent.blocks));
-                let at = within(start) + block * BLOCK_BYTES;
-                let after = at + blocks * BLOCK_BYTES;
-                is_in_step |= block > blocks_before;
-                if is_in_step && (after < within(end) || end.is_multiple_of(SPAN_BYTES)) {
-                    pieces.extend(gap(listed..at).into_iter().chain([Piece::Chunk(chunk.id())]));
-                    chunks.push(chunk);
-                    listed = after;
-                }
-                // Only a cut that the content has chosen is the same wherever cutting began.
-                (is_in_step, blocks_before) =
-                    (is_in_step || blocks < CHUNK_BLOCKS_MAX, block + blocks);
-            }
-            start = end;
-        }
-        pieces.extend(gap(listed..data.len()));
-        let list = postcard::to_stdvec(&pieces).ok().filter(|_| !chunks.is_empty())?;
-        Some(Self { list: list.into(), floor, chunks })
-    }
-
     fn pieces(&self) -> Result<Vec<Piece>, DiskError> {
         postcard::from_bytes(&self.list).map_err(|_| malformed())
     }
@@ -183,11 +136,6 @@ async fn explain(
             "recent writes to disk {disk} cannot be read yet: {cause}"
         )),
     })
-}
-
-/// A floor never falls, and only a writer opens the hold.
-pub(crate) fn moved(floor: Option<u64>, needed: Option<u64>) -> Option<u64> {
-    Some(floor?.max(needed?))
 }
 
 pub(crate) async fn fresh_floor(tx: &Txn) -> Result<u64, DiskError> {

@@ -1,5 +1,6 @@
 //! A site with journal services, in this process. Every function panics on failure.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,10 @@ use link::Link;
 use site::Site;
 use site::testing::{Cluster, Node};
 
+use crate::entry::Entry;
+use crate::journal::Nodes;
+use crate::named::{Named, Piece};
+use crate::record::DiskRecord;
 use crate::upkeep::Chore;
 use crate::{DiskState, Disks, LiveDisk};
 
@@ -58,14 +63,44 @@ pub async fn finish_upkeep(disk: &LiveDisk) {
     }
 }
 
-/// Waits until large writes go straight to chunks. One must have asked for that.
-pub async fn await_naming(disk: &LiveDisk) {
-    while disk.disk.state.lock().naming.grant.is_none() {
-        tokio::time::sleep(Duration::from_millis(5)).await;
+/// Leaves what a host of release 0.8.0 did if it died after writing all of `image` in large requests:
+/// a journal that names the chunks, and their hold.
+pub async fn journal_by_name(site: &Site, id: &str, image: &[u8]) {
+    const CHUNK_BYTES: usize = 8 * format::BLOCK_BYTES;
+    let floor = |tx| async move { crate::named::fresh_floor(&tx).await };
+    let floor = site.catalog().transact(floor).await.unwrap();
+    let mut record: DiskRecord = site.catalog().get(id).await.unwrap().unwrap();
+    let (mut entries, mut position, mut offset) = (Vec::new(), record.journal.folded, 0);
+    for write in image.chunks(1 << 20) {
+        let (head, rest) = write.split_at(CHUNK_BYTES);
+        let (mut pieces, mut chunks) = (vec![Piece::Bytes(head.to_vec().into())], Vec::new());
+        for part in rest.chunks(CHUNK_BYTES) {
+            if format::is_zero(part) {
+                pieces.push(Piece::Zeros(part.len() as u32));
+            } else {
+                let chunk = format::Chunk::data(Bytes::copy_from_slice(part));
+                pieces.push(Piece::Chunk(chunk.id()));
+                chunks.push(chunk);
+            }
+        }
+        site.put(chunks, floor).await.unwrap();
+        let named = Some(Box::new(Named { list: postcard::to_stdvec(&pieces).unwrap().into() }));
+        let entry =
+            Entry { named, ..Entry::new(position, offset..offset + write.len() as u64, None) };
+        (position, offset) = (entry.end(), entry.range.end);
+        entries.push(Arc::new(entry));
     }
+    Nodes::new(site.clone()).extend(id, &mut record.journal, &entries).await;
+    let save = |tx| {
+        let mut record = record.clone();
+        record.set_floor(&tx, id, Some(floor));
+        record.save(&tx, id);
+        std::future::ready(Ok::<_, crate::DiskError>(()))
+    };
+    site.catalog().transact(save).await.unwrap();
 }
 
 /// Does what a journal's nodes do once its host has been down for a while.
 pub async fn renew_hold(site: &Site, id: &str) {
-    crate::named::renew(&crate::journal::Nodes::new(site.clone()), id).await.unwrap();
+    crate::named::renew(&Nodes::new(site.clone()), id).await.unwrap();
 }

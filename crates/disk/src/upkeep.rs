@@ -12,15 +12,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::DiskError;
-use crate::batches::Batches;
 use crate::disks::Need;
+use crate::draft::Draft;
 use crate::draft::bundling::Bundling;
-use crate::draft::{Draft, Pending};
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::live::{Attached, State};
-use crate::named::{fresh_floor, moved};
 use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 
@@ -71,8 +69,6 @@ struct Begun {
     edition: u64,
     parent_position: u64,
     draft: Draft,
-    /// The lowest floor of the [named](crate::named) chunks that it has not stored again.
-    relies_on: Option<u64>,
 }
 
 struct Awaited<'a>(&'a watch::Sender<usize>);
@@ -128,13 +124,9 @@ struct Outcome {
     left_out: Vec<Arc<Entry>>,
     profile: Option<(Root, Vec<u64>)>,
     hold: Option<Hold>,
-    relies_on: Option<u64>,
-    /// The floor that the writes after `position` need.
-    needed: Option<u64>,
 }
 
 pub(crate) enum Chore {
-    Grant,
     Draft,
     Fold,
 }
@@ -165,10 +157,6 @@ impl Attached {
     pub async fn keep_folding(&self) {
         loop {
             match self.next_chore().await {
-                Chore::Grant => {
-                    let _turn = self.folding.turn.lock().await;
-                    self.get_grant().boxed().await;
-                }
                 Chore::Draft => self.draft_ahead().boxed().await,
                 Chore::Fold => self.fold_until_done().await,
             }
@@ -185,8 +173,7 @@ impl Attached {
             {
                 self.shared.site.doubt(self.state.lock().root.top.map(|top| top.page));
             }
-            if self.state.lock().naming.held.is_some() {
-                self.state.lock().naming.rest();
+            if matches!(error, DiskError::Full(_)) {
                 _ = crate::named::renew(&self.shared.nodes, &self.lease.disk).boxed().await;
             }
             backoff.after(&self.lease.disk, "a fold", &error).await;
@@ -199,12 +186,7 @@ impl Attached {
         loop {
             let due = {
                 let state = self.state.lock();
-                if state.naming.wants_grant {
-                    return Chore::Grant;
-                }
-                let has_idle_hold = state.naming.held.is_some() && state.entries.is_empty();
-                let due = (state.limit() > state.folded || has_idle_hold)
-                    .then(|| state.dirty_since + FOLD_AGE);
+                let due = (state.limit() > state.folded).then(|| state.dirty_since + FOLD_AGE);
                 match state.chore() {
                     Some(chore) if due.is_none_or(|due| due > Instant::now()) => return chore,
                     _ => due,
@@ -239,7 +221,7 @@ impl Attached {
             *turn = Some(begun.clone());
             let sink = self.shared.sink(begun.hold.as_ref().expect("there is work"), false);
             let nearby = self.nearby();
-            let pending = self.pending(&begun.draft, position, &sink, &mut begun.relies_on)?;
+            let pending = begun.draft.pending(&self.entries_before(position))?;
             begun.draft = begun.draft.extend(&nearby, &sink, pending).await?;
             sink.finish().await?;
             *turn = Some(begun);
@@ -275,17 +257,15 @@ impl Attached {
                     break (turn, outcome);
                 }
             };
-            outcome.needed = self.state.lock().floor_needed_after(outcome.position);
             let doubts = self.state.lock().doubts;
             let commit = |tx| self.commit(tx, goal, &outcome);
-            let (record, before, fresh) = self.shared.catalog.transact(commit).await?;
+            let (record, before) = self.shared.catalog.transact(commit).await?;
             let folded_bytes = record.journal.folded - before.folded;
             self.shared.nodes.discard(before.dropped_from(&record.journal));
             self.adopt(&record);
             let mut state = self.state.lock();
             state.doubts -= doubts;
             state.idle_cuts.clear();
-            state.naming.grant = state.naming.grant.and(fresh.max(state.naming.grant));
             if state.entries.is_empty() {
                 state.dirty_since = Instant::now();
             }
@@ -324,21 +304,7 @@ impl Attached {
         let parent_position = parent.journal.folded;
         let bundling = self.folding.bundling.clone();
         let draft = Draft { bundling, ..Draft::new(parent.root, parent_position) };
-        Ok(Begun { hold, edition: parent.edition, parent_position, draft, relies_on: None })
-    }
-
-    /// What `draft` lacks before `position`. `sink` is spared what those writes have stored themselves.
-    fn pending(
-        &self,
-        draft: &Draft,
-        position: u64,
-        sink: &Batches,
-        relies_on: &mut Option<u64>,
-    ) -> Result<Pending, DiskError> {
-        let entries = self.entries_before(position);
-        let new = &entries[entries.partition_point(|entry| entry.position < draft.position)..];
-        *relies_on = self.skip_stored(sink, new).into_iter().chain(*relies_on).min();
-        draft.pending(&entries)
+        Ok(Begun { hold, edition: parent.edition, parent_position, draft })
     }
 
     fn entries_before(&self, position: u64) -> Vec<Arc<Entry>> {
@@ -364,7 +330,7 @@ impl Attached {
         };
         let profile = self.folding.is_profile_due(goal).then(|| self.unsaved_profile()).flatten();
         let begun = left.take().filter(|begun| self.is_current(begun));
-        let Begun { hold, edition, parent_position, draft, mut relies_on } = match begun {
+        let Begun { hold, edition, parent_position, draft } = match begun {
             Some(begun) => begun,
             None => self.begin(goal, has_writes || profile.is_some()).await?,
         };
@@ -382,8 +348,6 @@ impl Attached {
             left_out: Vec::new(),
             profile: None,
             hold,
-            relies_on: None,
-            needed: None,
         };
         let Some(hold) = &outcome.hold else { return Ok(Some(outcome)) };
 
@@ -396,8 +360,7 @@ impl Attached {
             Goal::Checkpoint | Goal::Detach => Effort::Least,
         };
         let sink = &self.shared.sink(hold, effort != Effort::Full);
-        let mut pending = self.pending(&draft, position, sink, &mut relies_on)?;
-        outcome.relies_on = relies_on;
+        let mut pending = draft.pending(&self.entries_before(position))?;
         let has_loss = effort == Effort::Full && self.folding.has_met_loss.load(Relaxed);
         if arriving.is_some() || has_loss {
             outcome.left_out = self.carry_over(goal, position, &mut pending).await?;
@@ -406,8 +369,7 @@ impl Attached {
         let draft = if effort == Effort::Full && arriving.is_some() {
             // It may be waiting for blocks that a cut can do without.
             let Some(extended) = self.folding.unless_in_the_way(extend).await else {
-                *left =
-                    Some(Begun { hold: outcome.hold, edition, parent_position, draft, relies_on });
+                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
                 return Ok(None);
             };
             extended?
@@ -418,8 +380,7 @@ impl Attached {
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {
-                *left =
-                    Some(Begun { hold: outcome.hold, edition, parent_position, draft, relies_on });
+                *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });
                 return Ok(None);
             };
             root?
@@ -439,7 +400,7 @@ impl Attached {
         tx: Txn,
         goal: Goal<'_>,
         outcome: &Outcome,
-    ) -> Result<(DiskRecord, crate::journal::Chain, Option<u64>), DiskError> {
+    ) -> Result<(DiskRecord, crate::journal::Chain), DiskError> {
         let mut record = self.lease.load(&tx).await?;
         record.require_edition(outcome.edition).inspect_err(|_| self.adopt(&record))?;
         let before = record.journal.clone();
@@ -450,18 +411,11 @@ impl Attached {
         if let Some(hold) = &outcome.hold {
             hold.require(&tx).await?;
         }
-        if outcome.relies_on.is_some_and(|floor| before.floor.is_none_or(|held| held > floor)) {
-            return Err(DiskError::Unavailable("the journal's hold has moved; try again".into()));
-        }
         self.keep_idle_cuts(&tx, &mut record).await?;
         if outcome.advances {
             record.root = outcome.root;
             record.journal.fold_to(outcome.position);
             record.journal.has_left_out = Some(!outcome.left_out.is_empty());
-            let listed = self.state.lock().naming.floor_listed(&record.journal);
-            let needed = outcome.needed.into_iter().chain(listed).min();
-            let needed = needed.filter(|_| !matches!(goal, Goal::Detach));
-            record.set_floor(&tx, &self.lease.disk, moved(before.floor, needed));
         }
         if let Some((profile, sample)) = &outcome.profile {
             (record.profile, record.boot_sample) = (Some(*profile), sample.clone());
@@ -474,11 +428,11 @@ impl Attached {
         if let Goal::Detach = goal {
             record.holder = None;
             record.journal.close(rand::random());
+            record.set_floor(&tx, &self.lease.disk, None);
         }
         close_fold_hold(&tx, &self.lease.disk);
         record.save(&tx, &self.lease.disk);
-        let fresh = if outcome.needed.is_some() { Some(fresh_floor(&tx).await?) } else { None };
-        Ok((record, before, fresh))
+        Ok((record, before))
     }
 
     /// Takes up the catalog's root, and lets go of the entries that it includes.
@@ -489,7 +443,6 @@ impl Attached {
             return;
         }
         (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
-        state.naming.adopt(&record.journal);
         let is_replaced = record.edition > std::mem::replace(&mut state.edition, record.edition);
         state.arriving.take_if(|_| is_replaced);
         if folded == state.folded && (is_replaced || record.root.size > state.root.size) {
@@ -502,7 +455,6 @@ impl Attached {
         state.drafted_stretches = bundled;
         let count = state.entries.partition_point(|entry| entry.position < folded);
         let unfolded = state.entries.split_off(count);
-        state.naming.bytes = unfolded.iter().map(|entry| entry.named_bytes()).sum();
         let overlay = std::mem::replace(&mut state.overlay, unfolded.iter().cloned().collect());
         let spent = std::mem::replace(&mut state.entries, unfolded);
         drop(state);

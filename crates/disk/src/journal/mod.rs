@@ -13,8 +13,6 @@ pub mod fuzzing;
 mod janitor;
 #[cfg(test)]
 mod model;
-#[cfg(test)]
-mod names_model;
 mod nodes;
 mod recover;
 mod replay;

@@ -350,6 +350,14 @@ impl Nodes {
         })
     }
 
+    /// Adds a segment with these entries to a chain that has none unfolded.
+    #[cfg(feature = "testing")]
+    pub async fn extend(&self, disk: &str, chain: &mut super::Chain, entries: &[Arc<Entry>]) {
+        let label = Label { disk: disk.into(), ticket: chain.ticket, start: chain.folded };
+        let (segment, _) = self.make(label, entries).await.expect("the nodes take a segment");
+        chain.extend(segment, chain.ticket);
+    }
+
     async fn fill(
         &self,
         node: &Peer,

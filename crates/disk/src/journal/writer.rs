@@ -16,7 +16,6 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
 
 use super::chain::{Chain, Segment};
 use super::file::Label;
@@ -56,12 +55,8 @@ struct Queue {
     /// Where the next segment starts, until it has caught up.
     kept_from: u64,
     targets: Targets,
-    /// What the listed segment holds or names, which a recovery from a backup reads all of.
+    /// What the listed segment holds, which a recovery from a backup reads all of.
     load: u64,
-    /// Since when the listed segment has had names, for whose sake collection is held back.
-    named_since: Option<Instant>,
-    /// As the chain had it along with the ticket.
-    floor: Option<u64>,
     sync_wanted: u64,
     appends_since_flush: u32,
     /// The last flush followed a single append. So the next append is synced before anyone asks.
@@ -243,29 +238,15 @@ impl Writer {
             let mut queue = self.queue.lock();
             let unfolded = queue.entries.iter().filter(|entry| entry.position >= queue.folded);
             let backlog: Vec<_> = unfolded.cloned().collect();
-            queue.named_since = backlog.iter().any(|it| it.named.is_some()).then(Instant::now);
             (backlog.first().map_or(queue.end, |entry| entry.position), queue.end, backlog)
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
-        self.store_again(&backlog).await?;
         // The nodes first and the catalog second: listing the segment cuts the last one short.
         let (segment, nodes) = self.nodes.make(label, &backlog).await?;
         let id = segment.id;
         self.list(segment, ticket).await?;
         self.advance(end, end);
         Ok(Target { id, nodes, term })
-    }
-
-    /// Stores the chunks that a renewal of the hold may have missed, since they were not journalled yet.
-    async fn store_again(&self, entries: &[Arc<Entry>]) -> Result<(), DiskError> {
-        for entry in entries {
-            let Some(named) = &entry.named else { continue };
-            let floor = self.queue.lock().floor.filter(|floor| *floor > named.floor);
-            if let Some(floor) = floor {
-                Box::pin(self.nodes.site().put(named.chunks.clone(), floor)).await?;
-            }
-        }
-        Ok(())
     }
 
     async fn list(&self, segment: Segment, ticket: &mut u64) -> Result<(), DiskError> {
@@ -301,12 +282,15 @@ impl Writer {
             let mut record = self.lease.load(&tx).await?;
             let before = record.journal.clone();
             edit(&mut record.journal);
+            if record.journal.ticket != before.ticket {
+                // Only this writer's segments are left, and they name no chunk.
+                record.set_floor(&tx, &self.lease.disk, None);
+            }
             record.save(&tx, &self.lease.disk);
             Ok::<_, DiskError>((before, record.journal))
         };
         let (before, after) =
             self.nodes.catalog().with_priority(Priority::Guest).grouped().transact(change).await?;
-        self.queue.lock().floor = after.floor;
         self.nodes.discard(before.dropped_from(&after));
         Ok(after)
     }

@@ -1,10 +1,7 @@
-//! Large writes, of which the journal has only names.
-
-use std::sync::Arc;
-use std::time::Duration;
+//! Large writes, and those of which release 0.8.0 journalled only names.
 
 use bytes::Bytes;
-use disk::{LiveDisk, testing};
+use disk::testing;
 use site::testing::Cluster;
 use site::{HoldRecord, Site};
 
@@ -16,8 +13,8 @@ async fn floor(site: &Site) -> Option<u64> {
     site.catalog().get::<HoldRecord>("journal/d").await.unwrap().map(|hold| hold.floor)
 }
 
-/// A disk that was written at odd offsets, by names, and not yet folded.
-async fn streamed() -> (Cluster, Arc<LiveDisk>, Bytes) {
+/// A disk that was written by names, and not yet folded.
+async fn streamed() -> (Cluster, Bytes) {
     let cluster = Cluster::start_with(3, |node: &site::testing::Node| {
         testing::serve_journal(node);
         let (storage, stop) = (node.storage.clone(), node.stop.clone());
@@ -26,16 +23,10 @@ async fn streamed() -> (Cluster, Arc<LiveDisk>, Bytes) {
     .await;
     let site = cluster.site();
     testing::create(&site, "d", vec![0; SIZE]).await;
-    let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
     let mut image = noise(1, SIZE).to_vec();
     image[6 * MIB..6 * MIB + 70_000].fill(0);
-    let (image, first) = (Bytes::from(image), 2 * MIB + 700);
-    disk.write(0, image.slice(..first), false).await.unwrap();
-    testing::await_naming(&disk).await;
-    disk.write(first as u64, image.slice(first..), false).await.unwrap();
-    let journal = segments(&cluster, 0).into_iter().map(|path| path.metadata().unwrap().len());
-    assert!(journal.max() < Some(4 * MIB as u64));
-    (cluster, disk, image)
+    testing::journal_by_name(&site, "d", &image).await;
+    (cluster, image.into())
 }
 
 async fn collect(site: &Site) {
@@ -46,11 +37,11 @@ async fn collect(site: &Site) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn they_fold_to_the_chunks_of_an_import_and_leave_no_hold() {
-    let (cluster, disk, image) = streamed().await;
+    let (cluster, image) = streamed().await;
     let site = cluster.site();
-    let root = disk.checkpoint().await.unwrap().root;
     assert!(floor(&site).await.is_some());
-    disk.detach().await.unwrap();
+    let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
+    let root = disk.detach().await.unwrap().root;
     assert_eq!(floor(&site).await, None);
     collect(&site).await;
     assert_same(&tree::read_blob(&site, root).await.unwrap(), &image, "the root");
@@ -64,9 +55,8 @@ async fn they_fold_to_the_chunks_of_an_import_and_leave_no_hold() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn they_outlive_two_hosts_collection_and_a_node() {
-    let (mut cluster, disk, image) = streamed().await;
+    let (mut cluster, image) = streamed().await;
     let site = cluster.site();
-    drop(disk);
     collect(&site).await;
     cluster.wipe(1).await;
     let (host, mut disk) = (testing::host(&cluster, "second"), None);
@@ -84,50 +74,48 @@ async fn they_outlive_two_hosts_collection_and_a_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_renewed_hold_lets_collection_past_and_loses_no_write() {
     for is_folded_by_host in [false, true] {
-        let (cluster, disk, image) = streamed().await;
+        let (cluster, image) = streamed().await;
         let site = cluster.site();
         let (before, garbage) = (floor(&site).await, format::Chunk::data(noise(2, 4096)));
         site.put(vec![garbage.clone()], before.unwrap()).await.unwrap();
         collect(&site).await;
         testing::renew_hold(&site, "d").await;
         assert!(floor(&site).await > before);
-        // The host has not heard, and stores this at the old floor.
-        disk.write(0, noise(3, 2 * MIB), false).await.unwrap();
         collect(&site).await;
         assert_eq!(site.holds(&[garbage.id()]).await.unwrap(), [false]);
         if is_folded_by_host {
+            let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
             disk.detach().await.unwrap();
         }
-        let wanted = [&noise(3, 2 * MIB), &image[2 * MIB..]].concat();
-        assert_same(&testing::settled_bytes(&site, "d").await, &wanted, "the root");
+        assert_same(&testing::settled_bytes(&site, "d").await, &image, "the root");
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_hold_ends_although_small_writes_go_on() {
-    let (cluster, disk, _) = streamed().await;
+async fn the_hold_ends_once_the_next_host_has_journalled_the_bytes() {
+    let (cluster, image) = streamed().await;
     let site = cluster.site();
-    let trickle = async {
-        while floor(&site).await.is_some() {
-            disk.write(0, "more".into(), true).await.unwrap();
-            disk.checkpoint().await.unwrap();
-            tokio::time::sleep(Duration::from_secs(2)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(300), trickle).await.unwrap();
+    let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
+    disk.flush().await.unwrap();
+    assert_eq!(floor(&site).await, None);
+    drop(disk);
+    collect(&site).await;
+    assert_same(&testing::settled_bytes(&site, "d").await, &image, "the root");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_renewal_keeps_the_folded_names_of_a_listed_segment() {
-    let (cluster, disk, _) = streamed().await;
-    let (site, middle) = (cluster.site(), 4_700_000..4_700_001);
-    let root = disk.checkpoint().await.unwrap().root;
-    let named = tree::extents(&site, root, std::slice::from_ref(&middle)).await.unwrap()[0].chunk;
-    disk.write(4 * MIB as u64, noise(4, 4 * MIB), true).await.unwrap();
-    disk.checkpoint().await.unwrap();
-    drop(disk);
-    collect(&site).await;
-    testing::renew_hold(&site, "d").await;
-    collect(&site).await;
-    assert_eq!(site.holds(&[named]).await.unwrap(), [true]);
+async fn a_stream_is_on_three_nodes_when_it_is_answered_and_opens_no_hold() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; SIZE]).await;
+    let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
+    for at in (0..SIZE).step_by(2 * MIB) {
+        disk.write(at as u64, noise(at as u64, 2 * MIB), false).await.unwrap();
+    }
+    for node in 0..3 {
+        let lengths = segments(&cluster, node).into_iter().map(|it| it.metadata().unwrap().len());
+        // A node that lags makes the host fold early.
+        assert!(lengths.sum::<u64>() + MIB as u64 >= disk.unfolded_bytes());
+    }
+    assert_eq!(floor(&site).await, None);
 }

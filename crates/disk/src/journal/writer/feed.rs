@@ -51,7 +51,6 @@ impl Writer {
 
     /// Returns the position after the batch.
     async fn append(&self, batch: Vec<Arc<Entry>>, targets: Targets) -> Result<u64, String> {
-        self.store_again(&batch).await.map_err(|error| error.to_string())?;
         let (position, bytes) = (batch[0].position, encode(&batch));
         let append =
             |to: &Target| Append { segment: to.id, position, bytes: bytes.clone(), term: to.term };
@@ -73,7 +72,7 @@ impl Writer {
         let unsent = || queue.entries.range(sent..);
         let batch = Vec::from_iter(unsent().take(batch_length(unsent())).cloned());
         queue.sent = batch.last()?.end();
-        queue.load += batch.iter().map(|it| it.end() - it.position + it.named_bytes()).sum::<u64>();
+        queue.load += batch.iter().map(|it| it.end() - it.position).sum::<u64>();
         queue.appends_since_flush = queue.appends_since_flush.saturating_add(1);
         if std::mem::take(&mut queue.expects_flush) {
             queue.sync_wanted = queue.sync_wanted.max(queue.sent);
@@ -81,12 +80,7 @@ impl Writer {
         if self.is_sync_due(queue) {
             self.to_sync.notify_one();
         }
-        let has_first_name =
-            queue.named_since.is_none() && batch.iter().any(|it| it.named.is_some());
-        if has_first_name {
-            queue.named_since = Some(tokio::time::Instant::now());
-        }
-        if has_first_name || queue.load >= SEGMENT_BYTES_MAX {
+        if queue.load >= SEGMENT_BYTES_MAX {
             self.to_roll.notify_one();
         }
         Some((batch, queue.targets.clone()))

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Members;
-use tokio::time::timeout_at;
 
 use super::{Target, Targets, Writer};
 use crate::journal::file::Label;
@@ -16,8 +15,6 @@ use crate::journal::nodes::{COPIES, appends};
 
 /// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
 pub(super) const SEGMENT_BYTES_MAX: u64 = 256 << 20;
-/// A segment with names keeps a hold open, so it is replaced after this long however little it has.
-const NAMED_AGE_MAX: Duration = Duration::from_secs(60);
 /// How often a segment that is short of copies looks for more.
 const REVIEW: Duration = Duration::from_secs(1);
 
@@ -52,12 +49,7 @@ impl Writer {
 
     async fn worn_out(&self) {
         while self.queue.lock().load < SEGMENT_BYTES_MAX {
-            let due = self.queue.lock().named_since.map(|since| since + NAMED_AGE_MAX);
-            match due {
-                Some(due) if timeout_at(due, self.to_roll.notified()).await.is_err() => return,
-                Some(_) => {}
-                None => self.to_roll.notified().await,
-            }
+            self.to_roll.notified().await;
         }
     }
 
