@@ -140,7 +140,7 @@ impl Health {
         }
     }
 
-    fn count_seats(&mut self, voters: &[rpc::Peer]) {
+    fn count_seats(&mut self, voters: &[rpc::Peer], members: &catalog::Members) {
         for voter in voters {
             if let Some(node) = self.nodes.iter_mut().find(|node| node.name == voter.name) {
                 node.votes = true;
@@ -155,9 +155,9 @@ impl Health {
             )));
         }
         let is_leaving = |node: &NodeHealth| node.state == NodeState::Draining;
-        let stays = |node: &NodeHealth| node.roles.contains(&Role::Catalog) && !is_leaving(node);
+        let stays = |node: &catalog::Node| node.can_vote() && node.state != NodeState::Draining;
         self.rebalancing |= self.nodes.iter().any(|node| node.votes && is_leaving(node))
-            && self.nodes.iter().any(stays);
+            && members.nodes().any(stays);
     }
 }
 
@@ -243,7 +243,7 @@ impl Site {
             health.degrade([Trouble::new("unvouched", problem)]);
         }
         // As the leader has just given them.
-        health.count_seats(&self.catalog().voters().borrow());
+        health.count_seats(&self.catalog().voters().borrow(), &self.members());
         Ok((layout, health))
     }
 
