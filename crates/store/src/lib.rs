@@ -348,7 +348,17 @@ impl Store {
     /// swept. A chunk whose stamp is raised meanwhile either stays, or is reported absent to the
     /// raiser.
     pub fn sweep(&self, below: u64, cycles: &[u64]) -> Result<Freed> {
-        Ok(self.disks.each(|node| node.sweep(below, cycles))?.into_iter().sum())
+        self.sweep_while(below, cycles, || true)
+    }
+
+    /// As [`Self::sweep`], but asks `goes_on` before it condemns each chunk.
+    pub fn sweep_while(
+        &self,
+        below: u64,
+        cycles: &[u64],
+        goes_on: impl Fn() -> bool + Sync,
+    ) -> Result<Freed> {
+        Ok(self.disks.each(|node| node.sweep(below, cycles, &goes_on))?.into_iter().sum())
     }
 
     /// The bound of the last sweep, or 0.

@@ -63,7 +63,7 @@ impl Node {
         Ok(Evidence { files, ranges })
     }
 
-    pub fn sweep(&self, below: u64, cycles: &[u64]) -> Result<Freed> {
+    pub fn sweep(&self, below: u64, cycles: &[u64], goes_on: impl Fn() -> bool) -> Result<Freed> {
         self.adjust_ballast();
         let Evidence { files, ranges } = self.evidence(cycles)?;
         let mut freed = Freed::default();
@@ -90,7 +90,7 @@ impl Node {
                         return Ok(false);
                     }
                 }
-                Ok(true)
+                Ok(goes_on())
             })?;
         }
         self.compact_packs(true)?;

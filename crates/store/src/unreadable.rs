@@ -4,11 +4,14 @@
 //! at once. So such a copy is reported for repair and never vouched for, but only new bytes replace it.
 //!
 //! The file `unreadable` lists their fingerprints for the next start. A disk that cannot write it must
-//! still serve its other chunks, so errors there are passed over, and each retry puts the file right.
+//! still serve its other chunks, so it names the pack with an empty file, `unreadable.PACK`, which takes
+//! no room. Each retry puts the list right. A start reads every chunk of a pack that is so named, and of
+//! all packs if it cannot read the list.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use format::Fingerprint;
@@ -52,7 +55,10 @@ impl Node {
         let is_new = unreadable.insert(id, place) != Some(place);
         drop(unreadable);
         if is_new {
-            _ = self.list_as_unreadable(id);
+            if self.list_as_unreadable(id).is_err() {
+                self.name_as_unlisted(place.pack);
+            }
+            self.listing_unreadable.added.fetch_add(1, Ordering::SeqCst);
             tracing::warn!(%id, pack = place.pack, offset = place.offset, "cannot read a copy");
             self.report_lost(id);
         }
@@ -62,9 +68,28 @@ impl Node {
     fn list_as_unreadable(&self, id: Fingerprint) -> io::Result<()> {
         let _turn = self.listing_unreadable.turn.lock();
         let mut file = File::options().append(true).create(true).open(self.dir.join(FILE))?;
-        file.write_all(id.as_bytes())?;
-        self.listing_unreadable.added.fetch_add(1, Ordering::SeqCst);
-        Ok(())
+        file.write_all(id.as_bytes())
+    }
+
+    fn unlisted_path(&self, pack: u32) -> PathBuf {
+        self.dir.join(format!("{FILE}.{pack}"))
+    }
+
+    fn name_as_unlisted(&self, pack: u32) {
+        let _turn = self.listing_unreadable.turn.lock();
+        if let Err(error) = File::create(self.unlisted_path(pack)) {
+            tracing::error!(pack, %error, "cannot record that a copy is unreadable");
+        }
+    }
+
+    /// The packs with unreadable copies that the list may lack.
+    fn unlisted_packs(&self) -> io::Result<BTreeSet<u32>> {
+        let number = |name: &str| name.strip_prefix(FILE)?.strip_prefix('.')?.parse::<u32>().ok();
+        let mut packs = BTreeSet::new();
+        for file in fs::read_dir(&self.dir)? {
+            packs.extend(file?.file_name().to_str().and_then(number));
+        }
+        Ok(packs)
     }
 
     /// Ends a batch of reads. A power cut before it forgets only copies whose reads have yet to be answered.
@@ -72,7 +97,10 @@ impl Node {
         let listing = &self.listing_unreadable;
         if !listing.is_synced() {
             let added = listing.added.load(Ordering::SeqCst);
-            _ = File::open(self.dir.join(FILE)).and_then(|file| file.sync_data());
+            if File::open(self.dir.join(FILE)).and_then(|file| file.sync_data()).is_err() {
+                let packs = BTreeSet::from_iter(self.unreadable.lock().values().map(|it| it.pack));
+                packs.into_iter().for_each(|pack| self.name_as_unlisted(pack));
+            }
             _ = File::open(&self.dir).and_then(|dir| dir.sync_all());
             listing.synced.fetch_max(added, Ordering::SeqCst);
         }
@@ -82,10 +110,13 @@ impl Node {
         let _turn = self.listing_unreadable.turn.lock();
         let ids = BTreeSet::from_iter(self.unreadable.lock().keys().copied());
         let path = self.dir.join(FILE);
-        if ids.is_empty() {
-            return fs::remove_file(path);
+        let unlisted = self.unlisted_packs()?;
+        if ids.is_empty() && unlisted.is_empty() {
+            // It stays, for a disk that runs out of inodes.
+            let is_empty = path.metadata().is_ok_and(|found| found.len() == 0);
+            return if is_empty { Ok(()) } else { fs::write(path, []) };
         }
-        if ids == self.listed_as_unreadable() {
+        if self.listed_as_unreadable().is_ok_and(|listed| listed == ids) && !ids.is_empty() {
             File::open(path)?.sync_data()?;
         } else {
             let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
@@ -93,21 +124,34 @@ impl Node {
             file.as_file().sync_data()?;
             file.persist(path)?;
         }
-        File::open(&self.dir)?.sync_all()
+        File::open(&self.dir)?.sync_all()?;
+        unlisted.into_iter().try_for_each(|pack| fs::remove_file(self.unlisted_path(pack)))
     }
 
-    fn listed_as_unreadable(&self) -> BTreeSet<Fingerprint> {
-        let bytes = fs::read(self.dir.join(FILE)).unwrap_or_default();
-        bytes.as_chunks().0.iter().copied().map(Fingerprint::from_bytes).collect()
+    fn listed_as_unreadable(&self) -> io::Result<BTreeSet<Fingerprint>> {
+        match fs::read(self.dir.join(FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(BTreeSet::new()),
+            bytes => {
+                Ok(bytes?.as_chunks().0.iter().copied().map(Fingerprint::from_bytes).collect())
+            }
+        }
     }
 
     /// Sets aside what the last process had, and reports those that still do not read.
     pub fn recall_unreadable(&self) -> Result<()> {
-        for id in self.listed_as_unreadable().into_iter().take(LOST_IDS_MAX) {
+        let (listed, unlisted) = match self.listed_as_unreadable() {
+            Ok(listed) => (listed, self.unlisted_packs()?),
+            Err(error) => {
+                tracing::error!(%error, "cannot read the list of unreadable copies; reading them all");
+                (BTreeSet::new(), self.packs.numbers().into_iter().collect())
+            }
+        };
+        for id in listed.into_iter().take(LOST_IDS_MAX) {
             if let Some(slot) = self.index.get(id)? {
                 self.unreadable.lock().insert(id, slot.place);
             }
         }
+        self.drop_unreadable(&unlisted)?;
         // If this fails they stay aside, which is no reason not to start.
         _ = self.retry_unreadable();
         let left = Vec::from_iter(self.unreadable.lock().keys().copied());

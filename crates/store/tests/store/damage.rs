@@ -121,6 +121,32 @@ fn a_copy_that_gives_io_errors_is_kept_until_it_is_replaced() {
 }
 
 #[test]
+fn a_start_reads_the_copies_that_the_list_of_unreadable_ones_may_lack() {
+    for list_reads_again in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(&dir);
+        store.put(&chunks(0..3), 1).unwrap();
+        // This saves the index, so that a start replays nothing.
+        store.expire_seals(0).unwrap();
+        let list = dir.path().join("unreadable");
+        fs::remove_file(&list).unwrap();
+        fs::create_dir(&list).unwrap();
+        let (pack, away) = (files(dir.path().join("packs")).remove(0), dir.path().join("away"));
+        fs::rename(&pack, &away).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &pack).unwrap();
+        assert_eq!(store.get(&ids(0..1)).unwrap(), [None]);
+        drop(store);
+
+        fs::rename(&away, &pack).unwrap();
+        flip(&pack, 2 * HEADER_BYTES);
+        if list_reads_again {
+            fs::remove_dir(&list).unwrap();
+        }
+        assert_eq!(open(&dir).have(&ids(0..3), 1).unwrap(), [false, true, true]);
+    }
+}
+
+#[test]
 fn scrubbing_runs_by_itself_and_notices_a_deleted_pack() {
     let dir = tempfile::tempdir().unwrap();
     let options =
