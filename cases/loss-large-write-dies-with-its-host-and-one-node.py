@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """An acknowledged write outlives its host and any one storage node, also if it is large and the host stores
 chunks too, as in docs/installing.md. A third node restarts during that write, and loses nothing.
 

@@ -404,7 +404,6 @@ impl Attached {
             self.rouse();
         }
         state.end = entry.end();
-        state.naming.note(&entry);
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);

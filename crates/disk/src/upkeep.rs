@@ -251,7 +251,7 @@ impl Attached {
         let in_background = matches!(goal, Goal::Background);
         let turn = async {
             let _awaited = (!in_background).then(|| self.folding.awaited());
-            let (_turn, mut outcome) = loop {
+            let (_turn, outcome) = loop {
                 let mut turn = self.folding.turn.lock().await;
                 if let Some(outcome) = self.store(goal, &mut turn).boxed().await? {
                     break (turn, outcome);

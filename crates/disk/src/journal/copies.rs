@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{CatalogError, NodeState, Record, Role};
+use catalog::{CatalogError, Members, Record, Role};
 use format::Name;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use site::{AdminError, Health, Site, State, Trouble};
 
 use super::chain::Segment;
-use super::nodes::{COPIES, COPIES_MIN, Nodes};
+use super::nodes::Nodes;
+use super::spread::{COPIES_MIN, Spread, is_staying, share_a_rack, takers};
 use crate::DiskId;
 use crate::record::DiskRecord;
 
@@ -47,17 +48,17 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
             health.problems.insert(0, Trouble::of("unreadable journal", disk, problem));
         }
     }
-    let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
-    let takers = Vec::from_iter(takers.map(|node| &node.name));
-    let full_count = takers.len().min(COPIES);
+    let best = best_spread(&members, &[]);
+    let full_count = best.copies;
+    let takers = Vec::from_iter(takers(&members).map(|node| &node.name));
     let unreached = health.nodes.iter().filter(|node| node.unreached);
     let unreached = Vec::from_iter(unreached.map(|node| node.name.clone()));
-    let is_short = |copies: &Copies| {
+    let spread = |copies: &Copies| {
         let may_have = |name: &&Name| copies.sound.contains(name) || unreached.contains(name);
-        copies.listed.iter().filter(may_have).count() < full_count
+        Spread::of(copies.listed.iter().filter(may_have).filter_map(|name| members.get(name)))
     };
-    let is_leaving =
-        |name: &Name| members.get(name).is_some_and(|node| node.state == NodeState::Draining);
+    let is_short = |copies: &Copies| spread(copies).falls_short_of(best);
+    let is_leaving = |name: &Name| members.get(name).is_some_and(|node| !is_staying(node));
     // A copy that its node cannot vouch for may still be the best that there is.
     let is_moving = |copies: &Copies| copies.listed.iter().any(is_leaving);
     let mut short = find(&nodes, |copies| is_short(copies) || is_moving(copies)).await?;
@@ -79,12 +80,13 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
             names.join(", ")
         ),
     };
+    let lack = match short.iter().any(|copies| spread(copies).copies < full_count) {
+        true => format!("{full_count} copies"),
+        false => format!("{} copies in different racks", best.racks),
+    };
     health.problems.push(Trouble::new(
         "short journals",
-        format!(
-            "recent writes to {} have fewer than {full_count} copies; repair {repair}",
-            name_disks(&short)
-        ),
+        format!("recent writes to {} have fewer than {lack}; repair {repair}", name_disks(&short)),
     ));
     health.state = match health.state {
         State::Ok | State::Degraded if fewest >= full_count.min(COPIES_MIN) => State::Degraded,
@@ -93,15 +95,40 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     Ok(health)
 }
 
-/// As [`Site::ok_to_stop`], if every journal would be left with two copies too.
+/// What every segment of a healthy site has. A rack that is down is reported as that.
+fn best_spread(members: &Members, full: &[Name]) -> Spread {
+    let up = takers(members).filter(|node| members.is_up(&node.name) && !full.contains(&node.name));
+    Spread { racks: Spread::of(up).racks, ..Spread::of(takers(members)) }
+}
+
+/// As [`Site::ok_to_stop`], if every journal would be left with two copies too, and room for them.
 pub async fn ok_to_stop(site: &Site, node: &Name) -> Result<(), AdminError> {
     site.ok_to_stop(node).await?;
     let nodes = Nodes::new(site.clone());
-    if !nodes.members().await.is_up(node) {
+    let members = nodes.members().await;
+    let Some(stopping) =
+        members.get(node).filter(|it| it.has(Role::Storage) && members.is_up(node))
+    else {
         return Ok(());
+    };
+    let full = nodes.full().await;
+    let with_room = members.up_with_role(Role::Storage).filter(|it| !full.contains(&it.name));
+    if !full.contains(node)
+        && with_room.count() == COPIES_MIN
+        && let Some(full) = full.first()
+    {
+        return Err(AdminError::Refused(format!(
+            "it is not safe to stop {node}: {full} has no room for journals, so writes would \
+                 stop; make room there first"
+        )));
     }
+    let best = best_spread(&members, &full);
     let needs_it = |copies: &Copies| {
-        let others = copies.sound.iter().filter(|other| *other != node);
+        let sound = || copies.sound.iter().filter_map(|name| members.get(name));
+        // The rest of its rack may be stopped with it. So a segment that is about to leave that rack goes first.
+        let is_crowded = Spread::of(sound()).falls_short_of(best);
+        let others =
+            sound().filter(|it| it.name != *node && !(is_crowded && share_a_rack(it, stopping)));
         copies.listed.contains(node) && others.count() < COPIES_MIN
     };
     match &find(&nodes, needs_it).await?[..] {
@@ -163,7 +190,7 @@ async fn look(
         looks += 1;
         let (mut ids, mut short) = (Vec::new(), Vec::new());
         for segment in &record.journal.segments {
-            let sound = nodes.vouchers(segment).await.into_iter().map(|node| node.name).collect();
+            let sound = nodes.vouchers(segment).await;
             let copies = Copies { disk: disk.clone(), listed: segment.nodes.clone(), sound };
             if is_short(&copies) {
                 ids.push(segment.id);

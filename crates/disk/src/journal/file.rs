@@ -13,7 +13,7 @@
 //! why a fence needs no record on disk. Methods may block, unless async.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -218,23 +218,29 @@ impl SegmentFile {
         tail.durable = tail.durable.max(Some(position));
     }
 
-    /// Adds what the flush log has, by position, to a file that an earlier process made. Moves the
-    /// mark up to `synced`, and returns it.
+    /// Adds what the flush log has, by position, to a file that an earlier process made. Returns how
+    /// far its entries are sound and synced now.
+    ///
+    /// The mark follows up to `flushed`. It never passes a gap, which a later replay may yet fill.
     pub fn restore<'a>(
         &self,
         parts: impl Iterator<Item = &'a (u64, &'a [u8])>,
-        synced: u64,
+        flushed: u64,
     ) -> io::Result<u64> {
         let marked = self.marked()?;
-        let file = File::options().write(true).open(&self.path)?;
+        let mut file = File::options().read(true).write(true).open(&self.path)?;
         for (at, bytes) in parts.filter(|(at, bytes)| at + bytes.len() as u64 > marked) {
             file.write_all_at(bytes, self.offset_of(*at))?;
         }
         file.sync_data()?;
-        if synced > marked {
-            self.set_mark(&file, synced)?;
+        let mut rest = Vec::new();
+        file.seek(SeekFrom::Start(self.offset_of(marked)))?;
+        file.read_to_end(&mut rest)?;
+        let sound_to = Entry::decode_all(marked, &[rest.into()]).last().map_or(marked, Entry::end);
+        if flushed.min(sound_to) > marked {
+            self.set_mark(&file, flushed.min(sound_to))?;
         }
-        Ok(synced.max(marked))
+        Ok(sound_to)
     }
 
     /// A position up to which this copy is known to have been synced. It may have been further.

@@ -17,6 +17,7 @@ use rustix::fs::{OFlags, fcntl_setfl};
 
 use super::file::{SegmentFile, has_room, sync_parent};
 use super::ring::{Cursor, PAGE_BYTES, PAGE_SECTORS, SECTOR_BYTES, sectors_for};
+use super::summary::{SEGMENTS_MAX, SUMMARY_BYTES, Summary};
 use super::wire::Refusal;
 
 pub(super) const RING_BYTES: usize = 32 << 20;
@@ -120,8 +121,9 @@ impl FlushLog {
             if state.waiting.is_empty() {
                 return state.ring = Slot::Idle(ring);
             }
-            ring.cursor.kept_from = state.kept_from;
-            if ring.room() < RING_SECTORS / 2 && !state.is_checkpointing {
+            ring.keep_from(state.kept_from);
+            let is_half_used = ring.room() < RING_SECTORS / 2 || ring.last.len() > SEGMENTS_MAX / 2;
+            if is_half_used && !state.is_checkpointing {
                 state.is_checkpointing = true;
                 let (log, owed, end) =
                     (self.clone(), std::mem::take(&mut state.owed), ring.cursor.next);
@@ -157,9 +159,22 @@ pub(super) fn draft_path(path: &Path) -> PathBuf {
     path.with_added_extension("new")
 }
 
+/// While this empty file exists, the segments have all that the log has.
+pub(super) fn spent_path(path: &Path) -> PathBuf {
+    path.with_added_extension("spent")
+}
+
 struct Ring {
     file: File,
     cursor: Cursor,
+    /// By segment, if that record is kept.
+    last: BTreeMap<u64, LastRecord>,
+}
+
+struct LastRecord {
+    /// The first sector of its commit.
+    commit: u64,
+    end: u64,
 }
 
 impl Ring {
@@ -168,6 +183,9 @@ impl Ring {
         if path.try_exists()? {
             return Err(io::Error::other("the last one is damaged, and is kept for its segments"));
         }
+        if spent_path(path).try_exists()? {
+            fs::remove_file(spent_path(path))?;
+        }
         let draft = draft_path(path);
         let file = File::create(&draft)?;
         if !has_room(&draft, 4 * RING_BYTES as u64)? {
@@ -175,11 +193,15 @@ impl Ring {
         }
         // Some file systems have no direct writes, and are only slower for it.
         _ = fcntl_setfl(&file, OFlags::DIRECT);
-        let mut ring = Self { file, cursor: Cursor { next: 0, kept_from: RING_SECTORS } };
+        let cursor = Cursor { next: 0, kept_from: RING_SECTORS };
+        let mut ring = Self { file, cursor, last: BTreeMap::new() };
         const STEP: u64 = RING_SECTORS / 128;
         while ring.cursor.next < RING_SECTORS {
             ring.write(STEP, |cursor, out| cursor.blanks_until(out, cursor.next + STEP))?;
         }
+        let (zeros, skipped) = aligned(SUMMARY_BYTES, |out| out.extend([0; SUMMARY_BYTES]));
+        ring.file.write_all_at(&zeros[skipped..], RING_BYTES as u64)?;
+        ring.summarize(RING_SECTORS)?;
         ring.file.sync_all()?;
         fs::rename(draft, path)?;
         sync_parent(path)?;
@@ -190,13 +212,23 @@ impl Ring {
         self.cursor.kept_from + RING_SECTORS - self.cursor.next
     }
 
+    fn keep_from(&mut self, sector: u64) {
+        self.cursor.kept_from = sector;
+        self.last.retain(|_, last| last.commit >= sector);
+    }
+
     /// Every flush is answered, whether or not this succeeds.
     fn commit(&mut self, flushes: BTreeMap<u64, Flush>) -> io::Result<()> {
         let (mut records, mut sectors) = (Vec::new(), 0);
         for (id, flush) in flushes {
             match flush.file.read_unsynced(FLUSH_BYTES_MAX) {
                 Some((_, bytes)) if bytes.is_empty() => flush.answer(&Ok(())),
-                Some((position, bytes)) if sectors + sectors_for(bytes.len()) <= self.room() => {
+                Some((position, bytes))
+                    if sectors + sectors_for(bytes.len()) <= self.room()
+                        && (self.last.len() < SEGMENTS_MAX || self.last.contains_key(&id)) =>
+                {
+                    let end = position + bytes.len() as u64;
+                    self.last.insert(id, LastRecord { commit: self.cursor.next, end });
                     sectors += sectors_for(bytes.len());
                     records.push((id, position, bytes, flush));
                 }
@@ -206,10 +238,13 @@ impl Ring {
         if records.is_empty() {
             return Ok(());
         }
-        let written = self.write(sectors.next_multiple_of(PAGE_SECTORS), |cursor, out| {
+        let sectors = sectors.next_multiple_of(PAGE_SECTORS);
+        let fill = |cursor: &mut Cursor, out: &mut Vec<u8>| {
             records.iter().for_each(|(id, at, bytes, _)| cursor.record(out, *id, *at, bytes));
             cursor.blanks_until(out, cursor.next.next_multiple_of(PAGE_SECTORS));
-        });
+        };
+        let written =
+            self.summarize(self.cursor.next + sectors).and_then(|()| self.write(sectors, fill));
         // A power cut before this returns leaves any of the sectors, and nothing was confirmed.
         let synced = written.and_then(|()| self.file.sync_data());
         for (_, position, bytes, flush) in records {
@@ -223,20 +258,33 @@ impl Ring {
         synced
     }
 
+    fn summarize(&self, next: u64) -> io::Result<()> {
+        let ends = self.last.iter().map(|(id, last)| (*id, last.end)).collect();
+        let summary = Summary { cursor: Cursor { next, ..self.cursor }, ends };
+        let (buffer, skipped) = aligned(SUMMARY_BYTES, |out| summary.encode(out));
+        self.file.write_all_at(&buffer[skipped..], RING_BYTES as u64)
+    }
+
     fn write(
         &mut self,
         sectors: u64,
         fill: impl FnOnce(&mut Cursor, &mut Vec<u8>),
     ) -> io::Result<()> {
         let offset = (self.cursor.next % RING_SECTORS) as usize * SECTOR_BYTES;
-        // A direct write takes whole pages of memory.
-        let mut buffer = Vec::<u8>::with_capacity(sectors as usize * SECTOR_BYTES + PAGE_BYTES);
-        let skipped = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        buffer.resize(skipped, 0);
-        fill(&mut self.cursor, &mut buffer);
+        let (buffer, skipped) =
+            aligned(sectors as usize * SECTOR_BYTES, |out| fill(&mut self.cursor, out));
         let bytes = &buffer[skipped..];
         let (first, wrapped) = bytes.split_at(bytes.len().min(RING_BYTES - offset));
         self.file.write_all_at(first, offset as u64)?;
         self.file.write_all_at(wrapped, 0)
     }
+}
+
+/// A direct write takes whole pages of memory. Returns a buffer, and where in it `fill` has put up to `bytes`.
+fn aligned(bytes: usize, fill: impl FnOnce(&mut Vec<u8>)) -> (Vec<u8>, usize) {
+    let mut buffer = Vec::<u8>::with_capacity(bytes + PAGE_BYTES);
+    let skipped = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+    buffer.resize(skipped, 0);
+    fill(&mut buffer);
+    (buffer, skipped)
 }

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catalog::{NodeState, Txn};
+use catalog::Txn;
 use format::Name;
 use site::{Reprieve, Site};
 
@@ -132,11 +132,9 @@ async fn tend(
     Ok(listed)
 }
 
-/// Whether a new segment would have more copies.
+/// Whether a new segment would be safer.
 async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
-    let vouchers = nodes.vouchers(segment).await;
-    let staying = vouchers.iter().filter(|node| node.state != NodeState::Draining).count();
-    staying < nodes.strength().await
+    nodes.can_improve_on(&nodes.vouchers(segment).await).await
 }
 
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is

@@ -20,6 +20,8 @@ mod replay;
 mod restore_model;
 mod ring;
 mod service;
+mod spread;
+mod summary;
 #[cfg(test)]
 mod tests;
 mod wire;

@@ -18,13 +18,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::chain::Segment;
 use super::file::Label;
-use super::wire::{Append, BATCH_BYTES, Create, CreateInTerm, Delete, Probe, Refusal, Sync};
+use super::spread::{COPIES, COPIES_MIN, Spread, is_staying, share_a_rack, takers};
+use super::wire::{
+    Append, BATCH_BYTES, Create, CreateInTerm, Delete, Probe, Refusal, RequireRoom, Sync,
+};
 use crate::DiskError;
 use crate::entry::Entry;
 
-pub(super) const COPIES: usize = 3;
-/// Any one node may be lost, so a segment never starts on fewer, unless the site has only one.
-pub(super) const COPIES_MIN: usize = 2;
 const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
@@ -102,9 +102,8 @@ impl Nodes {
     }
 
     /// The segment's nodes that are up and vouch for their copy. Any other copy may be an old one.
-    pub(super) async fn vouchers(&self, segment: &Segment) -> Vec<Node> {
-        let (names, members) = (self.vouchers_of(&[segment]).await, self.members().await);
-        names.iter().flatten().filter_map(|name| members.get(name).cloned()).collect()
+    pub(super) async fn vouchers(&self, segment: &Segment) -> Vec<Name> {
+        self.vouchers_of(&[segment]).await.concat()
     }
 
     /// The same for many segments, with one call to each node.
@@ -167,7 +166,7 @@ impl Nodes {
                 tokio::select! {
                     () = self.disconnection(segment, node) => {}
                     () = self.ceasing(before, |members| members.is_up(&node.name)) => {}
-                    () = self.ceasing(before, |members| is_staying(members, &node.name)) => {}
+                    () = self.ceasing(before, |members| members.get(&node.name).is_some_and(is_staying)) => {}
                 }
                 format!("{} has restarted, is down or is leaving", node.name)
             });
@@ -279,33 +278,56 @@ impl Nodes {
     }
 
     /// Storage nodes in order of preference, and how many of the first are believed fit.
-    fn candidates(&self, members: &Members) -> (Vec<Peer>, usize) {
+    fn candidates<'a>(&self, members: &'a Members) -> (Vec<&'a Node>, usize) {
         let mut suspects = self.suspects.lock();
         suspects.retain(|_, until| *until > Instant::now());
         let doubts = |node: &Node| {
             2 * u8::from(!members.is_up(&node.name))
-                + u8::from(node.state != NodeState::Active || suspects.contains_key(&node.name))
+                + u8::from(!is_staying(node) || suspects.contains_key(&node.name))
         };
         let mut nodes: Vec<&Node> = members.with_role(Role::Storage).collect();
         nodes.shuffle(&mut rand::rng());
         // Leaving a node takes a commit, which takes an election first if that node leads the catalog.
         let leader = self.catalog().leader().map(|leader| leader.name);
-        nodes.sort_by_key(|node| leader.as_ref() == Some(&node.name));
+        nodes.sort_by_key(|node| {
+            (node.state != NodeState::Active, leader.as_ref() == Some(&node.name))
+        });
         let mut seen_in_rack = HashMap::new();
         let mut ranked = Vec::new();
         for node in nodes {
             let place_in_rack = seen_in_rack.entry((doubts(node), &node.rack)).or_insert(0);
-            *place_in_rack += 1;
             ranked.push(((doubts(node), *place_in_rack), node));
+            *place_in_rack += usize::from(!node.rack.is_empty());
         }
         ranked.sort_by_key(|(rank, _)| *rank);
         let fit = ranked.iter().take_while(|((doubts, _), _)| *doubts == 0).count();
-        (ranked.into_iter().map(|(_, node)| node.peer()).collect(), fit)
+        (ranked.into_iter().map(|(_, node)| node).collect(), fit)
     }
 
-    /// How many copies a segment made now would be likely to get.
-    pub(super) async fn strength(&self) -> usize {
-        self.candidates(&*self.members().await).1.min(COPIES)
+    /// Whether a segment made now is likely to be safer than one that these nodes have.
+    pub(super) async fn can_improve_on(&self, holders: &[Name]) -> bool {
+        let (members, now) = (self.members().await, Instant::now());
+        let suspects = self.suspects.lock();
+        let is_fit = |Node { name, .. }: &&Node| {
+            members.is_up(name) && suspects.get(name).is_none_or(|until| *until <= now)
+        };
+        let holders = holders.iter().filter_map(|name| members.get(name));
+        Spread::of(holders.filter(|node| is_staying(node)))
+            .falls_short_of(Spread::of(takers(&members).filter(is_fit)))
+    }
+
+    /// The storage nodes that are up, and say that they have no room for a segment.
+    pub(super) async fn full(&self) -> Vec<Name> {
+        let peers =
+            Vec::from_iter(self.members().await.up_with_role(Role::Storage).map(Node::peer));
+        let ask = |peer| timeout(PROBE_TIMEOUT, self.call(peer, &RequireRoom {}));
+        let answers = join_all(Vec::from_iter(peers.iter().map(ask))).await;
+        let is_full = |answer| matches!(answer, Ok(Err(Fault::Refused(Refusal::Full))));
+        peers
+            .into_iter()
+            .zip(answers)
+            .filter_map(|(peer, it)| is_full(it).then_some(peer.name))
+            .collect()
     }
 
     /// Makes a segment that holds `backlog`, synced. It counts only once the catalog lists it.
@@ -314,7 +336,8 @@ impl Nodes {
         label: Label,
         backlog: &[Arc<Entry>],
     ) -> Result<(Segment, Vec<Peer>), DiskError> {
-        let (candidates, fit) = self.candidates(&*self.members().await);
+        let members = self.members().await;
+        let (mut candidates, fit) = self.candidates(&members);
         let needed = COPIES_MIN.min(candidates.len()).max(1);
         let (id, start, began) = (rand::random(), label.start, Instant::now());
         let create = Create { segment: id, label };
@@ -325,12 +348,16 @@ impl Nodes {
             let last_resorts = if tried == 0 { lacking } else { lacking * COPIES };
             let count = (COPIES - chosen.len()).min(fit_left.max(last_resorts));
             let round = &candidates[tried..(tried + count).min(candidates.len())];
+            let round = &Vec::from_iter(round.iter().map(|node| node.peer()));
             tried += round.len();
             let fill = |node| self.fill(node, &create, backlog);
             let enough = if tried < fit { lacking.min(1) } else { lacking };
             let (done, failed) = self.gather(round, fill, enough, began).await;
             chosen.extend(done.into_iter().cloned());
             faults.extend(failed);
+            let holders = || chosen.iter().filter_map(|peer: &Peer| members.get(&peer.name));
+            candidates[tried.min(fit)..fit]
+                .sort_by_cached_key(|node| holders().any(|holder| share_a_rack(node, holder)));
         }
         let nodes = chosen.iter().map(|node| node.name.clone()).collect();
         let segment = Segment { id, start, nodes };
@@ -385,10 +412,6 @@ impl Nodes {
             }
         }
     }
-}
-
-fn is_staying(members: &Members, node: &Name) -> bool {
-    members.get(node).is_some_and(|node| node.state != NodeState::Draining)
 }
 
 /// How many of these entries one append carries.

@@ -7,50 +7,58 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::file::SegmentFile;
-use super::flush_log::RING_BYTES;
+use super::flush_log::{RING_BYTES, spent_path};
 use super::ring::{PAGE_BYTES, Record, scan};
+use super::summary::{SUMMARY_BYTES, Summary};
 use super::wire::Doubt;
 
 /// Returns the `segments` that may still lack something that was flushed. With none, the log is spent.
 /// It can be done again, and gives the same doubts unless an error has passed.
 pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
-    let Some((ring, fault)) = read(log) else { return HashMap::new() };
-    let contents = scan(&ring);
+    let Some((bytes, fault)) = read(log) else { return HashMap::new() };
+    let (ring, summary) = bytes.split_at(RING_BYTES);
+    let mut contents = scan(ring, Summary::decode(summary));
     let mut records = HashMap::<u64, Vec<Record>>::new();
-    contents.records.into_iter().for_each(|it| records.entry(it.segment).or_default().push(it));
+    contents.records.drain(..).for_each(|it| records.entry(it.segment).or_default().push(it));
     let replay_one = |(id, path): &(u64, PathBuf)| {
         let records = records.remove(id).unwrap_or_default();
         let end = records.last().map_or(0, |last| last.range.end);
-        let may_reach = if contents.may_hide_more { u64::MAX } else { end };
-        let fault = match restore(path, &records) {
+        let may_reach = contents.may_hide_to(*id).max(end);
+        if may_reach == 0 {
+            return None;
+        }
+        // A damaged last record may be one that no other node has, and that was never confirmed.
+        let flushed_to =
+            records.last().map_or(0, |it| if it.is_whole() { end } else { it.range.start });
+        let fault = match restore(path, &records, flushed_to) {
             Ok(synced) if synced >= may_reach => return None,
             Ok(_) => fault.clone(),
             Err(error) => Some(format!("{}: {error}", path.display())),
         };
         tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
-        Some((*id, Doubt { may_reach, fault }))
+        Some((*id, Doubt { flushed_to, may_reach, fault }))
     };
     segments.iter().filter_map(replay_one).collect()
 }
 
 /// Returns how far the file is now known to have been synced.
-fn restore(path: &Path, records: &[Record]) -> io::Result<u64> {
-    let Some(last) = records.last() else { return Ok(0) };
+fn restore(path: &Path, records: &[Record], flushed_to: u64) -> io::Result<u64> {
     let Some(file) = SegmentFile::open(path.to_owned())? else { return Ok(u64::MAX) };
-    // A damaged last record may be one that no other node has, and that was never confirmed.
-    let synced = if last.is_whole() { last.range.end } else { last.range.start };
-    file.restore(records.iter().flat_map(|record| &record.parts), synced)
+    file.restore(records.iter().flat_map(|record| &record.parts), flushed_to)
 }
 
-/// The ring with zeros for what cannot be read, and why. `None` if there is no ring.
+/// The ring and its summary with zeros for what cannot be read, and why. `None` if there is no ring, or it is spent.
 fn read(log: &Path) -> Option<(Vec<u8>, Option<String>)> {
+    if spent_path(log).exists() {
+        return None;
+    }
     let describe = |error| Some(format!("{}: {error}", log.display()));
     let file = match File::open(log) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return None,
-        Err(error) => return Some((vec![0; RING_BYTES], describe(error))),
+        Err(error) => return Some((vec![0; RING_BYTES + SUMMARY_BYTES], describe(error))),
         Ok(file) => file,
     };
-    let (mut ring, mut fault) = (vec![0; RING_BYTES], None);
+    let (mut ring, mut fault) = (vec![0; RING_BYTES + SUMMARY_BYTES], None);
     for (offset, page) in (0..).step_by(PAGE_BYTES).zip(ring.chunks_mut(PAGE_BYTES)) {
         match file.read_exact_at(page, offset) {
             Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => fault = describe(error),

@@ -10,6 +10,8 @@ use std::ops::Range;
 use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::summary::Summary;
+
 pub(super) const SECTOR_BYTES: usize = 512;
 /// Commits start on a page, so that no device has to rewrite one that is confirmed.
 pub(super) const PAGE_SECTORS: u64 = 8;
@@ -102,22 +104,38 @@ impl Record<'_> {
 pub(super) struct Contents<'a> {
     /// Oldest first, and without those that a power cut tore.
     pub records: Vec<Record<'a>>,
-    /// So much is damaged in one place that a record of any segment may be there.
-    pub may_hide_more: bool,
+    /// So much is damaged in one place that a whole record may be there.
+    may_hide_more: bool,
+    summary: Option<Summary>,
+}
+
+impl Contents<'_> {
+    /// No record of `segment` that damage hides goes beyond this position.
+    pub fn may_hide_to(&self, segment: u64) -> u64 {
+        match &self.summary {
+            _ if !self.may_hide_more => 0,
+            Some(summary) => summary.ends.get(&segment).copied().unwrap_or(0),
+            None => u64::MAX,
+        }
+    }
 }
 
 /// `ring` is a whole number of sectors, with zeros for those that could not be read.
-pub(super) fn scan(ring: &[u8]) -> Contents<'_> {
+pub(super) fn scan(ring: &[u8], summary: Option<Summary>) -> Contents<'_> {
     let count = (ring.len() / SECTOR_BYTES) as u64;
     let in_place = |(slot, sector)| parse(sector).filter(|(head, _)| head.number % count == slot);
     let sectors = Vec::from_iter((0..).zip(ring.chunks(SECTOR_BYTES)).map(in_place));
     let at = |number: u64| sectors[(number % count) as usize];
-    let from = sectors.iter().flatten().map(|(head, _)| head.kept_from).max().unwrap_or(0);
+    let heads = || sectors.iter().flatten().map(|(head, _)| head);
+    let summary = summary.filter(|it| heads().all(|head| head.number < it.cursor.next));
+    let from = heads().map(|head| head.kept_from).max().unwrap_or(0);
+    let Cursor { kept_from: from, next: end } =
+        summary.as_ref().map_or(Cursor { kept_from: from, next: from + count }, |it| it.cursor);
 
     let (mut records, mut may_hide_more) = (BTreeMap::new(), false);
     // The end of what is accounted for, and the unsound sectors in a row since then.
     let (mut known_to, mut unsound) = (from, 0);
-    for number in from..from + count {
+    for number in from..end {
         let Some((head, payload)) = at(number) else {
             unsound += u64::from(number == known_to + unsound);
             may_hide_more |= unsound >= RECORD_SECTORS_MIN;
@@ -140,7 +158,7 @@ pub(super) fn scan(ring: &[u8]) -> Contents<'_> {
     }
     let is_unwritten = |number| at(number).is_some_and(|(head, _)| head.number != number);
     records.retain(|&(first, end), _| !(first..end).any(is_unwritten));
-    Contents { records: records.into_values().collect(), may_hide_more }
+    Contents { records: records.into_values().collect(), may_hide_more, summary }
 }
 
 #[cfg(test)]
@@ -189,7 +207,7 @@ mod tests {
             for (_, slot) in slots.iter().enumerate().filter(|(at, _)| written >> at & 1 == 1) {
                 ring[slot.clone()].copy_from_slice(&whole[slot.clone()]);
             }
-            let found = scan(&ring);
+            let found = scan(&ring, None);
             assert!(!found.may_hide_more);
             assert_eq!(is_intact(&found, 2), Some(true));
             assert_eq!(is_intact(&found, 3), (written.trailing_ones() >= 9).then_some(true));
@@ -204,7 +222,7 @@ mod tests {
             for (_, slot) in slots.iter().enumerate().filter(|(at, _)| damaged >> at & 1 == 1) {
                 ring[slot.clone()].fill(0);
             }
-            let found = scan(&ring);
+            let found = scan(&ring, None);
             let is_hidden = damaged.trailing_ones() >= 9;
             assert_eq!(found.may_hide_more, is_hidden);
             assert_eq!(is_intact(&found, 2), Some(true));

@@ -1,5 +1,8 @@
 //! The journal service of a storage node: its segment files, and the requests that reach them.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,21 +11,24 @@ use std::{fs, io};
 
 use catalog::Catalog;
 use format::Name;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rpc::{Method, Reply, Router};
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, has_room, is_unreadable, sync_parent};
-use super::flush_log::{FlushLog, draft_path};
+use super::flush_log::{FlushLog, draft_path, spent_path};
 use super::janitor;
 use super::replay::replay;
 use super::wire::{
-    Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, Salvage, Sync, SyncedTo,
+    Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, RequireRoom, Salvage, Sync,
+    SyncedTo,
 };
 
 /// Copying this much to the page cache is quicker than waking another thread to do it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
+/// A node whose disk has stalled must still stop.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLAY_GAP: Duration = Duration::from_secs(5);
 
 pub(super) struct Shelf {
@@ -35,6 +41,24 @@ pub(super) struct Shelf {
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
+    /// Read for as long as it takes to make a segment.
+    is_closed: RwLock<bool>,
+}
+
+/// A node's journal service.
+#[derive(Clone)]
+pub struct Service(Arc<Shelf>);
+
+impl Service {
+    /// Takes no more entries, and leaves nothing that the next start needs the flush log for. A node
+    /// may exit without this, and then relies on that log.
+    pub async fn close(self) {
+        if let Ok(Err(error)) =
+            tokio::time::timeout(CLOSE_TIMEOUT, blocking(move || self.0.close())).await
+        {
+            tracing::warn!(%error, "the next start needs the flush log");
+        }
+    }
 }
 
 /// Starts the journal service of the storage node `me`. It owns the folder `dir`, and
@@ -45,7 +69,7 @@ pub fn serve(
     site: Site,
     router: &Router,
     stop: CancellationToken,
-) -> io::Result<()> {
+) -> io::Result<Service> {
     let shelf = Arc::new(Shelf::open(dir)?);
     let state = (shelf.clone(), site.catalog().clone());
     router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
@@ -72,15 +96,17 @@ pub fn serve(
     });
     route(router, &shelf, |shelf, SyncedTo { segment }| {
         let doubt = shelf.doubts.lock().get(&segment).cloned();
-        Ok((shelf.get(segment)?.synced_to()?, doubt))
+        let flushed_to = doubt.as_ref().map_or(0, |doubt| doubt.flushed_to);
+        Ok((shelf.get(segment)?.synced_to()?.max(flushed_to), doubt))
     });
     route(router, &shelf, |shelf, Probe { segments }| {
         let vouches = |id| shelf.get(id).is_ok_and(|file| file.is_vouched());
         Ok(segments.into_iter().map(vouches).collect())
     });
+    route(router, &shelf, |shelf, RequireRoom {}| shelf.require_room());
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
-    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));
-    Ok(())
+    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf.clone(), me, site)));
+    Ok(Service(shelf))
 }
 
 /// The reply leaves from the thread that has synced.
@@ -141,8 +167,9 @@ impl Shelf {
         let dir = &std::path::absolute(dir)?;
         sync_parent(dir)?;
         let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
-        let (segments, unread, doubts) = Default::default();
-        let shelf = Self { dir: dir.to_owned(), log, doubts, replayed_at, segments, unread };
+        let (segments, unread, doubts, is_closed) = Default::default();
+        let shelf =
+            Self { dir: dir.to_owned(), log, doubts, replayed_at, segments, unread, is_closed };
         _ = fs::remove_file(draft_path(&log_path(dir)));
         let mut segments = Vec::new();
         for found in fs::read_dir(dir)? {
@@ -164,6 +191,18 @@ impl Shelf {
             }
         }
         Ok(shelf)
+    }
+
+    fn close(&self) -> Result<(), Refusal> {
+        *self.is_closed.write() = true;
+        let (files, log) = (self.list(), log_path(&self.dir));
+        files.values().for_each(|file| file.fence());
+        if !self.doubts.lock().is_empty() || !log.try_exists()? {
+            return Ok(());
+        }
+        files.values().filter(|file| file.unsynced().is_some()).try_for_each(|file| file.sync())?;
+        fs::File::create(spent_path(&log))?;
+        Ok(sync_parent(&log)?)
     }
 
     /// Sees whether the error behind a doubt has passed.
@@ -203,10 +242,16 @@ impl Shelf {
         self.dir.join(format!("{id:016x}.segment"))
     }
 
+    fn require_room(&self) -> Result<(), Refusal> {
+        if has_room(&self.dir, 0)? { Ok(()) } else { Err(Refusal::Full) }
+    }
+
     fn create(&self, Create { segment, label }: Create) -> Result<(), Refusal> {
-        if !has_room(&self.dir, 0)? {
-            return Err(Refusal::Full);
+        let is_closed = self.is_closed.read();
+        if *is_closed {
+            return Err(Refusal::Closed);
         }
+        self.require_room()?;
         let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
         Ok(())

@@ -88,6 +88,11 @@ method! {
 }
 
 method! {
+    /// Is refused as [`Refusal::Full`] if a new segment would be.
+    RequireRoom "journal.room.v1" {} -> ()
+}
+
+method! {
     /// Deletes a segment that the catalog has stopped listing.
     Delete "journal.delete.v1" { segment: u64 } -> ()
 }
@@ -104,6 +109,8 @@ pub(super) struct Slice {
 /// A copy may lack flushed entries, because its node could not take them all from its flush log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Doubt {
+    /// The log shows that all before this position was flushed.
+    pub flushed_to: u64,
     /// None of them is beyond this position.
     pub may_reach: u64,
     /// An error that may pass. Without one, the log is damaged.

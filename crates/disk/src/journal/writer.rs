@@ -235,7 +235,7 @@ impl Writer {
     async fn open(&self, ticket: &mut u64) -> Result<Target, DiskError> {
         let term = self.nodes.catalog().term();
         let (start, end, backlog) = {
-            let mut queue = self.queue.lock();
+            let queue = self.queue.lock();
             let unfolded = queue.entries.iter().filter(|entry| entry.position >= queue.folded);
             let backlog: Vec<_> = unfolded.cloned().collect();
             (backlog.first().map_or(queue.end, |entry| entry.position), queue.end, backlog)

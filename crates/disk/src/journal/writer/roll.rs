@@ -11,11 +11,11 @@ use catalog::Members;
 
 use super::{Target, Targets, Writer};
 use crate::journal::file::Label;
-use crate::journal::nodes::{COPIES, appends};
+use crate::journal::nodes::appends;
 
 /// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
 pub(super) const SEGMENT_BYTES_MAX: u64 = 256 << 20;
-/// How often a segment that is short of copies looks for more.
+/// How often a segment is compared with what the site could give it.
 const REVIEW: Duration = Duration::from_secs(1);
 
 impl Writer {
@@ -30,7 +30,7 @@ impl Writer {
             let roll = async {
                 tokio::select! {
                     () = self.worn_out() => {}
-                    () = self.more_copies_possible(&listed) => {}
+                    () = self.falls_short(&listed) => {}
                 }
                 let members = self.nodes.members().await;
                 self.roll(ticket).await.map(|next| (next, members))
@@ -53,13 +53,11 @@ impl Writer {
         }
     }
 
-    async fn more_copies_possible(&self, listed: &Target) {
-        if listed.nodes.len() == COPIES {
-            return std::future::pending().await;
-        }
+    async fn falls_short(&self, listed: &Target) {
+        let holders = Vec::from_iter(listed.nodes.iter().map(|node| node.name.clone()));
         loop {
             tokio::time::sleep(REVIEW).await;
-            if self.nodes.strength().await > listed.nodes.len() {
+            if self.nodes.can_improve_on(&holders).await {
                 return;
             }
         }
@@ -70,7 +68,7 @@ impl Writer {
         let term = self.nodes.catalog().term();
         let start = {
             let mut queue = self.queue.lock();
-            (queue.kept_from, queue.load, queue.named_since) = (queue.sent, 0, None);
+            (queue.kept_from, queue.load) = (queue.sent, 0);
             queue.sent
         };
         let label = Label { disk: self.lease.disk.clone(), ticket: *ticket, start };
