@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Guests that overwrite the same few blocks do not leave a nearly empty site full for good. Once `gc` has run, their
 flock can be snapshotted. Needs a mount namespace.
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A site must come back by itself after more disks were written than its storage nodes may open files.
 
 Each written disk has a journal segment, and a storage node keeps every segment's file open. Here the

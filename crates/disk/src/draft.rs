@@ -77,9 +77,7 @@ impl Draft {
                 return Err(DiskError::Damaged(problem.into()));
             }
             // The map's last block is padded with zeros already, so only the length changes.
-            if entry.range.end > parent.size && entry.data.is_some() {
-                parent.size = whole_sectors(parent.size);
-            }
+            parent.size = entry.size_after(parent.size);
         }
         self.bundling.lock().note(new);
         let mut pending = Pending {

@@ -61,6 +61,11 @@ impl Entry {
         self.position + bytes as u64
     }
 
+    /// The length that it leaves a disk of `size` with.
+    pub fn size_after(&self, size: u64) -> u64 {
+        if self.range.end > size && self.data.is_some() { crate::whole_sectors(size) } else { size }
+    }
+
     /// What it puts in `part` of its range.
     pub fn slice(&self, part: &Range<u64>) -> Option<Bytes> {
         assert!(self.data.is_some() || self.named.is_none(), "names must not read as zeroes");

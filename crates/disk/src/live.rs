@@ -37,7 +37,7 @@ pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 256;
 const SLOW_READ: Duration = Duration::from_secs(1);
 /// How long the last fold of an arriving disk may wait for the link.
 const DETACH_PATIENCE: Duration = Duration::from_secs(5);
-const SECTOR_BYTES: u64 = 512;
+pub(crate) const SECTOR_BYTES: u64 = 512;
 
 /// The length that a guest sees, since it cannot address part of a sector.
 pub fn whole_sectors(size: u64) -> u64 {
@@ -133,6 +133,7 @@ impl LiveDisk {
         }
         let (lease, folded) = (record.lease(id), record.journal.folded);
         let journal = Writer::new(shared.nodes.clone(), lease.clone(), folded, &recovered);
+        let size = recovered.iter().fold(record.root.size, |size, entry| entry.size_after(size));
         let state = State {
             root: record.root,
             edition: record.edition,
@@ -157,7 +158,7 @@ impl LiveDisk {
         let disk = Arc::new_cyclic(|me| Attached {
             shared,
             lease,
-            size: record.root.size.into(),
+            size: size.into(),
             is_clone: record.feeds.is_some(),
             state: Mutex::new(state),
             journal,
@@ -179,7 +180,7 @@ impl LiveDisk {
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
     }
 
-    /// The exact length when it was attached or [lengthened](Self::lengthen).
+    /// The exact length. A write past it raises it, and so does [`Self::lengthen`].
     pub fn size(&self) -> u64 {
         self.disk.size.load(Relaxed)
     }
@@ -404,6 +405,7 @@ impl Attached {
             self.rouse();
         }
         state.end = entry.end();
+        self.size.fetch_max(entry.size_after(self.size.load(Relaxed)), Relaxed);
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);

@@ -11,6 +11,7 @@ use rangemap::RangeSet;
 use tree::{Mapped, ReadError};
 
 use crate::cache::{Reader, Route};
+use crate::live::{SECTOR_BYTES, whole_sectors};
 use crate::overlay::Part;
 use crate::windows;
 
@@ -170,7 +171,9 @@ pub(crate) async fn status(
         }
     }
     let (mut runs, mut at) = (Vec::new(), whole.start);
-    for hole in data.gaps(&whole) {
+    // QEMU rounds a run up to whole sectors, so a hole must not end in one that has data.
+    let sectors = |it: Range<u64>| it.start - it.start % SECTOR_BYTES..whole_sectors(it.end);
+    for hole in RangeSet::from_iter(data.into_iter().map(sectors)).gaps(&whole) {
         runs.push(Run { len: hole.start - at, zero: false });
         runs.push(Run { len: hole.end - hole.start, zero: true });
         at = hole.end;

@@ -48,7 +48,7 @@ pub use crate::node::Lost;
 use crate::node::Node;
 use crate::pack::Position;
 use crate::recent::Latest;
-pub use crate::space::Usage;
+pub use crate::space::{Usage, slack};
 pub use crate::sweep::Freed;
 
 #[derive(Clone, Debug)]
@@ -312,6 +312,12 @@ impl Store {
     /// Gives up whatever the unread parts of the log hold.
     pub fn write_off_gaps(&self) -> Result<()> {
         self.disks.all.iter().try_for_each(|node| node.write_off_gaps())
+    }
+
+    /// Says how to learn what journals take of the first folder's file system. That counts as part
+    /// of the slack, or they could use up the room that folding them needs. Only the first call counts.
+    pub fn share_with_journals(&self, bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+        _ = self.disks.all[0].space.journal_bytes.set(Box::new(bytes));
     }
 
     pub fn usage(&self) -> Usage {

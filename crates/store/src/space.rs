@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::Path;
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -54,10 +55,12 @@ pub struct Space {
     configured_bytes: u64,
     /// A pack is closed at this length: small enough to compact inside the slack.
     pub pack_bytes: u32,
+    /// What journals take of the same file system.
+    pub journal_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
 }
 
 /// The room kept for write journals, the catalog, marks and compaction.
-fn slack(capacity_bytes: u64) -> u64 {
+pub fn slack(capacity_bytes: u64) -> u64 {
     (capacity_bytes / 100).max((capacity_bytes / 8).min(2 << 30))
 }
 
@@ -67,7 +70,7 @@ impl Space {
         let configured_bytes = configured_bytes.unwrap_or(u64::MAX);
         let capacity_bytes = configured_bytes.min(stat.f_blocks * stat.f_frsize);
         let pack_bytes = (slack(capacity_bytes) / 4).clamp(64 << 10, 256 << 20) as u32;
-        Ok(Self { configured_bytes, pack_bytes })
+        Ok(Self { configured_bytes, pack_bytes, journal_bytes: OnceLock::new() })
     }
 }
 
@@ -88,7 +91,10 @@ impl Node {
         let capacity_bytes = self.space.configured_bytes.min(size);
         let used = self.packs.total_bytes() + self.index.disk_bytes();
         let within_capacity = capacity_bytes.saturating_sub(slack(capacity_bytes) + used);
-        within_capacity.min(available.saturating_sub(slack(size)))
+        // Journals stop at half of the slack, which leaves a quarter for the folds that free them.
+        let journal_bytes = self.space.journal_bytes.get().map_or(0, |bytes| bytes());
+        let kept = slack(size).saturating_sub(journal_bytes).max(slack(size) / 4);
+        within_capacity.min(available.saturating_sub(kept))
     }
 
     pub fn usage(&self) -> Usage {

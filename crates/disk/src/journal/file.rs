@@ -10,17 +10,20 @@
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
-//! why a fence needs no record on disk. Methods may block, unless async.
+//! why a fence needs no record on disk. Methods that touch the file may block. No other does,
+//! since the tail is never locked across I/O.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -32,8 +35,6 @@ use crate::entry::Entry;
 
 const MAGIC: &[u8; 4] = b"FSJ2";
 const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
-/// Journals leave this much free space for folds and collection.
-const FREE_BYTES_MIN: u64 = 64 << 20;
 const MARK_BYTES: usize = 16;
 const SECTOR_BYTES: usize = 4096;
 const LABEL_BYTES_MAX: usize = 64 << 10;
@@ -51,7 +52,8 @@ pub(super) struct Label {
 pub(super) struct SegmentFile {
     pub label: Label,
     path: PathBuf,
-    file: File,
+    /// Without it, the file is opened for each use.
+    kept_open: Option<Arc<File>>,
     header_bytes: u64,
     tail: Mutex<Tail>,
     /// Follows the tail's end, for appends that have overtaken an earlier one.
@@ -65,7 +67,10 @@ struct Tail {
     end: u64,
     /// How far the file and the flush log together are durable, once the file's name is.
     durable: Option<u64>,
+    /// The bytes before this have been given back to the file system.
+    freed_to: u64,
     open: bool,
+    is_appending: bool,
     vouched: bool,
     appended_at: Instant,
 }
@@ -111,13 +116,62 @@ impl SegmentFile {
         let tail = Tail {
             end: label.start + found.unwrap_or(0),
             durable: None,
+            freed_to: label.start,
+            is_appending: false,
             open: found.is_none(),
             vouched: found.is_none(),
             appended_at: Instant::now(),
         };
         let turn = watch::Sender::new(if tail.open { tail.end } else { u64::MAX });
         let (tail, synced) = (Mutex::new(tail), Mutex::new(None));
-        Self { label, path, file, header_bytes, tail, turn, synced }
+        Self { label, path, kept_open: Some(Arc::new(file)), header_bytes, tail, turn, synced }
+    }
+
+    pub fn without_descriptor(self) -> Self {
+        Self { kept_open: None, ..self }
+    }
+
+    fn file(&self) -> io::Result<Arc<File>> {
+        if let Some(file) = &self.kept_open {
+            return Ok(file.clone());
+        }
+        // A disk that has turned read-only must still give what it has.
+        match self.open_to_write() {
+            Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                File::open(&self.path)
+            }
+            opened => opened,
+        }
+        .map(Arc::new)
+    }
+
+    fn open_to_write(&self) -> io::Result<File> {
+        File::options().read(true).write(true).open(&self.path)
+    }
+
+    /// The room that its entries take.
+    pub fn bytes(&self) -> u64 {
+        let tail = self.tail.lock();
+        tail.end - tail.freed_to
+    }
+
+    /// Gives back the room of the entries before `position`. It stops at the mark, so that
+    /// whoever still asks for them finds damage, and not the journal's end.
+    pub fn free_before(&self, position: u64) -> Result<u64, Refusal> {
+        let position = position.min(self.marked()?);
+        let range = {
+            let tail = self.tail.lock();
+            tail.freed_to..position.min(tail.end)
+        };
+        if range.is_empty() {
+            return Ok(0);
+        }
+        let (flags, bytes) =
+            (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.end - range.start);
+        fallocate(self.open_to_write()?, flags, self.offset_of(range.start), bytes)
+            .map_err(io::Error::from)?;
+        self.tail.lock().freed_to = range.end;
+        Ok(bytes)
     }
 
     /// Waits until an append at `position` is next, or never will be.
@@ -136,11 +190,19 @@ impl SegmentFile {
 
     pub fn append(&self, position: u64, bytes: &[u8]) -> Result<(), Refusal> {
         let mut tail = self.tail.lock();
-        if !tail.open || position != tail.end {
+        if !tail.open || position != tail.end || std::mem::replace(&mut tail.is_appending, true) {
             return Err(Refusal::Closed);
         }
-        let written = self.file.write_all_at(bytes, self.offset_of(position));
+        drop(tail);
+        let written =
+            self.file().and_then(|file| file.write_all_at(bytes, self.offset_of(position)));
+        let mut tail = self.tail.lock();
+        tail.is_appending = false;
         written.inspect_err(|_| self.close(&mut tail))?;
+        // Whoever has fenced it meanwhile was told the old end.
+        if !tail.open {
+            return Err(Refusal::Closed);
+        }
         tail.end += bytes.len() as u64;
         tail.appended_at = Instant::now();
         self.turn.send_replace(tail.end);
@@ -166,12 +228,19 @@ impl SegmentFile {
             Tail { vouched: true, end, .. } => *end,
             _ => return Err(Refusal::Closed),
         };
+        let file = self.file()?;
         let outcome = match *synced {
             Some(synced) if synced >= wanted => return Ok(()),
-            Some(_) => self.file.sync_data(),
-            None => self.file.sync_all().and_then(|()| sync_parent(&self.path)),
+            Some(_) => file.sync_data(),
+            None => file.sync_all().and_then(|()| sync_parent(&self.path)),
         };
-        let outcome = outcome.and_then(|()| self.set_mark(&self.file, end));
+        let outcome = outcome.and_then(|()| {
+            // The kernel may forget that it failed to write a file which nobody has open.
+            if self.kept_open.is_none() {
+                self.read_sound(&file, synced.unwrap_or(self.label.start)..end)?;
+            }
+            self.set_mark(&file, end)
+        });
         if outcome.is_err() {
             // The kernel may have dropped the pages, and a second fsync would not say so.
             let mut tail = self.tail.lock();
@@ -204,13 +273,20 @@ impl SegmentFile {
     /// Those bytes and their position, unless they are too many or cannot be trusted.
     pub fn read_unsynced(&self, bytes_max: u64) -> Option<(u64, Bytes)> {
         let range = self.unsynced().filter(|range| range.end - range.start <= bytes_max)?;
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.file.read_exact_at(&mut bytes, self.offset_of(range.start)).ok()?;
-        let bytes = Bytes::from(bytes);
         // The kernel drops pages that it failed to write back, and only a sync would say so.
+        let bytes = self.read_sound(&*self.file().ok()?, range.clone()).ok()?;
+        self.tail.lock().vouched.then_some((range.start, bytes))
+    }
+
+    fn read_sound(&self, file: &File, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, self.offset_of(range.start))?;
+        let bytes = Bytes::from(bytes);
         let entries = Entry::decode_all(range.start, std::slice::from_ref(&bytes));
-        let is_sound = entries.last().map_or(range.start, Entry::end) == range.end;
-        (is_sound && self.tail.lock().vouched).then_some((range.start, bytes))
+        match entries.last().map_or(range.start, Entry::end) == range.end {
+            true => Ok(bytes),
+            false => Err(io::Error::other("a write to a journal did not reach the disk")),
+        }
     }
 
     pub fn note_durable(&self, position: u64) {
@@ -228,7 +304,7 @@ impl SegmentFile {
         flushed: u64,
     ) -> io::Result<u64> {
         let marked = self.marked()?;
-        let mut file = File::options().read(true).write(true).open(&self.path)?;
+        let mut file = self.open_to_write()?;
         for (at, bytes) in parts.filter(|(at, bytes)| at + bytes.len() as u64 > marked) {
             file.write_all_at(bytes, self.offset_of(*at))?;
         }
@@ -251,7 +327,7 @@ impl SegmentFile {
 
     fn marked(&self) -> io::Result<u64> {
         let mut head = vec![0; self.header_bytes as usize];
-        self.file.read_exact_at(&mut head, 0)?;
+        self.file()?.read_exact_at(&mut head, 0)?;
         let found = head.last_chunk::<MARK_BYTES>().filter(|_| head.starts_with(MAGIC));
         let position = |found: &[u8; MARK_BYTES]| {
             let position = u64::from_le_bytes(*found.first_chunk()?);
@@ -282,7 +358,7 @@ impl SegmentFile {
             return Err(Refusal::Unknown);
         }
         let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
-        match read(&self.file, &mut bytes, self.offset_of(position.min(end))) {
+        match read(&*self.file()?, &mut bytes, self.offset_of(position.min(end))) {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
             // Cut short behind our back: a damaged copy is one that ends early.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -348,12 +424,6 @@ pub(super) fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
     let (sum, rest) = rest.split_first_chunk()?;
     (u64::from_le_bytes(*sum) == xxh3_64(label)).then_some(())?;
     Some((postcard::from_bytes(label).ok()?, (head.len() - rest.get(mark_bytes..)?.len()) as u64))
-}
-
-/// Whether the file system of `path` can spare these bytes.
-pub(super) fn has_room(path: &Path, bytes: u64) -> io::Result<bool> {
-    let space = rustix::fs::statvfs(path)?;
-    Ok(space.f_bavail.saturating_mul(space.f_frsize) >= FREE_BYTES_MIN + bytes)
 }
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {

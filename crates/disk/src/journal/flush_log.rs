@@ -15,8 +15,9 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 
-use super::file::{SegmentFile, has_room, sync_parent};
+use super::file::{SegmentFile, sync_parent};
 use super::ring::{Cursor, PAGE_BYTES, PAGE_SECTORS, SECTOR_BYTES, sectors_for};
+use super::room::spare_bytes;
 use super::summary::{SEGMENTS_MAX, SUMMARY_BYTES, Summary};
 use super::wire::Refusal;
 
@@ -188,7 +189,7 @@ impl Ring {
         }
         let draft = draft_path(path);
         let file = File::create(&draft)?;
-        if !has_room(&draft, 4 * RING_BYTES as u64)? {
+        if spare_bytes(&draft)? < Some(4 * RING_BYTES as u64) {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // Some file systems have no direct writes, and are only slower for it.

@@ -15,7 +15,9 @@ use super::chain::Segment;
 use super::file::{Label, SegmentFile};
 use super::nodes::Nodes;
 use super::recover::recover;
+use super::room::CRAMPED_BYTES_MAX;
 use super::service::Shelf;
+use super::wire::Refusal;
 use crate::DiskError;
 use crate::record::DiskRecord;
 
@@ -43,6 +45,9 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
             Ok(()) = members.changed() => true,
             () = tokio::time::sleep(pause) => false,
         };
+        if let Err(error) = free_folded(&nodes, &shelf).await {
+            tracing::warn!(%error, "cannot free the folded parts of journals");
+        }
         let segments = shelf.list();
         visits.retain(|id, _| segments.contains_key(id));
         let mut due = Vec::new();
@@ -79,6 +84,25 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
             }
         }
     }
+}
+
+/// On a node that is full, one unfolded entry must not keep a long segment whose room its fold needs.
+async fn free_folded(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError> {
+    let mut long = shelf.list();
+    long.retain(|_, file| file.bytes() >= CRAMPED_BYTES_MAX);
+    if long.is_empty() || shelf.clone().on_disk(Shelf::require_room).await != Err(Refusal::Full) {
+        return Ok(());
+    }
+    for (id, file) in long {
+        let record = nodes.catalog().get::<DiskRecord>(&file.label.disk).await?;
+        if let Some(chain) =
+            record.map(|it| it.journal).filter(|it| it.lists(id) && !it.from_backup)
+        {
+            let freed = shelf.clone().on_disk(move |shelf| shelf.free_before(id, chain.folded));
+            freed.await.map_err(|refusal| DiskError::Unavailable(refusal.to_string()))?;
+        }
+    }
+    Ok(())
 }
 
 /// The segment, if it is listed with all its copies and its writer is up. Any other needs a fresh look.

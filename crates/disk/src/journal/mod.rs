@@ -19,6 +19,7 @@ mod replay;
 #[cfg(test)]
 mod restore_model;
 mod ring;
+mod room;
 mod service;
 mod spread;
 mod summary;
@@ -32,5 +33,5 @@ pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;
-pub use service::serve;
+pub use service::{Service, serve};
 pub(crate) use writer::{Durability, Writer};

@@ -57,6 +57,12 @@ pub(super) enum Fault {
     Frozen,
 }
 
+impl Fault {
+    fn is_full(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::Full))
+    }
+}
+
 /// How long a node has lately kept writers waiting, as of its last late answer.
 #[derive(Clone, Copy)]
 struct Lag {
@@ -354,6 +360,9 @@ impl Nodes {
             let enough = if tried < fit { lacking.min(1) } else { lacking };
             let (done, failed) = self.gather(round, fill, enough, began).await;
             chosen.extend(done.into_iter().cloned());
+            // One that filled up on the way has a part of the backlog, and so would each further try.
+            let full = failed.iter().filter(|(_, why)| why.is_full()).map(|(node, _)| node.clone());
+            self.discard([Segment { id, start, nodes: full.collect() }]);
             faults.extend(failed);
             let holders = || chosen.iter().filter_map(|peer: &Peer| members.get(&peer.name));
             candidates[tried.min(fit)..fit]
@@ -365,7 +374,7 @@ impl Nodes {
             return Ok((segment, chosen));
         }
         self.discard([segment]);
-        let full = faults.iter().filter(|(_, why)| matches!(why, Fault::Refused(Refusal::Full)));
+        let full = faults.iter().filter(|(_, why)| why.is_full());
         let full: Vec<&str> = full.map(|(node, _)| node.as_str()).collect();
         Err(if !full.is_empty() && chosen.len() + full.len() >= needed {
             DiskError::Full(full.join(", "))

@@ -6,6 +6,7 @@ mod tests;
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
@@ -13,20 +14,28 @@ use catalog::Catalog;
 use format::Name;
 use parking_lot::{Mutex, RwLock};
 use rpc::{Method, Reply, Router};
+use rustix::process::{Resource, getrlimit};
 use site::Site;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, has_room, is_unreadable, sync_parent};
+use super::file::{SegmentFile, is_unreadable, sync_parent};
 use super::flush_log::{FlushLog, draft_path, spent_path};
 use super::janitor;
 use super::replay::replay;
+use super::room::{STEP_BYTES, admit_growth, spare_bytes};
 use super::wire::{
     Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, RequireRoom, Salvage, Sync,
     SyncedTo,
 };
 
-/// Copying this much to the page cache is quicker than waking another thread to do it.
-const INLINE_BYTES_MAX: usize = 128 << 10;
+/// The requests that may wait for the disk at once. A stalled disk must leave some of the process's
+/// 512 blocking threads to its guests, and slow syncs must not hold appends up.
+const APPENDS_MAX: usize = 64;
+const SYNCS_MAX: usize = 192;
+const OTHERS_MAX: usize = 64;
+/// Segments keep no more than one in this many of the files that the process may open.
+const OPEN_FILES_SHARE: u64 = 4;
 /// A node whose disk has stalled must still stop.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLAY_GAP: Duration = Duration::from_secs(5);
@@ -43,6 +52,11 @@ pub(super) struct Shelf {
     unread: Mutex<HashSet<u64>>,
     /// Read for as long as it takes to make a segment.
     is_closed: RwLock<bool>,
+    /// The room that the segments take. A deletion may be counted before the last append to its file.
+    bytes: AtomicI64,
+    appends: Arc<Semaphore>,
+    syncs: Arc<Semaphore>,
+    others: Arc<Semaphore>,
 }
 
 /// A node's journal service.
@@ -50,11 +64,16 @@ pub(super) struct Shelf {
 pub struct Service(Arc<Shelf>);
 
 impl Service {
+    /// The room that its segments take.
+    pub fn bytes(&self) -> u64 {
+        self.0.bytes()
+    }
+
     /// Takes no more entries, and leaves nothing that the next start needs the flush log for. A node
     /// may exit without this, and then relies on that log.
     pub async fn close(self) {
         if let Ok(Err(error)) =
-            tokio::time::timeout(CLOSE_TIMEOUT, blocking(move || self.0.close())).await
+            tokio::time::timeout(CLOSE_TIMEOUT, self.0.on_disk(Shelf::close)).await
         {
             tracing::warn!(%error, "the next start needs the flush log");
         }
@@ -72,20 +91,26 @@ pub fn serve(
 ) -> io::Result<Service> {
     let shelf = Arc::new(Shelf::open(dir)?);
     let state = (shelf.clone(), site.catalog().clone());
-    router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
-        blocking(move || {
-            admit(&catalog, term).and_then(|()| shelf.create(Create { segment, label }))
-        })
-    });
-    router.handle_with(&state, |(shelf, catalog), _, Append { segment, position, bytes, term }| {
-        let file = shelf.get(segment);
-        async move {
-            let (file, is_small) = (file?, bytes.len() <= INLINE_BYTES_MAX);
+    router.handle_with(
+        &state,
+        |(shelf, catalog), _, CreateInTerm { segment, label, term }| async move {
+            let create = Create { segment, label };
+            shelf
+                .on_disk(move |shelf| admit(&catalog, term).and_then(|()| shelf.create(create)))
+                .await
+        },
+    );
+    router.handle_with(
+        &state,
+        |(shelf, catalog), _, Append { segment, position, bytes, term }| async move {
+            let (file, turns) = (shelf.opened(segment)?, shelf.appends.clone());
             file.await_turn(position).await;
-            let append = move || in_term(&file, &catalog, term, || file.append(position, &bytes));
-            if is_small { append() } else { blocking(append).await }
-        }
-    });
+            blocking(turns, move || {
+                in_term(&file, &catalog, term, || shelf.append(&file, position, &bytes))
+            })
+            .await
+        },
+    );
     router.handle_with_reply(move |_, request: Sync, reply| sync(state.clone(), request, reply));
     route(router, &shelf, |shelf, Fence { segment, position }| {
         shelf.replay_again(segment);
@@ -116,13 +141,17 @@ async fn sync(
     reply: Reply<Result<(), Refusal>>,
 ) {
     let file = async {
-        let file = shelf.get(segment)?;
+        let file = shelf.opened(segment)?;
         file.await_turn(position).await;
         in_term(&file, &catalog, term, || file.require_open_to(position)).map(|()| file)
     };
     match file.await {
         Ok(file) => {
-            let done = move |synced: Result<_, _>| reply.send(synced.and(admit(&catalog, term)));
+            let turn = shelf.syncs.clone().acquire_owned().await;
+            let done = move |synced: Result<_, _>| {
+                drop(turn);
+                reply.send(synced.and(admit(&catalog, term)));
+            };
             shelf.log.flush(segment, file, Box::new(done));
         }
         Err(refusal) => reply.send(Err(refusal)),
@@ -151,13 +180,21 @@ where
     M: Method<Reply = Result<T, Refusal>> + Send + 'static,
     T: Send + 'static,
 {
-    router.handle_with(shelf, move |shelf, _, request| blocking(move || work(&shelf, request)));
+    router.handle_with(shelf, move |shelf, _, request| async move {
+        shelf.on_disk(move |shelf| work(shelf, request)).await
+    });
 }
 
 async fn blocking<T: Send + 'static>(
+    turns: Arc<Semaphore>,
     work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
-    let done = rpc::spawn_blocking(work).await;
+    let turn = turns.acquire_owned().await;
+    let done = rpc::spawn_blocking(move || {
+        let _turn = turn;
+        work()
+    })
+    .await;
     done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
 }
 
@@ -167,9 +204,22 @@ impl Shelf {
         let dir = &std::path::absolute(dir)?;
         sync_parent(dir)?;
         let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
-        let (segments, unread, doubts, is_closed) = Default::default();
-        let shelf =
-            Self { dir: dir.to_owned(), log, doubts, replayed_at, segments, unread, is_closed };
+        let (segments, unread, doubts, is_closed, bytes) = Default::default();
+        let [appends, syncs, others] =
+            [APPENDS_MAX, SYNCS_MAX, OTHERS_MAX].map(|count| Arc::new(Semaphore::new(count)));
+        let shelf = Self {
+            dir: dir.to_owned(),
+            log,
+            doubts,
+            replayed_at,
+            segments,
+            unread,
+            is_closed,
+            bytes,
+            appends,
+            syncs,
+            others,
+        };
         _ = fs::remove_file(draft_path(&log_path(dir)));
         let mut segments = Vec::new();
         for found in fs::read_dir(dir)? {
@@ -234,7 +284,7 @@ impl Shelf {
             tracing::warn!(?path, "deleting a journal segment with a torn header");
             return fs::remove_file(path);
         };
-        self.segments.lock().insert(id, Arc::new(file));
+        self.shelve(id, file);
         Ok(())
     }
 
@@ -242,8 +292,48 @@ impl Shelf {
         self.dir.join(format!("{id:016x}.segment"))
     }
 
-    fn require_room(&self) -> Result<(), Refusal> {
-        if has_room(&self.dir, 0)? { Ok(()) } else { Err(Refusal::Full) }
+    pub async fn on_disk<T: Send + 'static>(
+        self: Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        blocking(self.others.clone(), move || work(&self)).await
+    }
+
+    fn shelve(&self, id: u64, file: SegmentFile) {
+        let open_max = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / OPEN_FILES_SHARE;
+        let is_crowded = self.segments.lock().len() as u64 >= open_max;
+        let file = if is_crowded { file.without_descriptor() } else { file };
+        self.bytes.fetch_add(file.bytes() as i64, Relaxed);
+        let replaced = self.segments.lock().insert(id, Arc::new(file));
+        self.note_freed(replaced.map_or(0, |file| file.bytes()));
+    }
+
+    fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed).try_into().unwrap_or(0)
+    }
+
+    fn note_freed(&self, bytes: u64) {
+        self.bytes.fetch_sub(bytes as i64, Relaxed);
+    }
+
+    pub fn free_before(&self, id: u64, position: u64) -> Result<(), Refusal> {
+        self.opened(id)?.free_before(position).map(|bytes| self.note_freed(bytes))
+    }
+
+    pub fn require_room(&self) -> Result<(), Refusal> {
+        admit_growth(spare_bytes(&self.dir)?, self.bytes(), 0)
+    }
+
+    fn append(&self, file: &SegmentFile, position: u64, bytes: &[u8]) -> Result<(), Refusal> {
+        if file.bytes() % STEP_BYTES + bytes.len() as u64 >= STEP_BYTES {
+            // Before its first sync a segment is being given a backlog, which no other would hold in less.
+            let own_bytes = file.unsynced().map_or(0, |_| file.bytes());
+            admit_growth(spare_bytes(&self.dir)?, self.bytes(), own_bytes)
+                .inspect_err(|_| file.fence())?;
+        }
+        file.append(position, bytes)?;
+        self.bytes.fetch_add(bytes.len() as i64, Relaxed);
+        Ok(())
     }
 
     fn create(&self, Create { segment, label }: Create) -> Result<(), Refusal> {
@@ -253,7 +343,7 @@ impl Shelf {
         }
         self.require_room()?;
         let file = SegmentFile::create(self.path(segment), label)?;
-        self.segments.lock().insert(segment, Arc::new(file));
+        self.shelve(segment, file);
         Ok(())
     }
 
@@ -268,6 +358,11 @@ impl Shelf {
             }
             self.unread.lock().remove(&id);
         }
+        self.opened(id)
+    }
+
+    /// Does not block, and so does not find a file whose header has yet to be read.
+    fn opened(&self, id: u64) -> Result<Arc<SegmentFile>, Refusal> {
         self.segments.lock().get(&id).cloned().ok_or(Refusal::Unknown)
     }
 
@@ -279,7 +374,11 @@ impl Shelf {
         let was_unread = self.unread.lock().remove(&id);
         let removed = self.segments.lock().remove(&id);
         match removed {
-            Some(file) => file.delete()?,
+            Some(file) => {
+                let deleted = file.delete();
+                self.note_freed(file.bytes());
+                deleted?;
+            }
             None if was_unread => fs::remove_file(self.path(id))?,
             None => {}
         }

@@ -131,3 +131,24 @@ fn bytes_that_the_kernel_dropped_do_not_go_to_the_flush_log() {
     std::fs::write(&path, stale).unwrap();
     assert_eq!(file.read_unsynced(1000), None);
 }
+
+#[test]
+fn a_segment_without_a_descriptor_syncs_only_what_reads_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, label) =
+        (dir.path().join("segment"), Label { disk: "d".into(), ticket: 0, start: 0 });
+    let file = SegmentFile::create(path.clone(), label).unwrap().without_descriptor();
+    let entry = |at| encode(&[Arc::new(Entry::new(at, 0..5, Some("hello".into())))]);
+    file.append(0, &entry(0)).unwrap();
+    file.sync().unwrap();
+    file.append(30, &entry(30)).unwrap();
+
+    // Only what is synced is freed.
+    assert_eq!((file.free_before(60), file.bytes()), (Ok(30), 30));
+    let mut stale = std::fs::read(&path).unwrap();
+    assert!(stale.ends_with(&[&[0; 30], &entry(30)[..]].concat()));
+
+    *stale.last_mut().unwrap() = 0;
+    std::fs::write(&path, stale).unwrap();
+    assert!(file.sync().is_err() && !file.is_vouched());
+}

@@ -41,3 +41,20 @@ async fn no_fold_undoes_the_growth_of_its_disk() {
     drop(disk);
     assert_same(&testing::settled_bytes(site, "d").await, &wanted, "the settled disk");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unaligned_writes_show_in_the_length_and_as_whole_sectors_of_data() {
+    let cluster = testing::cluster(1).await;
+    testing::create(&cluster.site(), "d", vec![0; 2001]).await;
+    let host = testing::host(&cluster, "host");
+    let disk = host.attach("d").await.unwrap();
+    disk.write(446, "table".into(), false).await.unwrap();
+    disk.zero(1990, 58, false).await.unwrap();
+    assert_eq!(disk.size(), 2001);
+    disk.write(2040, "end".into(), true).await.unwrap();
+    let runs =
+        [(512, false), (1024, true), (512, false)].map(|(len, zero)| disk::Run { len, zero });
+    assert_eq!(disk.block_status(0, 2048).await.unwrap(), runs);
+    assert_eq!(disk.size(), 2048);
+    assert_eq!(host.attach("d").await.unwrap().size(), 2048);
+}
