@@ -124,7 +124,8 @@ fn a_copy_that_gives_io_errors_is_kept_until_it_is_replaced() {
 fn a_start_reads_the_copies_that_the_list_of_unreadable_ones_may_lack() {
     for list_reads_again in [false, true] {
         let dir = tempfile::tempdir().unwrap();
-        let store = open(&dir);
+        let options = Options { upkeep_thread: false, ..Options::default() };
+        let store = Store::open(&dir, options).unwrap();
         store.put(&chunks(0..3), 1).unwrap();
         // This saves the index, so that a start replays nothing.
         store.expire_seals(0).unwrap();
