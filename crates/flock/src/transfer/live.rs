@@ -112,8 +112,7 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
         let is_in_transit = |vm| transits.contains(&Transit::departing(&job.id, vm));
         if transits.len() != flock.live()?.launched().count() || !assigned.iter().all(is_in_transit)
         {
-            let key = flock.key;
-            return Err(Error::Conflict(format!("{key} changed during its move; move it again")));
+            return Err(changed(&flock.key));
         }
         Ok((transits, assigned))
     };
@@ -156,6 +155,11 @@ pub async fn prepare(
         }
         let (flock, mut cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
         cargo.description.vms.retain(|vm| !cargo.off.contains(&vm.spec.name));
+        if hardware.len() != cargo.description.vms.len()
+            || !cargo.description.specs().all(|vm| hardware.contains_key(&vm.name))
+        {
+            return Err(changed(&flock.key));
+        }
         let network = !cargo.isolated && !job.task.disks_only;
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;
@@ -209,4 +213,8 @@ pub async fn refuse_if_lost(flocks: &Flocks, letter: &Letter, id: &str) -> Resul
         Ok(())
     };
     flocks.transact(refuse).await
+}
+
+fn changed(flock: &Key) -> Error {
+    Error::Conflict(format!("{flock} changed during its move; move it again"))
 }
