@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """The source may `rm` a flock as soon as `move` returns, and all of it still arrives.
 
 That holds too if the destination salvages the flock during an outage of the link. The source's job

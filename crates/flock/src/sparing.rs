@@ -1,23 +1,24 @@
-//! Keeping, at a restored site, whatever a paired site has yet to fetch from it.
+//! Keeping whatever a paired site has yet to fetch from a site that may have no pin for it.
 //!
-//! The pins of what was sent after the backup are lost, and a flock may be running elsewhere on that
-//! data. So nothing is swept until each paired site has no such transfer left. No clock has a say.
+//! A restore loses the pins of what was sent after the backup, and giving a site up drops them. A flock
+//! may be running there on that data all the same. So after a restore, and on pairing with such a site
+//! again, nothing is swept until all that it [wants](crate::transfer::wants) is pinned, fetched or gone.
+//! No clock has a say.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use catalog::{CatalogError, Dump, Record, Txn};
 use format::Name;
-use rpc::{Call, Router};
+use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::{Hold, HoldRecord};
+use site::{Hold, HoldRecord, Reprieve};
 
 use crate::handover::Standing;
-use crate::records::{Flock, Job, Key, Outcome, Reached, Run, Task};
+use crate::records::{Flock, Job, Key, Outcome, Run, Task};
 use crate::runner::Runner;
+use crate::transfer::needs;
+use crate::transfer::wants::{self, Want};
 use crate::{DEFAULT_PROJECT, Error, Flocks, Result, partner};
-
-const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What the restored backup shows of transfers.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,12 +34,6 @@ impl Record for Backup {
 impl Backup {
     const KEY: &str = "site";
 }
-
-/// Asks for the ids and flocks of the jobs that have yet to fetch something from the caller.
-#[derive(Serialize, Deserialize)]
-struct ListUnfetched;
-
-rpc::method!(ListUnfetched, "flock.unfetched.v1" -> Result<Vec<(String, String)>>);
 
 /// Call it before the restore adds jobs of its own.
 pub fn note_backup(dump: &mut Dump) -> Result<(), CatalogError> {
@@ -59,37 +54,47 @@ pub fn begin(me: &Name, site: &Name) -> (Job, HoldRecord) {
     (Job::new(me, &no_flock, Task::Spare), HoldRecord::new(0, Hold::TRANSFER))
 }
 
+/// As [`begin`], in the transaction that pairs with a site which had been given up.
+pub fn begin_in(flocks: &Flocks, tx: &Txn, site: &Name) {
+    let (job, hold) = begin(&flocks.name, site);
+    tx.put(&job.cut_hold(), &hold);
+    flocks.enqueue(tx, &job, None);
+}
+
 /// However the job ends, that closes its hold.
 pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
-    let site = &job.flock.name;
-    partner::meet(&runner.flocks, site).await?;
-    let unfetched = &runner.flocks.ask(site, &ListUnfetched, TIMEOUT).await?;
-    let finish = |tx: Txn, mut job: Job| async move {
-        let backup = tx.get::<Backup>(Backup::KEY).await?.unwrap_or_default();
-        for (id, flock) in unfetched {
-            if backup.sends.contains(id) || tx.get::<Run>(id).await?.is_none() {
-                let text = format!("site {site} has yet to fetch some of {flock}, in job {id}");
-                return Err(Error::Unavailable(text));
-            }
+    let (flocks, site) = (&runner.flocks, &job.flock.name);
+    partner::meet(flocks, site).await?;
+    for want in &wants::ask(flocks, site).await? {
+        let Some(id) = &want.job else { continue };
+        let is_pinned = |tx: Txn| async move {
+            let backup = tx.get::<Backup>(Backup::KEY).await?.unwrap_or_default();
+            let is_open = !backup.sends.contains(id) && tx.get::<Run>(id).await?.is_some();
+            Ok(is_open || needs::keeps(&tx, site, want).await?)
+        };
+        if !flocks.transact(is_pinned).await? && !is_gone(flocks, want).await? {
+            let text = format!("site {site} has yet to fetch some of {}, in job {id}", want.flock);
+            return Err(Error::Unavailable(text));
         }
+    }
+    let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())
     };
     runner.update(finish).await
 }
 
+/// Whether it has been collected already, so that no wait would bring it there.
+async fn is_gone(flocks: &Flocks, want: &Want) -> Result<bool> {
+    // It may be on nodes that have yet to join the restored site again.
+    if flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await? {
+        return Ok(false);
+    }
+    let found = flocks.site.look_up(&want.tops).await?;
+    let absent = found.iter().filter(|it| matches!(it, site::Lookup::Absent(_))).count();
+    Ok(absent == found.len() || (absent > 0 && want.is_refused))
+}
+
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, ListUnfetched| async move {
-        let (from, mut unfetched) = (flocks.caller(&call).await?, Vec::new());
-        for (id, _) in flocks.catalog().list::<Run>("").await? {
-            if let Some(Job { task: Task::Receive(task), flock, .. }) =
-                flocks.catalog().get::<Job>(&id).await?
-                && task.from == from
-                && (task.transfer.is_some() && task.reached != Reached::Committed)
-            {
-                unfetched.push((id, flock.to_string()));
-            }
-        }
-        Ok(unfetched)
-    });
+    wants::serve(flocks, wan);
 }

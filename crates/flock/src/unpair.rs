@@ -18,8 +18,8 @@ use utoipa::ToSchema;
 use crate::handover::Departure;
 use crate::partner::Partner;
 use crate::records::{Flock, Job, Key, Outcome, Plan, Progress, Schedule, Severed, Step, Task};
-use crate::transfer::{dependents, sever};
-use crate::{Error, Flocks, ForgottenSite, Result, Right, Until, acquaintance};
+use crate::transfer::{dependents, needs, sever};
+use crate::{Error, Flocks, ForgottenSite, Result, Right, Until, acquaintance, sparing};
 
 /// How long a command waits for jobs to end, or for nodes to store a pairing.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -103,6 +103,7 @@ impl Flocks {
         let mut unpaired = self.transact(end).await?;
         let waits = unpaired.jobs.iter().map(|id| self.job_wait(None, id, Until::Ended, PATIENCE));
         _ = timeout_at(deadline, join_all(Vec::from_iter(waits))).await;
+        Box::pin(needs::settle(self, other)).await?;
         unpaired.jobs.extend(cancelled);
         unpaired.jobs.sort();
         unpaired.jobs.dedup();
@@ -180,6 +181,9 @@ impl Flocks {
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
             }
             trust_in(site).record_giving(&tx).await?;
+            if tx.get::<GoneSite>(name).await?.is_some() {
+                sparing::begin_in(self, &tx, name);
+            }
             tx.delete::<GoneSite>(name);
             tx.delete::<ForgottenSite>(name);
             let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);

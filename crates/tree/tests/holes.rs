@@ -91,7 +91,7 @@ impl Disk {
 
     /// Salvages after these writes, with `lost` in 256 of what was sent missing. Returns all that was sent.
     async fn lose_source(&mut self, writes: Vec<Write>, (lost, salt): (u8, u8)) -> Chunks {
-        let (sent, maps) = (self.collect(), Vec::from_iter(self.root.maps()));
+        let sent = self.collect();
         self.written.clear();
         for write in writes {
             self.write(write).await;
@@ -99,7 +99,7 @@ impl Disk {
         let is_lost = |id: &Fingerprint| id.as_bytes()[0].wrapping_add(salt) < lost;
         self.store.chunks.lock().retain(|id, _| !(sent.contains_key(id) && is_lost(id)));
         let readable = self.readable_blocks().await;
-        let salvage = Salvage::new(&self.store, &maps).await.unwrap();
+        let salvage = Salvage::new(&self.store).await.unwrap();
         self.root = salvage.root(self.root).await.unwrap();
         self.check().await;
         let after = self.readable_blocks().await;
@@ -119,7 +119,7 @@ impl Disk {
     async fn fill_from(&mut self, chunks: impl IntoIterator<Item = (Fingerprint, Chunk)>) {
         self.store.chunks.lock().extend(chunks);
         for spans in holes::spans(&self.store, self.root).await.unwrap().chunks(64) {
-            self.root = holes::fill(&self.store, self.root, spans).await.unwrap();
+            self.root = holes::fill(&self.store, &[], self.root, spans).await.unwrap();
         }
         self.check().await;
     }
@@ -178,6 +178,62 @@ proptest! {
             assert!(disk.has_kept_its_writes().await);
             disk.fill_from(sent.clone().into_iter().filter(|(id, _)| id.as_bytes()[1] > 60)).await;
             disk.fill_from(sent).await;
+            assert_eq!(disk.root.holes, None);
+        });
+    }
+
+    #[test]
+    fn holes_whose_pages_had_arrived_need_only_data(
+        [between, during, after] in [writes(), writes(), writes()],
+    ) {
+        block_on(async {
+            let (mut disk, mut data) = (Disk::new().await, Chunks::new());
+            for writes in [between, during] {
+                for write in writes {
+                    disk.write(write).await;
+                }
+                disk.collect();
+                let extents = tree::extents(&disk.store, disk.root, &SPANS.map(used)).await.unwrap();
+                for extent in extents.iter().step_by(2) {
+                    data.extend(disk.store.chunks.lock().remove_entry(&extent.chunk));
+                }
+                disk.root = Salvage::new(&disk.store).await.unwrap().root(disk.root).await.unwrap();
+                disk.check().await;
+            }
+            for write in after {
+                disk.write(write).await;
+            }
+            disk.check().await;
+            disk.fill_from(data).await;
+            assert_eq!(disk.root.holes, None);
+        });
+    }
+
+    #[test]
+    fn a_stand_in_fills_holes_without_the_pages_of_their_sources(
+        [between, during, after] in [writes(), writes(), writes()],
+        [first, second] in [loss(), loss()],
+    ) {
+        block_on(async {
+            let mut disk = Disk::new().await;
+            let mut sent = disk.lose_source(Vec::new(), first).await;
+            for write in between {
+                disk.write(write).await;
+            }
+            sent.extend(disk.lose_source(during, second).await);
+            for write in after {
+                disk.write(write).await;
+            }
+            let Some(origin) = disk.root.origin() else { return };
+            let mut sender = Disk::new().await;
+            *sender.store.chunks.lock() = sent.into_iter().chain(disk.collect()).collect();
+            let blank = holes::blank(&sender.store, origin).await.unwrap();
+            let all = Vec::from_iter(0..blank.spans());
+            sender.root = holes::fill_blank(&sender.store, &[], blank, &all).await.unwrap();
+            disk.store.chunks.lock().extend(sender.collect());
+            let stand_ins = [(origin.top.unwrap().page, sender.root)];
+            disk.root = holes::fill(&disk.store, &stand_ins, disk.root, &all).await.unwrap();
+            disk.check().await;
             assert_eq!(disk.root.holes, None);
         });
     }
@@ -274,7 +330,7 @@ fn a_written_part_that_the_second_source_has_yet_to_send_holds_up_no_other_block
         let second = disk.collect();
         let part = tree::extents(&disk.store, disk.root, &[used(0)]).await.unwrap()[0].chunk;
         disk.store.chunks.lock().remove(&part);
-        disk.root = Salvage::new(&disk.store, &[]).await.unwrap().root(disk.root).await.unwrap();
+        disk.root = Salvage::new(&disk.store).await.unwrap().root(disk.root).await.unwrap();
         disk.fill_from(first.into_iter().chain(second).filter(|(id, _)| *id != part)).await;
         let missing = holes::missing(&disk.store, disk.root, 0..SIZE).await.unwrap();
         assert_eq!(missing, RangeSet::from_iter(Some(0..BLOCK)));
@@ -287,7 +343,7 @@ fn a_map_of_which_nothing_arrived_becomes_the_very_same_again() {
         let mut disk = Disk::new().await;
         let (whole, sent) = (disk.root, disk.collect());
         disk.store.chunks.lock().clear();
-        disk.root = Salvage::new(&disk.store, &[whole]).await.unwrap().root(whole).await.unwrap();
+        disk.root = Salvage::new(&disk.store).await.unwrap().root(whole).await.unwrap();
         assert_eq!(disk.root.missing_bytes(), SIZE);
         disk.fill_from(sent).await;
         assert_eq!(disk.root, whole);
@@ -298,7 +354,7 @@ fn a_map_of_which_nothing_arrived_becomes_the_very_same_again() {
 fn holes_stay_where_they_are_when_a_disk_is_resized() {
     block_on(async {
         let (store, whole) = (&Memory::default(), Disk::new().await.root);
-        let root = Salvage::new(store, &[]).await.unwrap().root(whole).await.unwrap();
+        let root = Salvage::new(store).await.unwrap().root(whole).await.unwrap();
         let short = tree::shrink(store, store, root, 5000).await.unwrap();
         let long = tree::grow(store, store, short, 2 * SIZE).await.unwrap();
         let missing = holes::missing(store, long, 0..long.size).await.unwrap();
@@ -307,8 +363,28 @@ fn holes_stay_where_they_are_when_a_disk_is_resized() {
 }
 
 #[test]
-fn an_origin_is_stored_as_it_always_was() {
-    let origin = Origin { root: Root::zeros(300), pages: Vec::new(), kept: Vec::new() };
-    assert_eq!(origin.encode()[..], [1, 0xac, 2, 0, 0, 0]);
-    assert_eq!(Origin::decode(&origin.encode()), Some(origin));
+fn origins_of_both_versions_are_read_as_they_were_stored() {
+    let (root, none) = (Root::zeros(300), Vec::new());
+    let origin = Origin { root, pages: Vec::new(), annexed: none.clone(), kept: Vec::new() };
+    let head = Origin::encode(root, &[], none);
+    assert_eq!(head[..], [2, 15, 0, 0, 0, 0, 0, 0, 0, 0xac, 2, 0, 0, 0, 0]);
+    assert_eq!(Origin::decode(&head, SPAN_BYTES), Some(origin.clone()));
+    assert_eq!(Origin::decode(&[1, 0xac, 2, 0, 0, 0], 6), Some(origin));
+}
+
+#[test]
+fn holes_with_an_origin_of_the_first_version_are_filled() {
+    block_on(async {
+        let mut disk = Disk::new().await;
+        let (whole, sent, store) = (disk.root, disk.collect(), &disk.store);
+        store.chunks.lock().clear();
+        let holed = Salvage::new(store).await.unwrap().root(whole).await.unwrap();
+        // The same root, and one empty list in place of two.
+        let head = Origin::encode(whole, &[], Vec::new());
+        let first = [&[1], &head[Origin::PREFIX_BYTES as usize..head.len() - 1]].concat();
+        let origin = tree::write_blob(store, first.into()).await.unwrap();
+        disk.root = holed.with_holes(holed.mask(), origin);
+        disk.fill_from(sent).await;
+        assert_eq!(disk.root, whole);
+    });
 }

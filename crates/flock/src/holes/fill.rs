@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use catalog::Txn;
 use disk::{DiskError, DiskId};
-use format::{Name, Root};
+use format::{Fingerprint, Name, Root};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use link::PairedSite;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::stock::{IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::records::{Flock, Key};
+use crate::transfer::needs::{self, Need};
 use crate::{Flocks, Result, mend};
 
 /// This many spans are fetched together, and cost one write to the catalog.
@@ -28,6 +29,12 @@ const REST_MAX: Duration = Duration::from_secs(600);
 
 /// Where a root is recorded.
 enum Place {
+    Flock(Key, Part),
+    /// The stand-in that is kept for another site's holes, by the key of that [`Need`].
+    StandIn(String),
+}
+
+enum Part {
     Disk(DiskId),
     /// Among the present state's kernels and other files.
     File,
@@ -35,22 +42,52 @@ enum Place {
     Snapshot(String),
 }
 
+/// Where what belongs in holes may be had.
+#[derive(Clone, PartialEq)]
+struct Sources {
+    /// The paired sites that answer.
+    sites: Vec<Name>,
+    /// Theirs.
+    stand_ins: Vec<(Fingerprint, Root)>,
+}
+
+/// Fills this site's holes, and keeps what other sites need for theirs until they have it.
 pub async fn run(flocks: &Flocks) {
-    let mut noted = flocks.catalog().mirror::<MayHaveHoles>("").await;
+    tokio::join!(keep_filling(flocks), needs::run(flocks));
+}
+
+async fn keep_filling(flocks: &Flocks) {
+    let catalog = flocks.catalog();
+    let (mut noted, mut needed) =
+        tokio::join!(catalog.mirror::<MayHaveHoles>(""), catalog.mirror::<Need>(""));
     let (mut last, mut rest, mut due) = (None, LOOK_PERIOD, Instant::now());
-    while noted.wait_for(|noted| !noted.is_empty()).await.is_ok() {
+    loop {
+        let goes_on = tokio::select! {
+            some = noted.wait_for(|noted| !noted.is_empty()) => some.is_ok(),
+            some = needed.wait_for(|all| all.values().any(|it| it.unfilled().is_some())) => some.is_ok(),
+        };
+        if !goes_on {
+            return;
+        }
         if mend::is_mine(flocks) {
-            let sites = answering_sites(flocks).await;
+            let sources = sources(flocks).await;
             let notes =
                 Vec::from_iter(noted.borrow().iter().map(|(path, it)| (path.clone(), it.clone())));
-            let now = Some((sites.clone(), notes.clone()));
+            let unfilled = |(key, need): (&String, &Need)| need.unfilled().map(|_| key.clone());
+            let needs = Vec::from_iter(needed.borrow().iter().filter_map(unfilled));
+            let now = Some((sources.clone(), notes.clone(), needs.clone()));
             if now != last {
                 (last, rest, due) = (now, LOOK_PERIOD, Instant::now());
             }
             if due <= Instant::now() {
                 for (path, note) in &notes {
-                    if let Err(error) = Box::pin(fill_flock(flocks, &sites, path, note)).await {
+                    if let Err(error) = Box::pin(fill_flock(flocks, &sources, path, note)).await {
                         tracing::warn!(flock = path, %error, "could not fill holes; trying again");
+                    }
+                }
+                for need in &needs {
+                    if let Err(error) = Box::pin(fill_need(flocks, &sources, need)).await {
+                        tracing::warn!(need, %error, "could not fill holes; trying again");
                     }
                 }
                 (due, rest) = (Instant::now() + rest, REST_MAX.min(rest * 2));
@@ -60,24 +97,45 @@ pub async fn run(flocks: &Flocks) {
     }
 }
 
-async fn answering_sites(flocks: &Flocks) -> Vec<Name> {
+async fn sources(flocks: &Flocks) -> Sources {
     let paired = flocks.catalog().list::<PairedSite>("").await.unwrap_or_default();
-    let ask = async |site: Name| flocks.is_answered_by(&site).await.then_some(site);
+    let ask = async |site: Name| Some((needs::stand_ins_at(flocks, &site).await?, site));
     let asks = Vec::from_iter(paired.into_iter().map(|(_, site)| ask(site.name)));
-    join_all(asks).await.into_iter().flatten().collect()
+    let (stand_ins, sites): (Vec<_>, _) = join_all(asks).await.into_iter().flatten().unzip();
+    Sources { sites, stand_ins: stand_ins.concat() }
+}
+
+async fn fill_need(flocks: &Flocks, sources: &Sources, key: &str) -> Result<()> {
+    let Some(need) = flocks.catalog().get::<Need>(key).await? else { return Ok(()) };
+    let Some(root) = stand_in(flocks, key, &need).await? else { return Ok(()) };
+    fill_root(flocks, sources, Place::StandIn(key.into()), root).await
+}
+
+/// The need's stand-in, if it is to have one and that has holes.
+async fn stand_in(flocks: &Flocks, key: &str, need: &Need) -> Result<Option<Root>> {
+    let Some((origin, None)) = need.unfilled() else {
+        return Ok(need.unfilled().and_then(|(_, stand_in)| stand_in));
+    };
+    let stock = &Stock::open(flocks, IfAbsent::FetchFrom(&[])).await?;
+    let blank = tree::holes::blank(stock, origin).await.map_err(DiskError::from)?;
+    let commit = |tx: Txn| async move {
+        stock.require(&tx).await?;
+        needs::replace_stand_in(&tx, key, None, blank).await
+    };
+    flocks.transact(commit).await
 }
 
 async fn fill_flock(
     flocks: &Flocks,
-    sites: &[Name],
+    sources: &Sources,
     path: &str,
     note: &MayHaveHoles,
 ) -> Result<()> {
     if let Some(flock) = flocks.catalog().get::<Flock>(path).await? {
         let holed = holed_roots(flocks, &flock).await?;
-        let fills = holed
-            .into_iter()
-            .map(|(place, root)| fill_root(flocks, sites, &flock.key, place, root));
+        let fills = holed.into_iter().map(|(part, root)| {
+            fill_root(flocks, sources, Place::Flock(flock.key.clone(), part), root)
+        });
         let filled: Vec<_> =
             stream::iter(Vec::from_iter(fills)).buffer_unordered(ROOTS_AT_ONCE).collect().await;
         if !flocks.shortfalls(&flock).await?.is_empty() {
@@ -94,78 +152,110 @@ async fn fill_flock(
 }
 
 /// The present state's come first. What is still arriving is left until it has.
-async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Place, Root)>> {
+async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Part, Root)>> {
     let mut roots = Vec::new();
     if flock.arriving().is_none() {
-        roots.extend(BTreeSet::from_iter(flock.files()).into_iter().map(|it| (Place::File, it)));
+        roots.extend(BTreeSet::from_iter(flock.files()).into_iter().map(|it| (Part::File, it)));
         for id in flock.disk_ids() {
             let state = flocks.disk_state(&id).await?.filter(|state| state.arriving.is_none());
-            roots.extend(state.map(|state| (Place::Disk(id), state.root)));
+            roots.extend(state.map(|state| (Part::Disk(id), state.root)));
         }
     }
     for entry in flock.committed().rev().filter(|entry| entry.missing_bytes > 0) {
         let contents =
             flocks.transact(|tx| async move { flock.contents(&tx, entry).await }).await?;
         let holed = BTreeSet::from_iter(contents.with_holes().into_iter().map(|(_, root)| root));
-        roots.extend(holed.into_iter().map(|root| (Place::Snapshot(entry.label.id.clone()), root)));
+        roots.extend(holed.into_iter().map(|root| (Part::Snapshot(entry.label.id.clone()), root)));
     }
     roots.retain(|(_, root)| root.holes.is_some());
     Ok(roots)
 }
 
-async fn fill_root(
-    flocks: &Flocks,
-    sites: &[Name],
-    key: &Key,
-    place: Place,
-    mut root: Root,
-) -> Result<()> {
-    let (spans, place) = (tree::holes::spans(&flocks.site, root).await?, &place);
+async fn fill_root(flocks: &Flocks, sources: &Sources, place: Place, mut root: Root) -> Result<()> {
+    let (spans, origin) = (tree::holes::spans(&flocks.site, root).await?, root.origin());
     for spans in spans.chunks(SPANS_AT_ONCE) {
-        let stock = &Stock::open(flocks, IfAbsent::FetchFrom(sites)).await?;
-        // After a fold it starts again, but then has all that it needs at this site.
-        loop {
-            let filled = tree::holes::fill(stock, root, spans).await.map_err(DiskError::from)?;
-            if filled == root {
-                break;
-            }
-            let commit = |tx: Txn| async move {
-                stock.require(&tx).await?;
-                replace(&tx, key, place, root, filled).await
-            };
-            let Some(now) = flocks.transact(commit).await? else { return Ok(()) };
-            root = now;
-            if now == filled {
-                break;
+        let stock = Stock::open(flocks, IfAbsent::FetchFrom(&sources.sites)).await?;
+        let batch = Batch { flocks, sources, stock, spans };
+        let now = batch.fill(&place, root).await?;
+        // The pages that have just told what belongs here are pinned by nothing, and their source
+        // may not be seen again.
+        if now != Some(root) && !matches!(place, Place::StandIn(_)) {
+            for (key, need) in flocks.catalog().list::<Need>("").await? {
+                if need.unfilled().map(|(origin, _)| origin) == origin
+                    && let Some(root) = stand_in(flocks, &key, &need).await?
+                {
+                    batch.fill(&Place::StandIn(key), root).await?;
+                }
             }
         }
+        let Some(now) = now else { break };
+        root = now;
     }
     Ok(())
 }
 
+/// Some spans that are filled together, under one hold.
+struct Batch<'a> {
+    flocks: &'a Flocks,
+    sources: &'a Sources,
+    stock: Stock<'a>,
+    spans: &'a [u64],
+}
+
+impl Batch<'_> {
+    /// Returns what is in the place now, if that can be told.
+    async fn fill(&self, place: &Place, mut root: Root) -> Result<Option<Root>> {
+        let Self { flocks, sources: Sources { stand_ins, .. }, stock, spans } = self;
+        // After a fold it starts again, but then has all that it needs at this site.
+        loop {
+            let filled = match place {
+                Place::StandIn(_) => tree::holes::fill_blank(stock, stand_ins, root, spans).await,
+                _ => tree::holes::fill(stock, stand_ins, root, spans).await,
+            };
+            let filled = filled.map_err(DiskError::from)?;
+            if filled == root {
+                return Ok(Some(root));
+            }
+            let commit = |tx: Txn| async move {
+                stock.require(&tx).await?;
+                match place {
+                    Place::Flock(key, part) => replace(&tx, key, part, root, filled).await,
+                    Place::StandIn(key) => {
+                        needs::replace_stand_in(&tx, key, Some(root), filled).await
+                    }
+                }
+            };
+            match flocks.transact(commit).await? {
+                Some(now) if now != filled => root = now,
+                now => return Ok(now),
+            }
+        }
+    }
+}
+
 /// Puts `new` in the place of `old`. Returns what is there now, if that can be told.
-async fn replace(tx: &Txn, key: &Key, place: &Place, old: Root, new: Root) -> Result<Option<Root>> {
+async fn replace(tx: &Txn, key: &Key, part: &Part, old: Root, new: Root) -> Result<Option<Root>> {
     let Some(mut flock) = Flock::find(tx, key).await? else { return Ok(None) };
     let change = HashMap::from([(old, new)]);
-    match place {
+    match part {
         // The job counts on the roots that it has read to stay pinned.
-        Place::Disk(_) | Place::File if flock.busy.is_some() => {
+        Part::Disk(_) | Part::File if flock.busy.is_some() => {
             MayHaveHoles::note(tx, key);
             return Ok(None);
         }
-        Place::Disk(id) => {
+        Part::Disk(id) => {
             let Some(now) = disk::state(tx, id).await? else { return Ok(None) };
             let is_replaced =
                 now.root == old && disk::replace_root(tx, id, &now, new, true).await?;
             return Ok(Some(if is_replaced { new } else { now.root }));
         }
-        Place::File => {
+        Part::File => {
             let is_there = flock.arriving().is_none() && flock.files().contains(&old);
             let Some(disks) = flock.disks.as_mut().filter(|_| is_there) else { return Ok(None) };
             disks.vms.iter_mut().for_each(|vm| replace_files(vm, &change));
             disks.pin_files(tx);
         }
-        Place::Snapshot(id) => {
+        Part::Snapshot(id) => {
             let entry = flock.committed().find(|entry| entry.label.id == *id).cloned();
             let Some(entry) = entry else { return Ok(None) };
             let mut contents = flock.contents(tx, &entry).await?;

@@ -7,11 +7,12 @@ pub mod fill;
 mod salvage;
 mod stock;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use catalog::{Record, Txn};
 use disk::{DiskId, DiskState};
 use format::Root;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::VmSpec;
 use serde::{Deserialize, Serialize};
@@ -124,6 +125,26 @@ impl Flocks {
         let states: Vec<_> = stream::iter(reads).buffered(DISKS_READ_AT_ONCE).try_collect().await?;
         let roots = states.into_iter().flatten().map(|state| state.root).chain(flock.files());
         Ok(roots.map(Root::missing_bytes).sum())
+    }
+
+    /// Every root with holes that the flock at `path` has, whether or not it is still arriving.
+    pub(crate) async fn roots_with_holes(&self, path: &str) -> Result<BTreeSet<Root>> {
+        let read = |tx: Txn| async move {
+            let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(Default::default()) };
+            let holed = flock.snapshots.iter().filter(|entry| entry.missing_bytes > 0);
+            let reads = Vec::from_iter(holed.map(|entry| flock.contents(&tx, entry)));
+            let mut roots = BTreeSet::from_iter(flock.files());
+            for contents in try_join_all(reads).await? {
+                roots.extend(contents.with_holes().into_iter().map(|(_, root)| root));
+            }
+            Ok((roots, flock.disk_ids()))
+        };
+        let (mut roots, disks) = self.transact(read).await?;
+        for id in disks {
+            roots.extend(self.disk_state(&id).await?.map(|state| state.root));
+        }
+        roots.retain(|root| root.holes.is_some());
+        Ok(roots)
     }
 
     /// Those of the flock's states that have holes, the present one first.

@@ -18,10 +18,11 @@ use super::stock::{IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::flocks::Once;
 use crate::mend::stuck;
-use crate::records::{Entry, Flock, Incoming, Job, Key, Outcome, Progress};
+use crate::records::{Disks, Entry, Flock, Incoming, Job, Key, Outcome, Progress};
 use crate::runner::interrupt;
+use crate::transfer::wants::Debt;
 use crate::transfer::{dependents, incoming};
-use crate::{Error, Flocks, Result};
+use crate::{Description, Error, Flocks, Result};
 
 const ROOTS_AT_ONCE: usize = 4;
 /// A move ends only once it has launched its flock, or failed to.
@@ -122,7 +123,7 @@ impl Flocks {
             }
             let mut names = dependents::all(&tx, &job).await?;
             names.insert(0, job.flock.name.clone());
-            Ok(Some((job.cargo(&tx).await?.description.roots(), job.flock, names)))
+            Ok(Some((job.cargo(&tx).await?.description, job, names)))
         };
         let end = |tx: Txn| async move {
             let cause = "the destination gave up the source, and salvaged what had arrived";
@@ -131,15 +132,14 @@ impl Flocks {
         let (stock, mut all) = (&Stock::open(self, IfAbsent::Prove).await?, BTreeSet::new());
         let mut deadline = None;
         // A clone or a hand-over may add to what waits at any time.
-        while let Some((sent, flock, names)) = self.transact(read).await? {
+        while let Some((sent, Job { flock, task, .. }, names)) = self.transact(read).await? {
             if deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 return Err(Error::Conflict(format!(
                     "what had arrived is salvaged, but job {id} is still launching it; see `job show`"
                 )));
             }
-            let maps =
-                tree::holes::Salvage::new(stock, &sent).await.map_err(disk::DiskError::from)?;
-            let salvage = Salvage { flocks: self, job: id, stock, maps };
+            let maps = tree::holes::Salvage::new(stock).await.map_err(disk::DiskError::from)?;
+            let salvage = Salvage { flocks: self, job: id, from: task.from, sent, stock, maps };
             for name in &names {
                 Box::pin(salvage.flock(&flock.sibling(name))).await?;
             }
@@ -156,6 +156,8 @@ impl Flocks {
 struct Salvage<'a> {
     flocks: &'a Flocks,
     job: &'a str,
+    from: Name,
+    sent: Description,
     stock: &'a Stock<'a>,
     maps: tree::holes::Salvage<'a>,
 }
@@ -166,9 +168,13 @@ impl Salvage<'_> {
         let Some(flock) = self.flocks.catalog().get::<Flock>(&key.path()).await? else {
             return Ok(());
         };
-        if flock.arriving().is_some_and(|transfer| transfer.id == self.job) {
-            let ids = flock.disk_ids();
-            let disks = Vec::from_iter(ids.iter().map(|id| self.disk(key, id)));
+        if let Some(present) = &flock.disks
+            && present.arriving.as_ref().is_some_and(|transfer| transfer.id == self.job)
+        {
+            let mut disks = Vec::new();
+            for vm in &present.vms {
+                disks.extend(vm.disks.iter().map(|it| self.disk(key, present, &vm.name, &it.name)));
+            }
             stream::iter(disks).buffer_unordered(ROOTS_AT_ONCE).try_collect::<()>().await?;
             self.files(&flock).await?;
         }
@@ -186,8 +192,19 @@ impl Salvage<'_> {
         Ok(all?)
     }
 
+    /// Records that the source has what `salvaged` lacks of `root`. A file is as it was sent, and a
+    /// disk has come from the one of its name.
+    fn note_debt(&self, tx: &Txn, disk: Option<(&Name, &Name)>, root: Root, salvaged: Root) {
+        if salvaged != root {
+            let sent = disk.and_then(|(vm, disk)| self.sent.image(vm, disk));
+            let sent = sent.map_or(root, |image| image.root);
+            Debt { site: self.from.clone(), job: self.job.into(), sent }.note(tx, salvaged);
+        }
+    }
+
     /// Each fold meanwhile costs another look, but only at what that fold wrote.
-    async fn disk(&self, key: &Key, id: &str) -> Result<()> {
+    async fn disk(&self, key: &Key, present: &Disks, vm: &Name, disk: &Name) -> Result<()> {
+        let id = &present.id_of(vm, disk);
         while let Some(seen) = &self.flocks.disk_state(id).await?.filter(|it| it.arriving.is_some())
         {
             let new = &self.roots([seen.root].into_iter().chain(seen.profile).collect()).await?;
@@ -195,6 +212,7 @@ impl Salvage<'_> {
             let replace = |tx: Txn| async move {
                 self.stock.require(&tx).await?;
                 if disk::replace_root(&tx, id, seen, new[&seen.root], keeps_profile).await? {
+                    self.note_debt(&tx, Some((vm, disk)), seen.root, new[&seen.root]);
                     note_change(&tx, &Flock::load(&tx, key).await?).await?;
                 }
                 Ok(())
@@ -214,6 +232,7 @@ impl Salvage<'_> {
                 return Ok(());
             };
             self.stock.require(&tx).await?;
+            new.iter().for_each(|(file, salvaged)| self.note_debt(&tx, None, *file, *salvaged));
             if let Some(disks) = &mut flock.disks {
                 disks.vms.iter_mut().for_each(|vm| replace_files(vm, new));
                 disks.arriving = None;
@@ -248,10 +267,16 @@ impl Salvage<'_> {
         for image in whole.vms.iter_mut().flat_map(|vm| &mut vm.disks) {
             image.profile.take_if(|profile| new[profile] != *profile);
         }
-        let whole = &whole;
+        let (whole, new) = (&whole, &new);
         let commit = |tx: Txn| async move {
             if let Some((_, mut flock)) = if_waiting(&tx).await?.filter(|(now, _)| now == seen) {
                 self.stock.require(&tx).await?;
+                for (vm, disk, image) in seen.images() {
+                    self.note_debt(&tx, Some((vm, disk)), image.root, new[&image.root]);
+                }
+                for file in seen.specs().flat_map(|spec| spec.blobs()) {
+                    self.note_debt(&tx, None, file, new[&file]);
+                }
                 flock.put_snapshot(&tx, label, whole, None).interim_of = None;
                 flock.save(&tx);
             }

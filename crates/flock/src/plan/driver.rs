@@ -19,6 +19,7 @@ use super::turn::{Tenure, Turn};
 use super::{report, site};
 use crate::records::{Job, Outcome, Progress, Run};
 use crate::runner::Runner;
+use crate::transfer::needs;
 use crate::{Error, Result};
 
 /// Ends that come within this time of the first share its commit.
@@ -107,8 +108,14 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
         if driver.turns.is_empty() {
             driver.save().await?;
         }
-        let drained =
-            async { if empties { site::drained(runner, &plan.task.scope).await } else { Ok(()) } };
+        let drained = async {
+            if empties {
+                // In this order, since a job that ends may leave a need.
+                site::drained(runner, &plan.task.scope).await?;
+                needs::met(runner, |flock| plan.task.scope.covers(flock)).await?;
+            }
+            Ok::<_, Error>(())
+        };
         tokio::select! {
             biased;
             () = at(driver.save_at) => driver.save().await?,

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use site::Pin;
 
 use super::source::Event;
-use super::{live, outgoing};
+use super::{live, needs, outgoing};
 use crate::commands::{snapshot, stop};
 use crate::records::{Cargo, Flock, Halt, Job, Key, Label, Move, Outgoing, Step};
 use crate::runner::Runner;
@@ -131,6 +131,7 @@ async fn pack(
     job.logical_bytes = description.logical_bytes();
     let (cargo, roots) =
         Cargo::pack(tx, flock, &job.task.to, job.task.round + 1, label, description).await?;
+    needs::answer_for_holes(tx, job, &cargo).await?;
     tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, head_start, ..cargo });
     tx.put(&job.pin_key(), &Pin { roots, covered_by: None });
     outgoing::record(tx, job, Some(flock), Event::Loaded(as_of)).await.map(drop)

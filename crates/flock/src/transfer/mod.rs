@@ -6,7 +6,8 @@
 //! VMs ([`incoming`]).
 //!
 //! The source pins what it sends until the destination reports the job closed, and the destination
-//! has a hold open until then. Only the source decides the job's [`outcome`].
+//! has a hold open until then. What it may want after that is kept as one of its [`needs`]. Only the
+//! source decides the job's [`outcome`].
 
 mod answer;
 #[cfg(test)]
@@ -27,6 +28,9 @@ pub mod incoming;
 mod listing;
 pub mod live;
 pub mod map;
+pub mod needs;
+#[cfg(test)]
+mod needs_model;
 mod outcome;
 #[cfg(test)]
 mod outcome_model;
@@ -43,6 +47,7 @@ mod source;
 #[cfg(test)]
 mod source_tests;
 mod timing;
+pub mod wants;
 pub mod wire;
 mod word;
 

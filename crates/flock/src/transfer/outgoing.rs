@@ -12,7 +12,7 @@ use super::exchange::{Exchange, HEARD_AGE_MAX};
 use super::source::{Effect, Event};
 use super::timing::{FINISH_PATIENCE, between};
 use super::wire::Report;
-use super::{begin, live};
+use super::{begin, live, needs};
 use crate::commands::stop::end_if_folded;
 use crate::records::{
     Cargo, Flock, Job, Move, Outcome, Outgoing, Placed, Reached, Run, Severed, Step,
@@ -235,6 +235,7 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
         (Effect::LeaveQueue, _) => job.set_lane(tx, None).await?,
         (Effect::EndCut, _) => tx.delete::<HoldRecord>(&job.cut_hold()),
         (Effect::FreeHosts, _) => host::give_up_transits(tx, id).await?,
+        (Effect::OpenNeed, _) => needs::keep_sent(tx, job).await?,
         (Effect::Unpin, _) => tx.delete::<Pin>(&job.pin_key()),
         (Effect::Placed(vms), _) => tx.put(id, &Placed(vms)),
         (Effect::DropCargo, _) => tx.delete::<Cargo>(id),

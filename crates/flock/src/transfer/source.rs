@@ -17,6 +17,7 @@ use host::Mode;
 use jiff::Timestamp;
 
 use super::forecast::{Meter, Next, Pass};
+use super::needs;
 use super::wire::{Report, Want};
 use crate::handover::{Arrival, Departure};
 use crate::records::{Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Slowed, Step};
@@ -74,6 +75,8 @@ pub enum Effect {
     Placed(Vec<VmView>),
     /// Keeps the round's snapshot until an operator deletes it, so that it can fill the destination's holes.
     KeepSent,
+    /// Has what the job pins outlast it, as a [need](super::needs).
+    OpenNeed,
     DropRounds,
     DropCargo,
     EndRun,
@@ -148,7 +151,7 @@ impl Source<'_> {
                     self.effects.push(Effect::KeepSent);
                 }
                 if step != Parting {
-                    self.release();
+                    self.release(None);
                 }
                 self.effects.push(Effect::EndRun);
                 Parting
@@ -398,12 +401,14 @@ impl Source<'_> {
         self.job.decide();
         self.effects.extend(report.is_salvaged.then_some(Effect::KeepSent));
         self.effects.push(Effect::DropRounds);
-        self.release();
+        self.release(Some(report.is_salvaged));
         Step::Parting
     }
 
-    fn release(&mut self) {
+    fn release(&mut self, was_salvaged: Option<bool>) {
         use Effect::*;
+        let may_be_needed = needs::outlasts_job(was_salvaged, self.job.severed.as_ref());
+        self.effects.extend(may_be_needed.then_some(OpenNeed));
         self.effects.extend([FreeHosts, Unpin, DropCargo, LeaveQueue]);
     }
 }

@@ -17,7 +17,7 @@ use rpc::{Call, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, live, recheck, room, word};
+use super::{answer, estimate, live, needs, recheck, room, word};
 use crate::acquaintance::{self, Acquaintance};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
@@ -324,6 +324,7 @@ pub fn not_paired(site: &Name) -> Error {
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     partner::serve(flocks, wan);
+    needs::serve(flocks, wan);
     crate::inquiry::serve(flocks, wan);
     wan.handle_with(flocks, open);
 }

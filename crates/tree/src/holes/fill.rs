@@ -1,6 +1,7 @@
 //! Putting into a root's holes what its origin has there. No other byte changes.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 use std::slice;
 
 use async_trait::async_trait;
@@ -11,8 +12,8 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 
 use super::blocks::{Blocks, Fresh, Loaded};
-use super::mask::{MARKS, bytes_of};
-use super::{Stock, secured};
+use super::mask::{MARKS, all_missing, bytes_of};
+use super::{Stock, origin, secured};
 use crate::{ChunkSource, ReadError, UpdateError};
 
 #[derive(Clone)]
@@ -23,12 +24,51 @@ struct Span {
 
 type Spans = BTreeMap<u64, Span>;
 
+/// Roots that have an origin's bytes in a map of another shape, each after that origin's top page.
+/// They have holes of their own where those bytes are not known.
+pub type StandIns = [(Fingerprint, Root)];
+
+/// The start of a [stand-in](StandIns) for the stored `origin`: a root that is all holes.
+pub async fn blank(stock: &dyn Stock, origin: Root) -> Result<Root, UpdateError> {
+    let (root, mut fresh) = (origin::read(stock, origin).await?.root, Fresh::default());
+    let mask = Root::new(root.size, all_missing(root.level(), &mut fresh));
+    fresh.add(MARKS.clone());
+    stock.put(fresh.into_chunks()).await?;
+    let mask = crate::shrink(stock, stock, mask, root.size).await?;
+    Ok(Root::zeros(root.size).with_holes(mask, origin))
+}
+
 /// Fills the holes in these spans, as far as the stock can get what belongs there. Nothing is sealed.
-pub async fn fill(stock: &dyn Stock, root: Root, spans: &[u64]) -> Result<Root, UpdateError> {
-    let pages = Pages { stock, known: Mutex::default() };
+pub async fn fill(
+    stock: &dyn Stock,
+    stand_ins: &StandIns,
+    root: Root,
+    spans: &[u64],
+) -> Result<Root, UpdateError> {
+    fill_spans(stock, stand_ins, root, spans, true).await
+}
+
+/// As [`fill`], for a root that began as a [`blank`], and so has nothing of [`Origin::kept`].
+pub async fn fill_blank(
+    stock: &dyn Stock,
+    stand_ins: &StandIns,
+    root: Root,
+    spans: &[u64],
+) -> Result<Root, UpdateError> {
+    fill_spans(stock, stand_ins, root, spans, false).await
+}
+
+async fn fill_spans(
+    stock: &dyn Stock,
+    stand_ins: &StandIns,
+    root: Root,
+    spans: &[u64],
+    has_kept: bool,
+) -> Result<Root, UpdateError> {
+    let pages = Pages { stock, stand_ins, known: Mutex::default(), annexed: Mutex::default() };
     let before = pages.read(root, spans).await?;
     let mut after = before.clone();
-    pages.fill(root, &mut after).await?;
+    pages.fill(root, &mut after, has_kept).await?;
     after.retain(|span, filled| filled.mask != before[span].mask);
     if after.is_empty() {
         return Ok(root);
@@ -79,6 +119,9 @@ async fn patches_around(
 /// Reads an origin's map, from the pages that it keeps and whatever the stock can get.
 struct Pages<'a> {
     stock: &'a dyn Stock,
+    stand_ins: &'a StandIns,
+    /// Pages that have yet to be read from these bytes of an origin.
+    annexed: Mutex<HashMap<Fingerprint, (Root, Range<u64>)>>,
     /// `None` for what cannot be had.
     known: Mutex<HashMap<Fingerprint, Option<Chunk>>>,
 }
@@ -87,12 +130,15 @@ struct Pages<'a> {
 impl ChunkSource for Pages<'_> {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         let mut new = BTreeSet::from_iter(ids.iter().copied());
+        for id in &new {
+            self.unshelve(*id).await?;
+        }
         new.retain(|id| !self.known.lock().contains_key(id));
         let held = secured(self.stock, new.clone()).await;
         let held = held.map_err(|error| ReadError::Unavailable(error.to_string()))?;
         let chunks = crate::read::get(self.stock, &Vec::from_iter(held)).await?;
         let mut known = self.known.lock();
-        known.extend(new.into_iter().map(|id| (id, None)));
+        new.into_iter().for_each(|id| _ = known.entry(id).or_default());
         known.extend(chunks.into_iter().map(|chunk| (chunk.id(), Some(chunk))));
         ids.iter().map(|id| known[id].clone().ok_or(ReadError::Missing(*id))).collect()
     }
@@ -106,6 +152,31 @@ fn unless_missing<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError>
 }
 
 impl Pages<'_> {
+    /// Makes the page known, if an origin has it in its annex.
+    async fn unshelve(&self, id: Fingerprint) -> Result<(), ReadError> {
+        let Some((origin, bytes)) = self.annexed.lock().remove(&id) else { return Ok(()) };
+        if let Some(page) =
+            unless_missing(crate::read(self, origin, bytes).await)?.and_then(Origin::page)
+        {
+            self.known.lock().insert(page.id(), Some(page));
+        }
+        Ok(())
+    }
+
+    /// Fills the blocks that `stand_in` has whole.
+    async fn take_from(&self, stand_in: Root, own: &mut Spans) -> Result<(), UpdateError> {
+        let mut under = self.read(stand_in, &Vec::from_iter(own.keys().copied())).await?;
+        for (span, Span { data, mask }) in &mut under {
+            for block in 0..SPAN_BLOCKS {
+                if mask.0[block].is_some() {
+                    data.0[block] = own[span].data.0[block];
+                    mask.0[block] = own[span].mask.0[block];
+                }
+            }
+        }
+        lay_over(self.stock, own, &under).await
+    }
+
     /// Those of the root's spans whose pages can be had.
     async fn read(&self, root: Root, spans: &[u64]) -> Result<Spans, ReadError> {
         if let Some(all) = unless_missing(self.read_all(root, spans).await)? {
@@ -133,18 +204,24 @@ impl Pages<'_> {
         &'f self,
         root: Root,
         own: &'f mut Spans,
+        has_kept: bool,
     ) -> BoxFuture<'f, Result<(), UpdateError>> {
         async move {
             let Some(blob @ Root { top: Some(top), .. }) = root.origin() else { return Ok(()) };
-            let Some(bytes) = unless_missing(crate::read_blob(self, blob).await)? else {
+            for (_, stand_in) in self.stand_ins.iter().filter(|(of, _)| *of == top.page) {
+                self.take_from(*stand_in, own).await?;
+            }
+            let Some(origin) = unless_missing(origin::read(self, blob).await)? else {
                 return Ok(());
             };
-            let Origin { root, pages, kept } =
-                Origin::decode(&bytes).ok_or(ReadError::Malformed(top.page))?;
+            let Origin { root, pages, annexed, kept } = origin;
+            self.annexed.lock().extend(annexed.into_iter().map(|(id, at)| (id, (blob, at))));
             self.known.lock().extend(pages.into_iter().map(|page| (page.id(), Some(page))));
             let mut under = self.read(root, &Vec::from_iter(own.keys().copied())).await?;
-            take_kept(own, &RangeSet::from_iter(kept), &mut under);
-            self.fill(root, &mut under).await?;
+            if has_kept {
+                take_kept(own, &RangeSet::from_iter(kept), &mut under);
+            }
+            self.fill(root, &mut under, true).await?;
             lay_over(self.stock, own, &under).await
         }
         .boxed()

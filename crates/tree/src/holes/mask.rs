@@ -5,7 +5,10 @@ use std::ops::Range;
 use std::slice;
 use std::sync::LazyLock;
 
-use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Chunk, Extent, Root, SPAN_BYTES};
+use format::{
+    BLOCK_BYTES, Branch, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Chunk, Extent, PageRef, Root,
+    SPAN_BLOCKS, SPAN_BYTES,
+};
 use rangemap::RangeSet;
 
 use super::blocks::{Blocks, Fresh, Loaded};
@@ -20,6 +23,14 @@ pub(super) static MARKS: LazyLock<Chunk> =
 pub(super) fn mark(block: usize) -> Option<Extent> {
     let (chunk_block, chunk_blocks) = ((block % CHUNK_BLOCKS_MAX) as u8, CHUNK_BLOCKS_MAX as u8);
     Some(Extent { chunk_block, chunk_blocks, ..Extent::whole(block as u16, 1, MARKS.id()) })
+}
+
+/// The page of a mask that marks all that it covers.
+pub(super) fn all_missing(level: u8, fresh: &mut Fresh) -> Option<PageRef> {
+    let leaf = Blocks((0..SPAN_BLOCKS).map(mark).collect()).encode(fresh)?;
+    (1..=level).try_fold(leaf, |below, level| {
+        fresh.page(Branch::new(level, (0..=u8::MAX).map(|slot| (slot, below)).collect()).encode())
+    })
 }
 
 /// The spans that have holes, in order.

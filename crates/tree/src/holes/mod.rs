@@ -5,6 +5,7 @@
 mod blocks;
 mod fill;
 mod mask;
+mod origin;
 mod salvage;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,7 @@ use std::collections::BTreeSet;
 use async_trait::async_trait;
 use format::Fingerprint;
 
-pub use self::fill::fill;
+pub use self::fill::{StandIns, blank, fill, fill_blank};
 pub use self::mask::{close, missing, require_arrived, spans};
 pub use self::salvage::Salvage;
 use crate::{ChunkSink, ChunkSource, UpdateError};

@@ -3,13 +3,13 @@
 //! A missing chunk is a hole wherever it shows. A missing leaf or branch is one over all that it
 //! covers, and a missing patch from its first block to its last. Later patches lie over all of these.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
 use format::{
-    BLOCK_BYTES, Branch, Change, Fingerprint, Leaf, Origin, Page, PageRef, Patch, PatchRef, Root,
-    SPAN_BLOCKS,
+    BLOCK_BYTES, Branch, Change, Extent, FANOUT, Fingerprint, Leaf, Page, PageRef, Patch, PatchRef,
+    Root, SPAN_BLOCKS, SPAN_BYTES,
 };
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -18,7 +18,8 @@ use rangemap::RangeSet;
 
 use super::Stock;
 use super::blocks::{Blocks, Fresh};
-use super::mask::{self, MARKS, mark};
+use super::mask::{self, MARKS, all_missing, mark};
+use super::origin::{Remains, Shelves};
 use crate::{ReadError, UpdateError};
 
 const LEAVES_AT_ONCE: usize = 64;
@@ -37,40 +38,51 @@ struct Split {
 struct Patched {
     listed: PatchRef,
     changes: Arc<Vec<(Change, bool)>>,
+    has_arrived: bool,
+}
+
+/// What the stock has of a map without holes.
+struct Parted {
+    kept: Root,
+    /// Marks the rest.
+    mask: Root,
+    patches: Vec<Patched>,
 }
 
 /// Looks at each page once, so a clone or a later version of a map costs only what differs.
 pub struct Salvage<'a> {
     stock: &'a dyn Stock,
-    /// Pages that the source is known to have.
-    sent: HashSet<Fingerprint>,
+    shelves: Shelves,
     /// `None` for a page that is whole, apart from any patches.
     splits: Mutex<HashMap<Fingerprint, Option<Split>>>,
     patches: Mutex<HashMap<Fingerprint, Patched>>,
 }
 
 impl<'a> Salvage<'a> {
-    /// For maps that were made from those `sent`. Leaving one out only costs space.
-    pub async fn new(stock: &'a dyn Stock, sent: &[Root]) -> Result<Self, UpdateError> {
+    pub async fn new(stock: &'a dyn Stock) -> Result<Self, UpdateError> {
         stock.put(vec![MARKS.clone()]).await?;
-        let (splits, patches) = Default::default();
-        let mut salvage = Self { stock, sent: HashSet::new(), splits, patches };
-        for root in sent {
-            let pages = salvage.unsent_pages(*root).await?;
-            salvage.sent.extend(pages);
-        }
-        Ok(salvage)
+        let (shelves, splits, patches) = Default::default();
+        Ok(Self { stock, shelves, splits, patches })
     }
 
     /// A root that the stock has all of. It is `root` itself if nothing is missing.
     pub async fn root(&self, root: Root) -> Result<Root, UpdateError> {
-        let (stock, (kept, mut mask)) = (self.stock, self.map(root.map()).await?);
+        let (stock, Parted { kept, mut mask, patches }) = (self.stock, self.map(root.map()).await?);
         let (mut is_whole, mut under) = (kept == root.map(), root);
-        let mut hidden = RangeSet::new();
+        let (mut hidden, mut remains) = (RangeSet::new(), Remains::default());
         // It was salvaged once before. Where that mask is missing, any byte may be.
         if let Some(origin) = root.origin() {
-            let (old, unknown) = self.map(root.mask()).await?;
-            is_whole &= old == root.mask() && self.map(origin).await?.0 == origin;
+            let Parted { kept: old, mask: unknown, .. } = self.map(root.mask()).await?;
+            let earlier = self.map(origin).await?.kept;
+            is_whole &= old == root.mask() && earlier == origin;
+            if is_whole {
+                return Ok(root);
+            }
+            let all = |end| RangeSet::from_iter(Some(0..end));
+            remains.pages = self.pages_over(origin, &all(origin.spans())).await?;
+            for map in [old, earlier] {
+                remains.leaves.extend(self.leaves_over(map, &all(map.size)).await?);
+            }
             let lacking = mask::missing(stock, root.with_mask(mask), 0..root.size).await?;
             let mut opened = mask::missing(stock, root.with_mask(unknown), 0..root.size).await?;
             opened.extend(lacking.iter().cloned());
@@ -90,34 +102,73 @@ impl<'a> Salvage<'a> {
         }
         // A missing page or last block may reach past the end.
         let mask = crate::shrink(stock, stock, mask, root.size).await?;
-        let mut own = BTreeSet::new();
+        let holed = crate::leaf_refs(stock, mask, std::slice::from_ref(&(0..root.size))).await?;
+        let holed = holed.into_iter().map(|(span, _)| span..span + 1).collect();
         for map in [under.map(), under.mask()] {
-            own.extend(self.present(self.unsent_pages(map).await?).await?);
+            remains.pages.extend(self.pages_over(map, &holed).await?);
         }
-        let pages = crate::read::get(stock, &Vec::from_iter(own)).await?;
-        let origin = Origin { root: under, pages, kept: Vec::from_iter(hidden) };
-        let origin = crate::write_blob(stock, origin.encode()).await?;
+        remains.leaves.extend(self.data_under(kept, &patches, hidden.clone()).await?);
+        let origin = self.shelves.write(stock, under, Vec::from_iter(hidden), remains).await?;
         Ok(kept.with_holes(mask, origin))
     }
 
-    /// What the stock has of a map without holes, and a mask of the rest.
-    async fn map(&self, root: Root) -> Result<(Root, Root), UpdateError> {
-        let (stock, none) = (self.stock, Root::zeros(root.size));
-        let Some(top) = root.top else { return Ok((none, none)) };
+    /// Leaves with every chunk that `kept` has in the `hidden` bytes, or under a missing patch, which
+    /// may turn out to leave it showing. A fold may have cut such a chunk, so that no other site has it.
+    async fn data_under(
+        &self,
+        kept: Root,
+        patches: &[Patched],
+        mut hidden: RangeSet<u64>,
+    ) -> Result<Vec<PageRef>, UpdateError> {
+        let mut extents = BTreeMap::new();
+        for patch in patches.iter().rev() {
+            for (change, _) in patch.changes.iter() {
+                let bytes = bytes_changed(change);
+                match change {
+                    _ if !patch.has_arrived => hidden.insert(bytes),
+                    Change::Data { extent, .. } if hidden.overlaps(&bytes) => {
+                        extents.insert(extent.chunk, *extent);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let (mut leaves, mut fresh) = (self.leaves_over(kept, &hidden).await?, Fresh::default());
+        for some in Vec::from_iter(extents.into_values()).chunks(SPAN_BLOCKS) {
+            let first_block = |(block, it): (u16, &Extent)| Extent { block, blocks: 1, ..*it };
+            let leaf = Leaf { extents: (0..).zip(some).map(first_block).collect() };
+            leaves.extend(fresh.page(leaf.encode()));
+        }
+        self.stock.put(fresh.into_chunks()).await?;
+        Ok(leaves)
+    }
+
+    async fn leaves_over(
+        &self,
+        map: Root,
+        bytes: &RangeSet<u64>,
+    ) -> Result<Vec<PageRef>, ReadError> {
+        let ranges = Vec::from_iter(bytes.iter().cloned());
+        let leaves = crate::leaf_refs(self.stock, map, &ranges).await?;
+        Ok(leaves.into_iter().map(|(_, leaf)| leaf).collect())
+    }
+
+    async fn map(&self, root: Root) -> Result<Parted, UpdateError> {
+        let (stock, none, mut patches) = (self.stock, Root::zeros(root.size), Vec::new());
+        let Some(top) = root.top else { return Ok(Parted { kept: none, mask: none, patches }) };
         self.split(root.level(), vec![top.page]).await?;
         let split = self.split_of(top);
         let (kept, mask) = (Root::new(root.size, split.kept), Root::new(root.size, split.mask));
         if self.present([top.page].into()).await?.is_empty() {
-            return Ok((kept, mask));
+            return Ok(Parted { kept, mask, patches });
         }
         let before = crate::patch_refs(stock, root).await?;
         let (mut listed, mut opened, mut closed) = (Vec::new(), RangeSet::new(), RangeSet::new());
         for some in before.chunks(LEAVES_AT_ONCE) {
             for patched in self.patch(some).await? {
-                listed.push(patched.listed);
+                listed.push(patched.listed.clone());
                 for (change, is_missing) in patched.changes.iter() {
-                    let blocks = change.blocks();
-                    let bytes = blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64;
+                    let bytes = bytes_changed(change);
                     let (to, from) = if *is_missing {
                         (&mut opened, &mut closed)
                     } else {
@@ -126,16 +177,17 @@ impl<'a> Salvage<'a> {
                     to.insert(bytes.clone());
                     from.remove(bytes);
                 }
+                patches.push(patched);
             }
         }
-        if opened.last().is_some_and(|last| last.end > root.spans() * format::SPAN_BYTES) {
+        if opened.last().is_some_and(|last| last.end > root.spans() * SPAN_BYTES) {
             return Err(ReadError::Malformed(top.page).into());
         }
         if kept == root && listed == before {
-            return Ok((root, none));
+            return Ok(Parted { kept, mask: none, patches });
         }
         let kept = crate::repatch(stock, stock, kept, BTreeMap::new(), listed).await?;
-        Ok((kept, mask::edit(stock, stock, mask, &opened, &closed).await?))
+        Ok(Parted { kept, mask: mask::edit(stock, stock, mask, &opened, &closed).await?, patches })
     }
 
     fn split_of(&self, page: PageRef) -> Split {
@@ -217,7 +269,8 @@ impl<'a> Salvage<'a> {
                 let patch = Patch { changes: changes.iter().map(|it| it.0.clone()).collect() };
                 listed = fresh.page(patch.encode()).expect("it has a change");
             }
-            done.push((id, Patched { listed, changes: Arc::new(changes) }));
+            let has_arrived = pages.contains_key(&id);
+            done.push((id, Patched { listed, changes: Arc::new(changes), has_arrived }));
         }
         self.stock.put(fresh.into_chunks()).await?;
         let mut known = self.patches.lock();
@@ -225,21 +278,34 @@ impl<'a> Salvage<'a> {
         Ok(listed.iter().map(|patch| known[&patch.page].clone()).collect())
     }
 
-    /// The map's pages that the source is not known to have. It reads only branches.
-    async fn unsent_pages(&self, root: Root) -> Result<BTreeSet<Fingerprint>, UpdateError> {
-        let is_new = |id: &Fingerprint| !self.sent.contains(id);
-        let mut all = BTreeSet::from_iter(root.top.map(|top| top.page).filter(is_new));
-        let mut level = Vec::from_iter(all.clone());
+    /// Those of the map's pages that bear on these spans, and that the stock has. It reads only branches.
+    async fn pages_over(
+        &self,
+        root: Root,
+        spans: &RangeSet<u64>,
+    ) -> Result<BTreeSet<Fingerprint>, UpdateError> {
+        let mut level = Vec::from_iter(root.top.map(|top| (0, top.page)));
+        let mut all = BTreeSet::from_iter(root.top.map(|top| top.page));
         for _ in 0..root.level() {
-            for ids in std::mem::take(&mut level).chunks(LEAVES_AT_ONCE) {
-                for page in self.open(ids.iter().copied().collect()).await?.values() {
-                    let Page::Branch(branch) = &**page else { continue };
-                    level.extend(branch.children.values().map(|child| child.page).filter(is_new));
-                    all.extend(page.children().into_iter().filter(is_new));
+            for some in std::mem::take(&mut level).chunks(LEAVES_AT_ONCE) {
+                let pages = self.open(some.iter().map(|(_, id)| *id).collect()).await?;
+                for (position, id) in some {
+                    let Some(Page::Branch(branch)) = pages.get(id).map(|it| &**it) else {
+                        continue;
+                    };
+                    let width = branch.spans_per_child();
+                    for (slot, child) in &branch.children {
+                        let position = position * FANOUT + u64::from(*slot);
+                        if spans.overlaps(&(position * width..(position + 1) * width)) {
+                            level.push((position, child.page));
+                            all.insert(child.page);
+                        }
+                    }
+                    all.extend(branch.patches.iter().map(|patch| patch.page));
                 }
             }
         }
-        Ok(all)
+        self.present(all).await
     }
 
     /// Those of the pages that the stock has.
@@ -260,6 +326,11 @@ impl<'a> Salvage<'a> {
     }
 }
 
+fn bytes_changed(change: &Change) -> Range<u64> {
+    let blocks = change.blocks();
+    blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64
+}
+
 /// The bytes of each block in which one of the holes begins or ends.
 fn partial_blocks(holes: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {
     let block = BLOCK_BYTES as u64;
@@ -274,12 +345,4 @@ fn split_leaf(leaf: &Leaf, present: &BTreeSet<Fingerprint>, fresh: &mut Fresh) -
     let mut mask = Blocks::of(None);
     absent.iter().flat_map(|extent| extent.block_range()).for_each(|at| mask.0[at] = mark(at));
     Some(Split { kept: fresh.page(Leaf { extents }.encode()), mask: mask.encode(fresh) })
-}
-
-/// The page of a mask that marks all that it covers.
-fn all_missing(level: u8, fresh: &mut Fresh) -> Option<PageRef> {
-    let leaf = Blocks((0..SPAN_BLOCKS).map(mark).collect()).encode(fresh)?;
-    (1..=level).try_fold(leaf, |below, level| {
-        fresh.page(Branch::new(level, (0..=u8::MAX).map(|slot| (slot, below)).collect()).encode())
-    })
 }

@@ -1,0 +1,306 @@
+//! What this site keeps for another, beyond the end of the job that sent it.
+//!
+//! A need has a pin of its own, so nothing that becomes of a flock or a snapshot here touches it. It
+//! ends when its site no longer [wants](super::wants) it. If the operator gives that site up, it lasts
+//! as long as the snapshot that was sent, and holds as before if the two are paired again by then.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use catalog::{Record, Txn};
+use format::{Fingerprint, Name, Root};
+use futures::future::join_all;
+use link::PairedSite;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+use site::Pin;
+use tokio::time::sleep;
+
+use super::wants::{self, Lack, Want};
+use crate::records::{Cargo, Flock, Job, Key, Outgoing, Severed, Task};
+use crate::runner::Runner;
+use crate::{Flocks, GoneSite, Result, mend};
+
+/// Sites that answer for each other's holes in a ring would keep one another's needs for ever. Their
+/// counts of hops rise instead, until they pass this.
+const HOPS_MAX: u8 = 32;
+const REST_MIN: Duration = Duration::from_secs(1);
+/// The rest between rounds of questions is this many times as long as the quickest answer took.
+const REST_FACTOR: u32 = 4;
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Keyed by its site, and then by its job or by the origin of its holes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Need {
+    pub site: Name,
+    /// The last job that sent it, with that job's flock and the id of its snapshot.
+    job: String,
+    pub flock: Key,
+    snapshot: Option<String>,
+    kept: Kept,
+    /// As the site last said.
+    pub lack: Lack,
+}
+
+impl Record for Need {
+    const TABLE: &str = "need";
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Kept {
+    /// The very maps of a job that did not see them arrive.
+    Sent(Vec<Root>),
+    /// What belongs in holes that were sent as holes. This site may be the only one that can get that,
+    /// and it fills its own into maps of other shapes. So it gathers a
+    /// [stand-in](tree::holes::StandIns) for their origin.
+    Holes { origin: Root, stand_in: Option<Box<Root>> },
+}
+
+impl Need {
+    fn new(job: &Job<Outgoing>, cargo: &Cargo, kept: Kept) -> Self {
+        Self {
+            site: job.task.to.clone(),
+            job: job.id.clone(),
+            flock: job.flock.clone(),
+            snapshot: cargo.snapshot.as_ref().map(|label| label.id.clone()),
+            kept,
+            lack: Lack::default(),
+        }
+    }
+
+    /// The origin and any stand-in so far, while that has yet to be whole.
+    pub fn unfilled(&self) -> Option<(Root, Option<Root>)> {
+        self.holes().filter(|(_, stand_in)| stand_in.is_none_or(|root| root.holes.is_some()))
+    }
+
+    fn holes(&self) -> Option<(Root, Option<Root>)> {
+        match &self.kept {
+            Kept::Holes { origin, stand_in } => Some((*origin, stand_in.as_deref().copied())),
+            Kept::Sent(_) => None,
+        }
+    }
+
+    fn serves(&self, want: &Want) -> bool {
+        match self.holes() {
+            Some((origin, _)) => origin.top.is_some_and(|top| want.tops.contains(&top.page)),
+            None => want.job.as_ref() == Some(&self.job),
+        }
+    }
+
+    /// Whether its site has anything to gain from it as it is.
+    fn is_of_use(&self) -> bool {
+        let is_fuller = |root: Root| root.holes.is_none() || root.missing_bytes() < self.lack.bytes;
+        self.holes().is_none_or(|(_, stand_in)| stand_in.is_some_and(is_fuller))
+    }
+
+    fn roots(&self) -> Vec<Root> {
+        match &self.kept {
+            Kept::Sent(roots) => roots.clone(),
+            Kept::Holes { origin, stand_in } => {
+                [*origin].into_iter().chain(stand_in.iter().flat_map(|it| it.maps())).collect()
+            }
+        }
+    }
+
+    fn save(&self, tx: &Txn, key: &str) {
+        tx.put(key, self);
+        tx.put(&pin_key(key), &Pin { roots: self.roots(), covered_by: None });
+    }
+}
+
+fn pin_key(key: &str) -> String {
+    format!("needed/{key}")
+}
+
+/// Whether a job that ends leaves a need. `was_salvaged` is from the destination's report that it has
+/// closed the transfer, if there was one. A destination that has forgotten the job cannot tell.
+pub fn outlasts_job(was_salvaged: Option<bool>, severed: Option<&Severed>) -> bool {
+    was_salvaged != Some(false) || matches!(severed, Some(Severed::Forgotten | Severed::Unpaired))
+}
+
+/// What decides whether a need ends.
+#[derive(Clone, Copy)]
+pub struct Facts {
+    /// By an answer to a question that was put after the need was read. `None` without one.
+    pub is_wanted: Option<bool>,
+    pub is_given_up: bool,
+    pub has_snapshot: bool,
+}
+
+impl Facts {
+    pub fn end_need(self) -> bool {
+        self.is_wanted == Some(false) || (self.is_given_up && !self.has_snapshot)
+    }
+}
+
+/// Takes over what the job has pinned.
+pub async fn keep_sent(tx: &Txn, job: &Job<Outgoing>) -> Result<()> {
+    if let Some(Pin { roots, .. }) = tx.get(&job.pin_key()).await?
+        && let Some(cargo) = tx.get(&job.id).await?
+    {
+        Need::new(job, &cargo, Kept::Sent(roots)).save(tx, &format!("{}/{}", job.task.to, job.id));
+    }
+    Ok(())
+}
+
+/// Opens a need for each origin of the holes that the job is about to send.
+pub async fn answer_for_holes(tx: &Txn, job: &Job<Outgoing>, cargo: &Cargo) -> Result<()> {
+    for (_, root) in cargo.description.with_holes() {
+        let Some((origin, holes)) = root.origin().zip(root.holes) else { continue };
+        let key = format!("{}/{}", job.task.to, holes.origin.page);
+        let kept = tx.get::<Need>(&key).await?.map(|need| need.kept);
+        let kept = kept.unwrap_or(Kept::Holes { origin, stand_in: None });
+        let lack = Lack { hops: 1, bytes: root.missing_bytes() };
+        Need { lack, ..Need::new(job, cargo, kept) }.save(tx, &key);
+    }
+    Ok(())
+}
+
+/// Puts `new` in the place of `old`. Returns what is there now.
+pub async fn replace_stand_in(
+    tx: &Txn,
+    key: &str,
+    old: Option<Root>,
+    new: Root,
+) -> Result<Option<Root>> {
+    let Some(need) = tx.get::<Need>(key).await? else { return Ok(None) };
+    let Some((origin, now)) = need.holes() else { return Ok(None) };
+    if now != old {
+        return Ok(now);
+    }
+    Need { kept: Kept::Holes { origin, stand_in: Some(new.into()) }, ..need }.save(tx, key);
+    Ok(Some(new))
+}
+
+/// Whether a need pins all that `site` wants of a job.
+pub async fn keeps(tx: &Txn, site: &Name, want: &Want) -> Result<bool> {
+    let Some(job) = &want.job else { return Ok(false) };
+    let need = tx.get::<Need>(&format!("{site}/{job}")).await?;
+    let kept = wants::tops(need.iter().flat_map(Need::roots));
+    Ok(want.tops.iter().all(|top| kept.contains(top)))
+}
+
+pub async fn is_given_up(flocks: &Flocks, site: &Name) -> Result<bool> {
+    Ok(flocks.catalog().get::<GoneSite>(site).await?.is_some())
+}
+
+/// Ends the needs that are over, on one link node at a time.
+pub async fn run(flocks: &Flocks) {
+    let mut needs = flocks.catalog().mirror::<Need>("").await;
+    let settle = async |site: Name| {
+        let began = Instant::now();
+        if let Err(error) = settle(flocks, &site).await {
+            tracing::debug!(%site, %error, "cannot tell what the site still needs");
+        }
+        began.elapsed()
+    };
+    while needs.wait_for(|needs| !needs.is_empty()).await.is_ok() {
+        let mut sites = BTreeSet::from_iter(needs.borrow().values().map(|it| it.site.clone()));
+        sites.retain(|_| mend::is_mine(flocks));
+        let took = join_all(Vec::from_iter(sites.into_iter().map(settle))).await.into_iter().min();
+        sleep((took.unwrap_or_default() * REST_FACTOR).clamp(REST_MIN, 10 * REST_MIN)).await;
+    }
+}
+
+/// Asks `site` what it wants, if it is paired, and ends those of its needs that are over.
+pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
+    let needs = flocks.catalog().list::<Need>(&format!("{site}/")).await?;
+    // The site cannot know of holes that are still on their way. Later jobs change the need itself.
+    let sending = match needs.iter().any(|(_, need)| need.holes().is_some()) {
+        true => on_their_way(flocks, site).await?,
+        false => BTreeSet::new(),
+    };
+    let wants = match flocks.catalog().get::<PairedSite>(site).await? {
+        Some(_) => wants::ask(flocks, site).await.ok(),
+        None => None,
+    };
+    for (key, seen) in &needs {
+        let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
+        let answer = wants.as_ref().filter(|_| is_known_there).map(|wants| {
+            let lacks = wants.iter().filter(|want| seen.serves(want)).map(|want| want.lack);
+            lacks.reduce(Lack::and).filter(|lack| lack.hops < HOPS_MAX)
+        });
+        let judge = |tx: Txn| async move {
+            if tx.get::<Need>(key).await?.as_ref() != Some(seen) {
+                return Ok(());
+            }
+            let (flock, gone) =
+                tokio::join!(Flock::find(&tx, &seen.flock), tx.get::<GoneSite>(site));
+            let sent = flock?.zip(seen.snapshot.as_ref());
+            let facts = Facts {
+                is_wanted: answer.map(|lack| lack.is_some()),
+                is_given_up: gone?.is_some(),
+                has_snapshot: sent.is_some_and(|(flock, id)| flock.entry_by_id(id).is_some()),
+            };
+            let lack = answer.flatten().map_or(seen.lack, |it| Lack { hops: it.hops + 1, ..it });
+            if facts.end_need() {
+                tx.delete::<Need>(key);
+                tx.delete::<Pin>(&pin_key(key));
+            } else if lack != seen.lack {
+                tx.put(key, &Need { lack, ..seen.clone() });
+            }
+            Ok(())
+        };
+        flocks.transact(judge).await?;
+    }
+    Ok(())
+}
+
+/// The maps that open jobs are sending to `site`.
+async fn on_their_way(flocks: &Flocks, site: &Name) -> Result<BTreeSet<Root>> {
+    let (jobs, mut maps) = (flocks.board.jobs().await?, BTreeSet::new());
+    let is_sent = |job: &Job| matches!(&job.task, Task::Send(task) if task.to == *site);
+    for id in Vec::from_iter(jobs.running().filter(|job| is_sent(job)).map(|job| job.id.clone())) {
+        let cargo = flocks.catalog().get::<Cargo>(&id).await?;
+        maps.extend(cargo.iter().flat_map(|cargo| cargo.description.roots()));
+    }
+    Ok(maps)
+}
+
+/// Waits until no site that is counted on has anything to fetch of the flocks that `covers` picks.
+pub async fn met(runner: &Runner, covers: impl Fn(&Key) -> bool) -> Result<()> {
+    while let Some(reason) = first_unmet(&runner.flocks, &covers).await? {
+        runner.note(|progress| (progress.waiting, progress.stalled) = (Some(reason), None)).await;
+        sleep(REST_MIN / 2).await;
+    }
+    runner.note(|progress| progress.waiting = None).await;
+    Ok(())
+}
+
+async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<Option<String>> {
+    // Until such a job ends, there may be needs that have no record.
+    if let Some(job) = flocks.board.jobs().await?.running().find(|job| job.task == Task::Spare) {
+        return Ok(Some(format!("job {}, which keeps data for site {}", job.id, job.flock)));
+    }
+    for (_, need) in flocks.catalog().list::<Need>("").await? {
+        let Need { site, flock, .. } = &need;
+        if covers(flock) && need.is_of_use() && !is_given_up(flocks, site).await? {
+            return Ok(Some(format!(
+                "site {site} to fetch what it lacks of {flock}; if that site is lost, `site unpair \
+                 --force` it"
+            )));
+        }
+    }
+    Ok(None)
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListStandIns;
+
+rpc::method!(ListStandIns, "flock.stand_ins.v1" -> Result<Vec<(Fingerprint, Root)>>);
+
+/// `None` if the site does not answer.
+pub async fn stand_ins_at(flocks: &Flocks, site: &Name) -> Option<Vec<(Fingerprint, Root)>> {
+    flocks.link.call(site, &ListStandIns, TIMEOUT).await.ok()?.ok()
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, ListStandIns| async move {
+        flocks.caller(&call).await?;
+        let needs = flocks.catalog().list::<Need>("").await?;
+        let holes = needs.iter().filter_map(|(_, need)| need.holes());
+        let all = holes.filter_map(|(origin, stand_in)| Some((origin.top?.page, stand_in?)));
+        Ok(Vec::from_iter(BTreeSet::from_iter(all)))
+    });
+}

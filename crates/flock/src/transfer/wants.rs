@@ -1,0 +1,160 @@
+//! What this site may yet fetch from another: for its open transfers, for its holes, and for the holes
+//! that it has passed on. The other site keeps its [needs](super::needs) by this answer.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use catalog::{Record, Txn};
+use format::{Fingerprint, Name, Root};
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+
+use super::needs::{self, Need};
+use crate::holes::MayHaveHoles;
+use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run};
+use crate::{Flocks, Result};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Want {
+    pub flock: String,
+    /// The asking site's job that was to bring it. `None` for holes as such, whoever sent them.
+    pub job: Option<String>,
+    /// The top pages of the maps that the job sent, or else that of the holes' origin.
+    pub tops: Vec<Fingerprint>,
+    /// The transfer is open, and has been told that its source lacks some of it.
+    pub is_refused: bool,
+    pub lack: Lack,
+}
+
+/// Who lacks something, and how much of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lack {
+    /// Zero at the site that has the holes, and one more at each that answers for them.
+    pub hops: u8,
+    /// The most that any one root has in holes.
+    pub bytes: u64,
+}
+
+impl Lack {
+    pub fn and(self, other: Self) -> Self {
+        Self { hops: self.hops.min(other.hops), bytes: self.bytes.max(other.bytes) }
+    }
+}
+
+/// The transfer that left the holes of one origin. Keyed by that origin's top page, and the job.
+#[derive(Serialize, Deserialize)]
+pub struct Debt {
+    pub site: Name,
+    pub job: String,
+    /// The root as the job sent it.
+    pub sent: Root,
+}
+
+impl Record for Debt {
+    const TABLE: &str = "hole_debt";
+}
+
+impl Debt {
+    /// For the transaction that records a root which has just been salvaged.
+    pub fn note(&self, tx: &Txn, salvaged: Root) {
+        if let Some(holes) = salvaged.holes {
+            tx.put(&format!("{}/{}", holes.origin.page, self.job), self);
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct ListWants;
+
+rpc::method!(ListWants, "flock.wants.v1" -> Result<Vec<Want>>);
+
+pub async fn ask(flocks: &Flocks, site: &Name) -> Result<Vec<Want>> {
+    flocks.ask(site, &ListWants, TIMEOUT).await
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, ListWants| async move {
+        let source = &flocks.caller(&call).await?;
+        // A transfer turns into holes, and holes are passed on. Looking in that order misses nothing.
+        let mut wants = of_transfers(&flocks, source).await?;
+        let mut holes = own_holes(&flocks).await?;
+        for (_, need) in flocks.catalog().list::<Need>("").await? {
+            if let Some((origin, stand_in)) = need.unfilled()
+                && !needs::is_given_up(&flocks, &need.site).await?
+            {
+                let bytes = stand_in.map_or(0, Root::missing_bytes);
+                add(&mut holes, origin, &need.flock.path(), Lack { bytes, ..need.lack });
+            }
+        }
+        for (origin, want) in holes {
+            for (_, debt) in flocks.catalog().list::<Debt>(&format!("{origin}/")).await? {
+                if debt.site == *source {
+                    let (job, tops) = (Some(debt.job), tops(debt.sent.maps()));
+                    wants.push(Want { job, tops, ..want.clone() });
+                }
+            }
+            wants.push(want);
+        }
+        Ok(wants)
+    });
+}
+
+async fn of_transfers(flocks: &Flocks, source: &Name) -> Result<Vec<Want>> {
+    let mut wants = Vec::new();
+    for (id, _) in &flocks.catalog().list::<Run>("").await? {
+        let read = |tx: Txn| async move {
+            let job = Job::<Incoming>::find(&tx, id).await?;
+            let Some(job) = job.filter(|job| job.task.from == *source) else { return Ok(None) };
+            // It goes when the transfer closes.
+            let Some(cargo) = tx.get::<Cargo>(id).await? else { return Ok(None) };
+            Ok((job.task.reached != Reached::Committed).then_some((job.flock, cargo.description)))
+        };
+        if let Some((flock, sent)) = flocks.transact(read).await? {
+            let progress = flocks.catalog().get::<Progress>(id).await?;
+            wants.push(Want {
+                flock: flock.to_string(),
+                job: Some(id.clone()),
+                tops: tops(sent.roots()),
+                is_refused: progress.is_some_and(|it| it.source_lacks),
+                lack: Lack::default(),
+            });
+        }
+    }
+    Ok(wants)
+}
+
+/// By the top page of their origin.
+type Holes = BTreeMap<Fingerprint, Want>;
+
+/// A clone, a snapshot or a restore may carry holes to where it has looked already. Each renews its
+/// flock's note, so it looks until no note is new.
+async fn own_holes(flocks: &Flocks) -> Result<Holes> {
+    let (mut holes, mut seen) = (Holes::new(), HashMap::new());
+    loop {
+        let mut notes = flocks.catalog().list::<MayHaveHoles>("").await?;
+        notes.retain(|(path, note)| seen.get(path) != Some(note));
+        if notes.is_empty() {
+            return Ok(holes);
+        }
+        for (path, _) in &notes {
+            for root in flocks.roots_with_holes(path).await? {
+                let lack = Lack { hops: 0, bytes: root.missing_bytes() };
+                root.origin().into_iter().for_each(|origin| add(&mut holes, origin, path, lack));
+            }
+        }
+        seen.extend(notes);
+    }
+}
+
+fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack) {
+    for top in tops([origin]) {
+        let new = Want { flock: flock.into(), job: None, tops: vec![top], is_refused: false, lack };
+        holes.entry(top).and_modify(|want| want.lack = want.lack.and(lack)).or_insert(new);
+    }
+}
+
+pub fn tops(maps: impl IntoIterator<Item = Root>) -> Vec<Fingerprint> {
+    maps.into_iter().filter_map(|map| Some(map.top?.page)).collect()
+}
