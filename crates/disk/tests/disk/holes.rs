@@ -23,7 +23,7 @@ async fn sectors_that_were_drafted_over_holes_leave_no_zeros_once_those_are_fill
     let (site, mut model) = (&cluster.site(), noise(1, 9 * MIB + 5).to_vec());
     let whole = testing::create(site, "d", model.clone()).await;
     let nothing = &Memory::default();
-    let holed = Salvage::new(nothing, &[]).await.unwrap().root(whole).await.unwrap();
+    let holed = Salvage::new(nothing).await.unwrap().root(whole).await.unwrap();
     replace(site, nothing, holed).await;
 
     // These are enough for a draft, whose blocks have zeros around each sector, but not for a fold.
