@@ -8,7 +8,6 @@ use std::time::Duration;
 use clap::builder::{PathBufValueParser, PossibleValuesParser, TypedValueParser};
 use flock::When;
 use format::Name;
-use jiff::Timestamp;
 
 /// `SITE:FLOCK`, with or without `@SNAPSHOT`.
 #[derive(Clone, Debug)]
@@ -113,13 +112,6 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     };
     let sane = parsed.filter(|duration| duration.as_secs() <= u32::MAX.into());
     sane.ok_or("write a time as 90, 90s or 5m".into())
-}
-
-/// A length of time ago, a date in UTC, or a time with its zone.
-pub fn past_time(text: &str) -> Result<Timestamp, &'static str> {
-    let date = || format!("{text}T00:00Z").parse().ok();
-    let ago = duration(text).ok().map(|ago| Timestamp::now() - ago);
-    ago.or(text.parse().ok()).or_else(date).ok_or("write 12h, 7d, 2027-01-31 or 2027-01-31T22:00Z")
 }
 
 /// A value beside the text that it was read from.

@@ -22,7 +22,7 @@ pub struct Audit {
     #[arg(long, value_name = "NAME")]
     credential: Option<String>,
     /// Only as far back as this, such as 12h or 2027-01-31
-    #[arg(long, value_name = "TIME", value_parser = args::past_time)]
+    #[arg(long, value_name = "TIME", value_parser = crate::moment::past)]
     since: Option<Timestamp>,
     /// How many of the latest to show
     #[arg(long, value_name = "N", default_value = "100")]

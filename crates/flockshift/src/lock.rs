@@ -4,6 +4,7 @@ use flock::{LockRequest, Locked};
 use jiff::Timestamp;
 
 use crate::args::{self, Target};
+use crate::moment::{self, Moment};
 use crate::session::Session;
 
 /// Keep a snapshot against every token, schedule and paired site. This cannot be undone
@@ -24,10 +25,12 @@ struct End {
 }
 
 fn end(text: &str) -> Result<End, &'static str> {
-    Ok(match args::duration(text) {
-        Ok(length) => End { until: None, for_s: Some(length.as_secs_f64().ceil() as u64) },
-        Err(_) => End { until: Some(args::past_time(text)?), for_s: None },
-    })
+    match Moment::read(text) {
+        Some(Moment::Away(length)) => {
+            Ok(End { until: None, for_s: Some(length.as_secs_f64().ceil() as u64) })
+        }
+        _ => Ok(End { until: Some(moment::past(text)?), for_s: None }),
+    }
 }
 
 impl Lock {

@@ -11,6 +11,7 @@ mod libvirt;
 mod listing;
 mod lock;
 mod manual;
+mod moment;
 mod networks;
 mod nodes;
 mod plans;

@@ -13,6 +13,7 @@ use jiff::Timestamp;
 use crate::args::{self, Typed};
 use crate::jobs::{self, Sites};
 use crate::launch::Shutdown;
+use crate::moment::Moment;
 use crate::session::{Session, spin};
 
 #[derive(clap::Subcommand)]
@@ -21,10 +22,10 @@ pub enum Command {
     Run {
         file: PathBuf,
         /// Begin then: 22:00 in this machine's zone, 2027-01-31T22:00Z, or 2h from now
-        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::to_come))]
         at: Option<Typed<Moment>>,
         /// Then give up the copies, and the moves that have not handed over
-        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+        #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::to_come))]
         by: Option<Typed<Moment>>,
         #[command(flatten)]
         common: Common,
@@ -65,7 +66,7 @@ pub struct SiteMove {
     #[arg(value_parser = args::site)]
     site2: Name,
     /// Aim to be done then, and send data while the guests run for up to half of the time: 05:00 in this machine's zone, 2027-01-31T05:00Z, or 2h from now
-    #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::parse))]
+    #[arg(long, value_name = "TIME", value_parser = args::typed(Moment::to_come))]
     by: Option<Typed<Moment>>,
     /// Launch each flock as soon as it can boot, or copy all of it first while it runs
     #[arg(long, default_value = "ready", value_parser = args::when())]
@@ -94,35 +95,6 @@ pub struct Common {
     /// Only say what would be done and what would fail. Fails unless all is ready
     #[arg(long)]
     pub dry_run: bool,
-}
-
-/// A time to come.
-#[derive(Clone, Copy)]
-pub enum Moment {
-    Exactly(Timestamp),
-    /// The next such time of day in this machine's zone.
-    Daily(jiff::civil::Time),
-}
-
-impl Moment {
-    fn parse(text: &str) -> Result<Self, &'static str> {
-        // 2200 is likelier to mean ten at night than so many seconds.
-        let wait = args::duration(text).ok().filter(|_| text.parse::<f64>().is_err());
-        let exact = wait.map(|wait| Timestamp::now() + wait).or(text.parse().ok());
-        // A date with no zone would be taken for its time of day alone.
-        let daily = text.parse().ok().filter(|_| !text.contains('-')).map(Self::Daily);
-        exact.map(Self::Exactly).or(daily).ok_or("write 22:00, 2h or 2027-01-31T22:00Z")
-    }
-
-    fn after(self, start: Timestamp, zone: jiff::tz::TimeZone) -> Result<Timestamp, jiff::Error> {
-        let time = match self {
-            Self::Exactly(time) => return Ok(time),
-            Self::Daily(time) => time,
-        };
-        let day = zone.to_datetime(start).date();
-        let today = zone.to_timestamp(day.to_datetime(time))?;
-        if today > start { Ok(today) } else { zone.to_timestamp(day.tomorrow()?.to_datetime(time)) }
-    }
 }
 
 fn resolve(
@@ -225,23 +197,5 @@ impl Common {
             let lost = format!("{error}. The job goes on: follow it with `job wait {id}`");
             ClientError::from(Code::Unavailable.because(lost)).into()
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_time_of_day_is_the_next_after_the_start() {
-        let zone = jiff::tz::TimeZone::fixed(jiff::tz::offset(2));
-        let after = |text, start: &str| {
-            let time = Moment::parse(text).unwrap().after(start.parse().unwrap(), zone.clone());
-            time.unwrap().to_string()
-        };
-        assert_eq!(after("22:00", "2027-01-31T01:00Z"), "2027-01-31T20:00:00Z");
-        assert_eq!(after("05:00", "2027-01-31T20:00Z"), "2027-02-01T03:00:00Z");
-        assert_eq!(after("2027-03-01T05:00Z", "2027-01-31T20:00Z"), "2027-03-01T05:00:00Z");
-        assert!(Moment::parse("2027-03-01T05:00").is_err());
     }
 }

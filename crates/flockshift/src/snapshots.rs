@@ -33,7 +33,7 @@ pub struct Restore {
     #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
     target: Target,
     /// In place of @SNAP, the last snapshot before a time such as 2027-01-31T22:00Z, or 2h for that long ago
-    #[arg(long, value_name = "TIME", value_parser = args::typed(args::past_time), conflicts_with = "vms")]
+    #[arg(long, value_name = "TIME", value_parser = args::typed(crate::moment::past), conflicts_with = "vms")]
     before: Option<args::Typed<jiff::Timestamp>>,
     /// Only this VM, while the others may run. May be repeated
     #[arg(long = "vm", value_name = "NAME")]

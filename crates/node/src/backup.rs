@@ -61,26 +61,35 @@ impl PublicKey {
     }
 }
 
-/// Replaces `path` in one step with a backup that only its owner can read, and returns its size.
+/// Writes a backup to what `path` leads to, and returns its size. A file is replaced in one step, with one that
+/// only its owner can read.
 pub async fn save(
     client: &api::Client,
     key: Option<&PublicKey>,
     path: &Path,
 ) -> anyhow::Result<u64> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    let file = tempfile::NamedTempFile::new_in(folder)?;
+    // A download that is cut off starts its file again. In memory, no secret touches a disk.
+    let in_memory = || memfd_create("backup", MemfdFlags::CLOEXEC).map(File::from);
+    let mut backup = in_memory()?;
+    client.download("/v1/backup", &backup).await?;
+    backup.rewind()?;
     if let Some(key) = key {
-        // A download that is cut off starts its file again. In memory, no secret touches a disk.
-        let mut plain = File::from(memfd_create("backup", MemfdFlags::CLOEXEC)?);
-        client.download("/v1/backup", &plain).await?;
-        plain.rewind()?;
-        key.encrypt(plain, file.as_file())?;
-    } else {
-        client.download("/v1/backup", file.as_file()).await?;
+        let plain = std::mem::replace(&mut backup, in_memory()?);
+        key.encrypt(plain, &backup)?;
+        backup.rewind()?;
     }
+    if path.exists() && !path.is_file() {
+        return Ok(std::io::copy(&mut backup, &mut File::options().write(true).open(path)?)?);
+    }
+    let path = match path.is_symlink() {
+        true => path.canonicalize().context("it is a link that leads to no file")?,
+        false => std::path::absolute(path)?,
+    };
+    let folder = path.parent().unwrap_or(&path);
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    let bytes = std::io::copy(&mut backup, &mut file)?;
     file.as_file().sync_all()?;
-    let bytes = file.persist(&path)?.metadata()?.len();
+    file.persist(&path)?;
     File::open(folder)?.sync_all()?;
     Ok(bytes)
 }

@@ -122,7 +122,8 @@ fn unpack_once(path: &Path, how: Packing, into: &Path) -> io::Result<PathBuf> {
             let mut archive = zip::ZipArchive::new(file)?;
             for index in 0..archive.len() {
                 let entry = archive.by_index(index)?;
-                if let Some(name) = entry.enclosed_name().filter(|_| entry.is_file()) {
+                if entry.is_file() {
+                    let name = entry.mangled_name()?;
                     write_member(entry, &name, into)?;
                 }
             }
