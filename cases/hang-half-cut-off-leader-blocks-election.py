@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Three of five voters that reach each other elect a leader, also while the old one still reaches one of them.
 
 One voter is dead, and the leader loses its routes to two more. In the control it loses them to all three. Needs root."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Guests' writes and snapshots go on when one catalog node loses its routes to the storage nodes, also if it leads.
 
 In the control that node is a follower. Needs root."""

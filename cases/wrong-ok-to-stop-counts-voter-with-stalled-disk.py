@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`ok-to-stop` does not count on a voter whose disk has stalled, and `status` does not call that site healthy.
 
 Needs root and loop devices. The disk is stalled with fsfreeze, and in the control it is not."""

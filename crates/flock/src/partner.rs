@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use catalog::{Epoch, Record, Restored, Txn};
 use format::Name;
+use jiff::Timestamp;
 use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
 
@@ -89,11 +90,22 @@ async fn update(flocks: &Flocks, site: &Name, change: Option<(Epoch, Epoch)>) ->
         if partner != known {
             tx.put(site, &partner);
             let restored = if partner.epoch == known.epoch { &flocks.name } else { site };
-            sever::with_site(&tx, site, Severed::Restored(restored.clone())).await?;
+            let time = restored_at(known.own, own).max(restored_at(known.epoch, partner.epoch));
+            sever::begun_before(&tx, site, time, Severed::Restored(restored.clone())).await?;
         }
         Ok(partner)
     };
     flocks.transact(update).await
+}
+
+/// A transfer that began before this may have lost something to the change of epoch. Releases up to
+/// 0.7.0 kept no [`Partner`], so a restore of theirs is first heard of at the upgrade, however old it is.
+fn restored_at(known: Epoch, now: Epoch) -> Timestamp {
+    let dated = now.time_us().filter(|_| known == Epoch::default());
+    match dated.and_then(|time| Timestamp::from_microsecond(time).ok()) {
+        _ if known == now => Timestamp::MIN,
+        time => time.unwrap_or(Timestamp::MAX),
+    }
 }
 
 /// Asks for the receiver's record of the caller, after this change to it.

@@ -15,8 +15,6 @@ const NODE_SUFFIX: &str = ".node.flockshift";
 const KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_LIFE: Duration = Duration::days(50 * 365);
 const NODE_LIFE: Duration = Duration::days(2 * 365);
-/// Certificates are valid from long before they are issued, so a wrong clock cuts nobody off.
-const BACKDATED: Duration = Duration::days(10 * 365);
 
 #[derive(Debug, thiserror::Error)]
 pub enum CertificateError {
@@ -179,7 +177,8 @@ fn params(
 ) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, common_name);
-    params.not_before = OffsetDateTime::now_utc() - BACKDATED;
+    // Neither the issuer's clock nor the reader's can then make a certificate not yet valid.
+    params.not_before = OffsetDateTime::UNIX_EPOCH;
     params.not_after = end;
     Ok(params)
 }

@@ -80,6 +80,13 @@ fn list(names: &[Name]) -> String {
     Vec::from_iter(names.iter().map(Name::as_str)).join(", ")
 }
 
+impl Epoch {
+    /// When its restore was made, if by a release up to 0.7.0.
+    pub fn time_us(self) -> Option<i64> {
+        (1..FIRST).contains(&self.0).then_some(self.0 as i64)
+    }
+}
+
 /// The random part tells apart two restores that nobody is left to tell of each other.
 fn epoch_after(known: u64, is_blind: bool, random: u64) -> Option<u64> {
     let spans = known.max(FIRST - 1) / SPAN + 1 + u64::from(is_blind) * UNKNOWN_EPOCHS_MAX;

@@ -14,7 +14,8 @@ use redb::{
 use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::checked::{Checked, FailedRead};
@@ -302,15 +303,24 @@ fn stage(tx: &WriteTransaction, update: Update) -> Result<(), DiskError> {
     }
 }
 
+/// A disk that takes longer over one write has stalled, or is full.
+const STALL: Duration = Duration::from_secs(15);
+/// An empty write follows this long a rest, so that an idle disk's fault is found too.
+const IDLE_MAX: Duration = Duration::from_secs(5);
+
 type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 /// The queue of updates.
 #[derive(Clone)]
-pub struct Disk(mpsc::Sender<(Update, Done)>);
+pub struct Disk {
+    queue: mpsc::Sender<(Update, Done)>,
+    writing_since: watch::Receiver<Option<Instant>>,
+}
 
 pub struct Writer {
     database: Database,
     queue: mpsc::Receiver<(Update, Done)>,
+    writing_since: watch::Sender<Option<Instant>>,
 }
 
 fn stopped() -> io::Error {
@@ -320,7 +330,13 @@ fn stopped() -> io::Error {
 impl Disk {
     pub fn new(database: Database) -> (Self, Writer) {
         let (sender, queue) = mpsc::channel(QUEUED_MAX);
-        (Self(sender), Writer { database, queue })
+        let (writing_since, since) = watch::channel(None);
+        (Self { queue: sender, writing_since: since }, Writer { database, queue, writing_since })
+    }
+
+    /// Raft answers from memory meanwhile, so only this shows that a voter stores nothing.
+    pub fn has_stalled(&self) -> bool {
+        self.writing_since.borrow().is_some_and(|since| since.elapsed() > STALL)
     }
 
     /// Returns once queued, and calls `done` once durable.
@@ -329,7 +345,7 @@ impl Disk {
         update: Update,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
-        self.0.send((update, Box::new(done))).await.map_err(|_| stopped())
+        self.queue.send((update, Box::new(done))).await.map_err(|_| stopped())
     }
 
     /// Returns once queued, with a future that is ready once durable.
@@ -357,11 +373,13 @@ impl Writer {
         memo: Arc<Memo>,
         stop: CancellationToken,
     ) -> io::Result<()> {
-        let Self { mut database, mut queue } = self;
+        let Self { mut database, mut queue, writing_since } = self;
         let (mut batch, inline) = (Vec::new(), simulated_sync.is_some());
-        while let Some(1..) =
-            stop.run_until_cancelled(queue.recv_many(&mut batch, QUEUED_MAX)).await
+        while let Some(Ok(1..) | Err(_)) = stop
+            .run_until_cancelled(timeout(IDLE_MAX, queue.recv_many(&mut batch, QUEUED_MAX)))
+            .await
         {
+            writing_since.send_replace(Some(Instant::now()));
             let (updates, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
             if let Some(time) = simulated_sync {
                 tokio::time::sleep(time).await;
@@ -390,6 +408,7 @@ impl Writer {
             .await?;
             // On failure the callbacks are dropped, so nothing is confirmed.
             result?;
+            writing_since.send_replace(None);
             waiting.into_iter().for_each(|done| done(Ok(())));
         }
         blocking(inline, move || drop(database)).await

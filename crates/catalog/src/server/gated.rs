@@ -45,10 +45,9 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     });
     router.handle_with(voter, |voter, _, Append { from, request }| async move {
         let ballot = ballot_of(&request.vote);
-        voter
-            .gated(&from, |gate| gate.admit_leader(ballot), voter.raft.append_entries(request))
-            .await
-            .map(Into::into)
+        let handling = voter.raft.append_entries(request);
+        let reply = voter.gated(&from, |gate| gate.admit_leader(ballot), handling).await?;
+        if voter.disk.has_stalled() { Err(Refusal::Abstaining) } else { Ok(reply.into()) }
     });
     router.handle_with(voter, |voter, _, Canvass { from, trial, request }| async move {
         let (ballot, log) = (ballot_of(&request.vote), position_of(request.last_log_id.as_ref()));

@@ -5,14 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use format::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
+use rpc::Peer;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
 use super::presence::TICK;
 use super::roster::{Candidate, Health, Roster, Step};
 use super::types::{Id, Types, id_of};
+use super::vouching::CouldServe;
 use crate::protocol::{Ballot, HEARTBEAT_PERIOD, NotLeader};
 use crate::record::{decode, path};
 use crate::{Node, NodeState, Role, reach};
@@ -20,6 +24,8 @@ use crate::{Node, NodeState, Role, reach};
 /// A member this close to the leader, in entries and in time, can vote without delaying commits.
 const LAG_ENTRIES_MAX: u64 = 256;
 const LAG_TIME_MAX: Duration = Duration::from_secs(1);
+/// Well above what a slow disk's syncs of a new leader's vote take.
+const PERIODS_ALONE_MAX: u32 = 3;
 const STEP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How soon to look again while the voters are changing.
 const STEP_PAUSE: Duration = Duration::from_millis(20);
@@ -70,7 +76,7 @@ impl Voter {
                     _ = self.take_attendance() => {}
                     () = self.keep_roster(ballot) => {}
                     _ = self.choose_voters(ballot) => {}
-                    _ = self.give_way_if_shut_out() => {}
+                    _ = self.give_way() => {}
                 }
             }
             let _ = leader.changed().await;
@@ -117,18 +123,14 @@ impl Voter {
             };
             if let Some(step) = unfinished.map(Step::SetVoters).or(next) {
                 pause = if self.take(step).await { Duration::ZERO } else { TICK };
-            } else if self.is_out_of_space()
-                && let Some(&heir) =
-                    roster.voters.intersection(&roster.caught_up).find(|&&id| id != self.id)
-            {
-                let _ = self.raft.trigger().transfer_leader(heir).await;
             }
             sleep(pause).await;
         }
     }
 
     /// A node can be up and yet not answer Raft, as when it cannot read its file. It then counts as
-    /// dead, but is tried again now and then. `mute` has when each was first seen so.
+    /// dead, but is tried again now and then, and whenever no other spare is left for a seat. `mute` has
+    /// when each was first seen so.
     fn pass_over_mute(&self, roster: &mut Roster, mute: &mut BTreeMap<Id, Instant>) {
         let beats = self.raft.metrics().borrow_watched().heartbeat.clone().unwrap_or_default();
         let patience = self.options.replace_after;
@@ -146,27 +148,61 @@ impl Voter {
                 candidate.health = Health::Dead;
             }
         }
+        if roster.is_short_of_candidates() {
+            mute.retain(|id, _| roster.members.contains_key(id));
+        }
     }
 
-    /// Raft runs over connections that the leader opens, so a leader whose port is shut would keep
-    /// its seat while no client could use it.
-    async fn give_way_if_shut_out(&self) -> Result<(), NotLeader> {
+    /// Hands the lead to another voter whenever that one would serve and this one cannot.
+    async fn give_way(&self) -> Result<(), NotLeader> {
+        let mut periods_alone = 0;
         loop {
             sleep(HEARTBEAT_PERIOD).await;
-            let (roster, _) = self.roster(&Nodes::default())?;
-            let others = roster.voters.intersection(&roster.caught_up).filter(|&&id| id != self.id);
-            let others = Vec::from_iter(others.map(|id| roster.members[id].clone()));
-            let is_heard = self.attend(|all| others.iter().any(|peer| all.is_up(&peer.name)))?;
-            if !is_heard
-                && others.len() > roster.voters.len() / 2
-                && reach::ask_witnesses(&self.endpoint, &self.me, None, &others)
-                    .await
-                    .is_shut_out(&[])
-            {
-                tracing::warn!("no other voter can connect to this leader, so it gives way");
-                let _ = self.raft.trigger().transfer_leader(id_of(&others[0].name)).await;
+            let acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
+            let has_majority = acknowledged.is_some_and(|at| at.elapsed() < LAG_TIME_MAX);
+            periods_alone = if has_majority { 0 } else { periods_alone + 1 };
+            if let Some((heir, cause)) = self.heir(periods_alone > PERIODS_ALONE_MAX).await? {
+                tracing::warn!(%heir, "this leader gives way, since {cause}");
+                let _ = self.raft.trigger().transfer_leader(id_of(&heir)).await;
             }
         }
+    }
+
+    async fn heir(&self, lacks_majority: bool) -> Result<Option<(Name, &str)>, NotLeader> {
+        let (roster, _) = self.roster(&Nodes::default())?;
+        let others = roster.voters.intersection(&roster.caught_up).filter(|&&id| id != self.id);
+        let others = Vec::from_iter(others.map(|id| roster.members[id].clone()));
+        let any = |cause| Ok(others.first().map(|peer| (peer.name.clone(), cause)));
+        if self.is_out_of_space() || self.disk.has_stalled() {
+            return any("its disk is full or has stalled");
+        }
+        // A follower that still hears this leader would vote for no other.
+        if lacks_majority {
+            return any("most voters do not answer it");
+        }
+        // Raft runs over connections that the leader opens, so it goes on while no client can connect.
+        let is_heard = self.attend(|all| others.iter().any(|peer| all.is_up(&peer.name)))?;
+        if !is_heard
+            && others.len() > roster.voters.len() / 2
+            && reach::ask_witnesses(&self.endpoint, &self.me, None, &others).await.is_shut_out(&[])
+        {
+            return any("no other voter can connect to it");
+        }
+        let ask = async |peer: &Peer| {
+            let answer = self.endpoint.call(peer, &CouldServe, STEP_TIMEOUT).await;
+            (answer == Ok(true)).then(|| peer.name.clone())
+        };
+        let asked = others.iter().filter(|_| self.is_short_of_vouchers());
+        let mut answers = FuturesUnordered::from_iter(asked.map(ask));
+        while let Some(answer) = answers.next().await {
+            if let Some(heir) = answer {
+                // The nodes may just have come back.
+                sleep(HEARTBEAT_PERIOD).await;
+                let cause = "it alone reaches too few storage nodes";
+                return Ok(self.is_short_of_vouchers().then_some((heir, cause)));
+            }
+        }
+        Ok(None)
     }
 
     /// Also returns the voters that an earlier leader was changing to, if it did not finish.

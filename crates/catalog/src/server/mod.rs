@@ -180,6 +180,7 @@ struct Voter {
     endpoint: Endpoint,
     raft: Raft,
     log: Log,
+    disk: Disk,
     machine: Machine,
     reserve: Option<Arc<Reserve>>,
     leader: watch::Sender<Option<Leader>>,
@@ -229,7 +230,7 @@ async fn run(
     let writing =
         tokio::spawn(writer.run(options.simulated_sync, mark, memo.clone(), close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
-    let machine = Machine::new(disk, contents.image);
+    let machine = Machine::new(disk.clone(), contents.image);
     let id = id_of(&me.name);
     let gate = Arc::new(Mutex::new(gate));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
@@ -246,6 +247,7 @@ async fn run(
         options,
         endpoint,
         log,
+        disk,
         machine,
         reserve,
         leader: watch::Sender::new(None),

@@ -118,6 +118,10 @@ impl Roster {
         !self.wanted().is_subset(&(&self.voters | &self.caught_up))
     }
 
+    pub fn is_short_of_candidates(&self) -> bool {
+        self.candidates.values().filter(|it| it.health == Health::Up).count() < self.seats()
+    }
+
     fn seats(&self) -> usize {
         seats(self.candidates.values().map(|candidate| candidate.is_preferred))
     }

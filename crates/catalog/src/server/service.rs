@@ -12,6 +12,7 @@ use super::Voter;
 use super::metrics::METRICS;
 use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
+use super::vouching::CouldServe;
 use crate::client::turns::{Place, Turns};
 use crate::protocol::{
     Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
@@ -44,6 +45,7 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         |voter, call, request| async move { voter.refresh(&call, request).await },
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
+    router.handle_with(voter, |voter, _, CouldServe| async move { voter.could_serve().await });
     router.handle_with(voter, |voter, _, request| async move { voter.announce(request) });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
     router.handle_with(voter, |voter, call, request| async move {
@@ -117,7 +119,8 @@ impl Voter {
         let wait = self.raft.wait(Some(CATCH_UP_WAIT));
         let applied = wait.applied_index_at_least(Some(revision), "a health check").await;
         applied.is_ok_and(|raft| {
-            self.gate.lock().is_caught_up(position_of(raft.last_applied.as_ref()))
+            !self.disk.has_stalled()
+                && self.gate.lock().is_caught_up(position_of(raft.last_applied.as_ref()))
         })
     }
 

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use openraft::ReadPolicy;
 use parking_lot::Mutex;
 use rpc::Peer;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -49,7 +50,26 @@ struct Round {
     panel: Panel,
 }
 
+/// Asks a follower whether enough storage nodes would vouch for it.
+#[derive(Serialize, Deserialize)]
+pub struct CouldServe;
+
+rpc::method!(CouldServe, "catalog.could-serve.v1" -> bool);
+
 impl Voter {
+    pub(super) fn is_short_of_vouchers(&self) -> bool {
+        *self.vouching.is_short.borrow()
+    }
+
+    pub(super) async fn could_serve(&self) -> bool {
+        let (Some(client), Some((_, vouchers))) =
+            (&self.options.client, self.record(Vouchers::KEY))
+        else {
+            return false;
+        };
+        self.panel(client, &vouchers).ask(client, &vouchers).await
+    }
+
     pub(super) fn announce(&self, Announce { peer, key }: Announce) -> Result<(), NotLeader> {
         self.vouching.announced.lock().insert(peer.name, (peer.address, key));
         self.leading().map(drop)
@@ -65,13 +85,12 @@ impl Voter {
     pub(super) async fn ask_vouchers(&self, ballot: Ballot) -> Result<(), NotLeader> {
         let Some(client) = &self.options.client else { return Ok(()) };
         timeout(CATCH_UP_WAIT, self.roster_is_recorded(ballot)).await.map_err(|_| NotLeader)?;
-        let is_short = *self.vouching.is_short.borrow();
-        if is_short { Err(NotLeader) } else { self.next_round(client).await }
+        if self.is_short_of_vouchers() { Err(NotLeader) } else { self.next_round(client).await }
     }
 
     /// Callers that wait together share it.
     async fn next_round(&self, client: &Catalog) -> Result<(), NotLeader> {
-        let is_short = || *self.vouching.is_short.borrow();
+        let is_short = || self.is_short_of_vouchers();
         let begun_before = self.vouching.rounds_begun.load(SeqCst);
         let round = &mut *self.vouching.last_round.lock().await;
         if round.number <= begun_before {

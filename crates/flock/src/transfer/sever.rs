@@ -5,6 +5,7 @@
 
 use catalog::{CatalogError, Dump, Restored, Txn};
 use format::Name;
+use jiff::Timestamp;
 use link::PairedSite;
 
 use crate::Result;
@@ -20,7 +21,13 @@ pub async fn running(tx: &Txn) -> Result<Vec<Job>> {
 /// Severs the transfers to and from `site`. One that a restored site has never answered has lost
 /// nothing, and goes on.
 pub async fn with_site(tx: &Txn, site: &Name, why: Severed) -> Result<()> {
-    for job in running(tx).await?.into_iter().filter(|job| job.task.partner() == Some(site)) {
+    begun_before(tx, site, Timestamp::MAX, why).await
+}
+
+/// As [`with_site`], for only the transfers that are older than `time`.
+pub async fn begun_before(tx: &Txn, site: &Name, time: Timestamp, why: Severed) -> Result<()> {
+    let is_affected = |job: &Job| job.task.partner() == Some(site) && job.created < time;
+    for job in running(tx).await?.into_iter().filter(is_affected) {
         let is_unheard = matches!(&job.task, Task::Send(task) if !task.was_heard());
         if why == Severed::Unpaired || (job.severed.is_none() && !is_unheard) {
             mark(tx, job, why.clone()).await?;
