@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Nodes keep their racks through a restore, as they do their addresses and roles.
 
 Nine nodes are given three racks after the backup, or before it in the control. A snapshot that is

@@ -218,7 +218,10 @@ impl Worker {
         if self.first_generation.get().is_some_and(|&first| first < accounted_below) {
             self.storage.store().write_off_gaps()?;
         }
-        Ok(self.storage.store().sweep(sweep.below, &sweep.cycles)?)
+        Ok(self
+            .storage
+            .store()
+            .sweep_while(sweep.below, &sweep.cycles, || self.is_of_this_epoch(cycle))?)
     }
 }
 

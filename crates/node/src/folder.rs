@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -33,12 +34,13 @@ const WITHDRAWALS: &str = "withdrawals.json";
 const PLACE: &str = "place.json";
 const ADDRESSES: &str = "last-addresses.json";
 
+/// Its clones take turns to update a file.
 #[derive(Debug, Clone)]
-pub struct Folder(PathBuf);
+pub struct Folder(PathBuf, Arc<Mutex<()>>);
 
 impl Folder {
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into())
+        Self(path.into(), Arc::default())
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -124,7 +126,7 @@ impl Folder {
         self.0.join(MARK)
     }
 
-    /// The node's rack and weight, as it last knew them.
+    /// The node's rack and weight, as its last join gave them.
     pub(crate) fn place(&self) -> anyhow::Result<Option<(String, u32)>> {
         self.json_or_default(PLACE)
     }
@@ -257,6 +259,7 @@ impl Folder {
     where
         T: Serialize + DeserializeOwned + Default + Clone + PartialEq,
     {
+        let _turn = self.1.lock();
         let known: T = self.json_or_default(file)?;
         let mut changed = known.clone();
         change(&mut changed);

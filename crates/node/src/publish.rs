@@ -1,4 +1,4 @@
-//! Keeps what this node really runs in its catalog record: its roles and addresses.
+//! Keeps what this node really runs in its catalog record: its roles, addresses, rack and weight.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ pub async fn settings(catalog: Catalog, folder: Folder, settings: Settings) {
     loop {
         restores.mark_unchanged();
         let next = folder.settings().ok().flatten().map(|saved| saved.address);
-        record_settings(&catalog, &settings, next.as_ref()).await;
+        record_settings(&catalog, &folder, &settings, next.as_ref()).await;
         if restores.changed().await.is_err() {
             return;
         }
@@ -22,10 +22,19 @@ pub async fn settings(catalog: Catalog, folder: Folder, settings: Settings) {
 }
 
 /// `next` is the address in the node's folder, which a join may have changed since the start.
-async fn record_settings(catalog: &Catalog, settings: &Settings, next: Option<&String>) {
+async fn record_settings(
+    catalog: &Catalog,
+    folder: &Folder,
+    settings: &Settings,
+    next: Option<&String>,
+) {
     let record = |tx: Txn| async move {
         if let Some(known) = tx.get::<Node>(&settings.name).await? {
+            let place = folder.place().ok().flatten();
+            let (rack, weight) = place.unwrap_or((known.rack.clone(), known.weight));
             let running = Node {
+                rack,
+                weight,
                 address: settings.address.clone(),
                 next_address: next
                     .into_iter()

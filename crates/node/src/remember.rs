@@ -47,7 +47,9 @@ impl Scribe {
             }),
             self.keep("the spares", catalog.members_loaded(), move |folder, members| {
                 folder.save_spares(spares(members))?;
-                members.get(&me).map_or(Ok(()), |node| folder.save_place(node))
+                // The joins of early releases saved none.
+                let lacks_place = folder.place().ok().flatten().is_none();
+                members.get(&me).filter(|_| lacks_place).map_or(Ok(()), |it| folder.save_place(it))
             }),
             self.keep("the paired sites", catalog.mirror::<PairedSite>(""), |folder, sites| {
                 folder.add_paired(sites.values().map(|site| site.name.clone()))

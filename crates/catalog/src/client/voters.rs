@@ -25,8 +25,13 @@ impl Catalog {
 
     /// Whether enough of the storage nodes are up for the catalog to take changes.
     pub async fn is_vouched_for(&self, members: &Members) -> Result<bool, CatalogError> {
+        self.serves_with(|name| members.is_up(name)).await
+    }
+
+    /// Whether it would take changes with only the storage nodes that are `up`.
+    pub async fn serves_with(&self, up: impl Fn(&Name) -> bool) -> Result<bool, CatalogError> {
         let vouchers = self.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default();
-        Ok(vouchers.rosters().all(|roster| roster.serves_with(|name| members.is_up(name))))
+        Ok(vouchers.rosters().all(|roster| roster.serves_with(&up)))
     }
 
     /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters and

@@ -1,7 +1,12 @@
 //! The names of all nodes that may keep data, which travel with the roster. Every restore finds the
 //! newest roster, and so learns of the storage nodes that its backup lacks, whichever nodes are silent.
 
+use std::collections::BTreeSet;
+
 use format::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rpc::Peer;
 
 use super::roster::{Roster, Vouchers};
 use super::rounds::Panel;
@@ -17,6 +22,28 @@ pub async fn hand_out(catalog: &Catalog) -> Result<bool, CatalogError> {
     let Some(vouchers) = catalog.get::<Vouchers>(Vouchers::KEY).await? else { return Ok(true) };
     let mut panel = Panel::new(catalog, Vec::from_iter(vouchers.rosters().flat_map(Roster::peers)));
     Ok(panel.hand_out(catalog, &vouchers).await)
+}
+
+/// Has each storage node that is running `store` something. Returns whether every restore will meet
+/// one that did.
+pub async fn spread<F: Future<Output = bool>>(
+    catalog: &Catalog,
+    store: impl Fn(Peer) -> F,
+) -> Result<bool, CatalogError> {
+    let vouchers = catalog.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default();
+    let (members, mut stored) = (catalog.members().borrow().clone(), BTreeSet::new());
+    let mut awaited = BTreeSet::from_iter(vouchers.rosters().flat_map(Roster::peers));
+    let ask = |peer: Peer| futures::future::join(std::future::ready(peer.clone()), store(peer));
+    let mut answers = FuturesUnordered::from_iter(awaited.iter().cloned().map(ask));
+    loop {
+        let is_enough = vouchers.rosters().all(|it| it.serves_with(|name| stored.contains(name)));
+        if is_enough && !awaited.iter().any(|peer| members.is_running(&peer.name)) {
+            return Ok(true);
+        }
+        let Some((peer, has_stored)) = answers.next().await else { return Ok(false) };
+        awaited.remove(&peer);
+        stored.extend(has_stored.then_some(peer.name));
+    }
 }
 
 /// For a node that is removed.

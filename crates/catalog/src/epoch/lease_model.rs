@@ -94,7 +94,8 @@ impl Search {
         let stage = each(set).map(|at| w.stored[at]).max().unwrap_or(0);
         let mut roster = self.stages[stage].roster.clone();
         let caught_up = self.knowing(w, roster.seated);
-        roster.behind.retain(|it| !w.is_settled && !has(caught_up)(it));
+        let is_told = |it: &Name| roster.members.contains_key(it) && has(caught_up)(it);
+        roster.behind.retain(|it| !w.is_settled && !is_told(it));
         roster
     }
 }

@@ -1,5 +1,6 @@
 //! Who should vote. No I/O.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rpc::Peer;
@@ -110,7 +111,12 @@ impl Roster {
         let is_early = next.len() > self.voters.len()
             && next.len().is_multiple_of(2)
             && self.candidates.keys().any(is_awaited);
-        next.difference(&self.voters).next().copied().filter(|_| is_early)
+        let newcomer = next.difference(&self.voters).next().copied().filter(|_| is_early)?;
+        // The one that waits is the one that fills a seat worst, whichever caught up first.
+        let seated = next & wanted;
+        let may_wait = |id: &Id| *id != self.leader && self.caught_up.contains(id);
+        let order = |id: &Id| (self.drawback(id, &seated), !self.voters.contains(id), Reverse(*id));
+        seated.iter().copied().filter(may_wait).max_by_key(order).or(Some(newcomer))
     }
 
     /// Whether a learner is to vote once it has caught up.
