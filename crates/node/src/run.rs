@@ -1,10 +1,10 @@
 //! Starting a node's roles.
 //!
-//! There is no orderly shutdown to get wrong: whatever was confirmed is on disk already, so a
-//! node stops by exiting.
+//! Whatever was confirmed is on disk already, so a node may stop by exiting. At a signal it first
+//! closes its journals, which then outlive damage to their flush log.
 
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -46,12 +46,17 @@ pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
 
     let endpoint = Endpoint::new(identity)?;
     let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
+    let journals = OnceLock::new();
+    let ended = tokio::select! {
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
         () = endpoint.revoked() => Err(leave(&settings, &endpoint).await.into()),
-        failed = serve(folder, settings.clone(), endpoint.clone()) => failed,
+        failed = serve(folder, settings.clone(), endpoint.clone(), &journals) => failed,
+    };
+    if let Some(journals) = journals.into_inner() {
+        journals.close().await;
     }
+    ended
 }
 
 /// A removed host's guests may run elsewhere by now, and nobody else could end them.
@@ -78,7 +83,12 @@ struct Node {
     vital: JoinSet<anyhow::Result<()>>,
 }
 
-async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow::Result<()> {
+async fn serve(
+    folder: Folder,
+    settings: Settings,
+    endpoint: Endpoint,
+    journals: &OnceLock<disk::journal::Service>,
+) -> anyhow::Result<()> {
     let (identity, seeds, refused) = (endpoint.identity(), folder.seeds()?, folder.refused()?);
     let router = Router::new();
     endpoint.set_revoked(refused.here);
@@ -107,7 +117,8 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let mut node = Node { settings, site, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
-    let disks = node.settings.has(Role::Storage).then(|| node.start_storage()).transpose()?;
+    let disks =
+        node.settings.has(Role::Storage).then(|| node.start_storage(journals)).transpose()?;
     let me = node.settings.name.clone();
     tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, known));
     // Only for tests: see `Tuning::TIGHT`.
@@ -220,7 +231,10 @@ impl Node {
         tasks
     }
 
-    fn start_storage(&self) -> anyhow::Result<fitness::Disks> {
+    fn start_storage(
+        &self,
+        started: &OnceLock<disk::journal::Service>,
+    ) -> anyhow::Result<fitness::Disks> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -229,8 +243,11 @@ impl Node {
             Store::open_across(&data::store_dirs(settings), options)
         })?;
         let journals = dir.join("journal");
-        disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
-            .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        let service =
+            disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
+                .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        _ = started.set(service.clone());
+        store.share_with_journals(move || service.bytes());
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
         let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
