@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A QEMU that is run as `kvm`, as Debian offers it, is treated like any other. Its end proves that its
 guest is off, and it gets I/O errors if it keeps dialling a launch that has ended."""
 

@@ -8,12 +8,16 @@ set -eu
 export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
 name=$(echo "$1/$2" | tr / :)
 
-# Fails if libvirt does not answer, and prints nothing if there is no such domain.
+# Prints nothing if there is no such domain. Sits out a restart of libvirt, and fails if it stays away.
 domain() {
-  ! virsh dumpxml "$name" 2>/dev/null || return 0
-  running=$(virsh list --name) && ! echo "$running" | grep -qxF "$name"
+  patience=$(($(date +%s) + 20))
+  until virsh dumpxml "$name" 2>/dev/null; do
+    if running=$(virsh list --name) && ! printf '%s\n' "$running" | grep -qxF -- "$name"; then break; fi
+    [ "$(date +%s)" -lt $patience ] || return 1
+    sleep 0.2
+  done
 }
-monitor_in() { echo "$1" | sed -n "s/.*id=flockshift,.*,path=\(.*\)'.*/\1/p"; }
+monitor_in() { printf '%s\n' "$1" | sed -n "s/.*id=flockshift,.*,path=\(.*\)'.*/\1/p"; }
 
 xml=$(domain)
 if [ "$FLOCKSHIFT_ACTION" = kill ]; then
@@ -33,7 +37,7 @@ for _ in $(seq 50); do
 done
 [ -z "$xml" ] || { echo "libvirt has a domain $name already; destroy it" >&2; exit 1; }
 
-argument() { printf "<arg value='%s'/>" "$@"; }
+argument() { printf "<qemu:arg value='%s'/>" "$@"; }
 arguments=$(argument -chardev "socket,id=flockshift,server=on,wait=off,path=$FLOCKSHIFT_MONITOR" \
   -mon chardev=flockshift,mode=control)
 edits=
@@ -43,10 +47,5 @@ if [ "$FLOCKSHIFT_ACTION" = receive ]; then
   arguments=$arguments$(argument -incoming defer)
   edits="/<type[ >]/{s/ machine=.[a-z0-9.-]*.//; s/<type/& machine='$FLOCKSHIFT_MACHINE'/}"
 fi
-# libvirt takes one such element, so the template's own gets the arguments if it has one.
-arguments=$(echo "$arguments" | sed 's/<arg/<qemu:arg/g')
-element="<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>"
-FLOCKSHIFT_EDITS="$edits
-\\|</qemu:commandline>|{s||$arguments&|;h}
-\\|</domain>|{x;/./{x;b};x;s|</domain>|$element$arguments</qemu:commandline>&|}" \
-  FLOCKSHIFT_CREATE=--paused exec "$(dirname "$0")/libvirt-start" "$@"
+FLOCKSHIFT_EDITS=$edits FLOCKSHIFT_ARGUMENTS=$arguments FLOCKSHIFT_CREATE=--paused \
+  exec "$(dirname "$0")/libvirt-start" "$@"

@@ -264,7 +264,9 @@ pub(crate) fn describe(
     let disks = vm.spec.disks.iter().map(|disk| DiskStatus {
         name: disk.name.clone(),
         size: disk.size,
-        nbd_uri: serves.map(|facts| facts.run_dir.uri(vm, &disk.name)),
+        nbd_uri: serves.map(|facts| {
+            facts.strays.home(&vm.guest_id()).unwrap_or(&facts.run_dir).uri(vm, &disk.name)
+        }),
     });
     let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
     let console =

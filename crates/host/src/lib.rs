@@ -22,6 +22,7 @@ mod qemu;
 mod record;
 mod spec;
 mod status;
+mod strays;
 mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -113,7 +113,7 @@ impl Hosts {
         };
         let mut end = Instant::now() + timeout;
         for wave in waves.iter().rev() {
-            let asked = want_off(wants, wave, by, end).await?;
+            let asked = want_off(wants, wave, by, end, false).await?;
             let heard = self.follow(&Vec::from_iter(&asked), Duration::MAX).await;
             for vm in wave {
                 let report =
@@ -146,14 +146,14 @@ impl Hosts {
         let begun = Vec::from_iter(vms.iter().filter(|vm| limit_by(vm, by).is_some()).cloned());
         let left = self.reports(&begun).await.into_values().filter_map(|it| it.time_left).min();
         let end = Instant::now() + left.unwrap_or(timeout);
-        let up = BTreeSet::from_iter(vms.iter().map(|vm| &vm.host).filter(|host| self.is_up(host)));
+        let members = self.site.catalog().members_loaded().await;
         for (later, wave) in (0..).zip(start_order(vms)).collect::<Vec<_>>().into_iter().rev() {
-            let mut asked = want_off(wants, &wave, by, end).await?;
+            let mut asked = want_off(wants, &wave, by, end, true).await?;
             let limit = asked.iter().find_map(|vm| limit_by(vm, by)).unwrap_or_default();
             let step_end =
                 if later == 0 { end + ASKING_SLACK } else { end - limit * later / (later + 1) };
-            asked.retain(|vm| up.contains(&vm.host));
-            // That a host shows as down meanwhile is no reason to give up, since a short cut does that too.
+            // A host that shows as down is waited for, since a restart or a short cut does that too.
+            asked.retain(|vm| members.borrow().get(&vm.host).is_some());
             let answered = async {
                 while !asked.is_empty() {
                     let heard = self.follow(&Vec::from_iter(&asked), Duration::MAX).await;
@@ -189,7 +189,9 @@ impl Hosts {
     /// Those of these [waiting](Power::Wait) VMs whose hosts confirm that no guest has begun.
     pub async fn unbegun(&self, mut vms: Vec<Assignment>) -> Vec<Assignment> {
         let heard = self.follow(&Vec::from_iter(&vms), PATIENCE).await;
-        vms.retain(|vm| heard.has_reached(vm, Stage::Waiting));
+        vms.retain(|vm| {
+            heard.has_reached(vm, Stage::Waiting) && heard.of(vm).is_some_and(|it| it.is_unbegun)
+        });
         vms
     }
 
@@ -204,13 +206,14 @@ async fn want_off<W: Wants>(
     wave: &[&Assignment],
     by: Author,
     end: Instant,
+    is_forced: bool,
 ) -> Result<Vec<Assignment>, W::Error> {
     let ids = BTreeSet::from_iter(wave.iter().map(|vm| vm.id()));
     let limit = end.saturating_duration_since(Instant::now());
     let change = |flock: &mut [Assignment]| {
         let due =
             flock.iter_mut().filter(|vm| ids.contains(&vm.id()) && limit_by(vm, by).is_none());
-        due.for_each(|vm| vm.want.power = Power::Off { by, limit });
+        due.for_each(|vm| vm.want.power = Power::Off { by, limit, is_forced });
     };
     Ok(wants.change(&change).await?.into_iter().filter(|vm| ids.contains(&vm.id())).collect())
 }
@@ -218,7 +221,7 @@ async fn want_off<W: Wants>(
 /// The time that this job has given the guest to shut down.
 fn limit_by(vm: &Assignment, job: Author) -> Option<Duration> {
     match vm.want.power {
-        Power::Off { by, limit } if by == job => Some(limit),
+        Power::Off { by, limit, .. } if by == job => Some(limit),
         _ => None,
     }
 }

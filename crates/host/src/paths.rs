@@ -24,7 +24,7 @@ static BOOT_ID: LazyLock<Vec<u8>> =
     LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// A host's run folder. Only its owner can enter it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunDir(PathBuf);
 
 /// The files of one launch of one VM.
@@ -53,10 +53,14 @@ impl RunDir {
                 dir.display()
             )));
         }
-        create_private(&dir)?;
-        create_private(&dir.join("launches"))?;
         let dir = Self(dir);
-        create_private(&dir.hook_turns()).map(|()| dir)
+        dir.make().map(|()| dir)
+    }
+
+    pub fn make(&self) -> io::Result<()> {
+        create_private(&self.0)?;
+        create_private(&self.0.join("launches"))?;
+        create_private(&self.hook_turns())
     }
 
     pub fn path(&self) -> &Path {
@@ -91,12 +95,18 @@ impl RunDir {
     }
 
     pub fn launch(&self, id: &VmId) -> LaunchDir {
-        let name = hash(format!("{}\n{}", id.key(), id.launch).as_bytes());
+        self.launch_named(&launch_name(id))
+    }
+
+    pub fn launch_named(&self, name: &str) -> LaunchDir {
         LaunchDir(self.0.join("launches").join(name))
     }
 
     pub fn launches(&self) -> io::Result<Vec<LaunchDir>> {
-        self.0.join("launches").read_dir()?.map(|entry| Ok(LaunchDir(entry?.path()))).collect()
+        match self.0.join("launches").read_dir() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            entries => entries?.map(|entry| Ok(LaunchDir(entry?.path()))).collect(),
+        }
     }
 
     pub fn remove(self) -> io::Result<()> {
@@ -105,6 +115,11 @@ impl RunDir {
 }
 
 impl LaunchDir {
+    /// The same in every run folder.
+    pub fn name(&self) -> String {
+        self.0.file_name().unwrap_or_default().to_string_lossy().into()
+    }
+
     /// QEMU's own way to the disks. A leftover guest can never reach a later launch through it.
     pub fn disk_socket(&self) -> PathBuf {
         self.0.join("disk.sock")
@@ -241,6 +256,10 @@ impl Mark {
 pub fn user_dir() -> io::Result<PathBuf> {
     let dir = PathBuf::from(format!("/tmp/flockshift-{}", rustix::process::geteuid().as_raw()));
     create_private(&dir).map(|()| dir)
+}
+
+pub fn launch_name(id: &VmId) -> String {
+    hash(format!("{}\n{}", id.key(), id.launch).as_bytes())
 }
 
 /// The file that receives the serial console of every launch of a VM.

@@ -1,17 +1,20 @@
 //! Following a process that is not the agent's child.
 
-use procfs::process::Stat;
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use procfs::process::{FDTarget, Stat};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
 /// Programs that use a disk themselves, as do those named `qemu-system-…`. Any other, such as one of
 /// QEMU's servers, may dial for a client that outlives it.
-const END_USERS: [&str; 7] =
-    ["qemu-kvm", "qemu-img", "qemu-io", "nbdcopy", "nbdinfo", "fio", "flockshift"];
+const END_USERS: [&str; 8] =
+    ["kvm", "qemu-kvm", "qemu-img", "qemu-io", "nbdcopy", "nbdinfo", "fio", "flockshift"];
 
 /// Names one process among all since the machine booted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct Process {
     pub pid: i32,
     /// In clock ticks since boot.
@@ -24,6 +27,13 @@ pub struct Process {
     pub counts_sectors: bool,
 }
 
+/// What it is taken for may change with its name, or with the release that looks.
+impl PartialEq for Process {
+    fn eq(&self, other: &Self) -> bool {
+        (self.pid, self.started) == (other.pid, other.started)
+    }
+}
+
 impl Process {
     pub fn behind(stream: &UnixStream) -> Option<Self> {
         Self::numbered(stream.peer_cred().ok()?.pid()?)
@@ -34,9 +44,31 @@ impl Process {
     }
 
     pub fn numbered(pid: i32) -> Option<Self> {
-        let Stat { comm, starttime: started, .. } = stat(pid).ok()?;
-        let is_end_user = comm.starts_with("qemu-system") || END_USERS.contains(&comm.as_str());
-        Some(Self { pid, started, is_end_user, counts_sectors: comm.starts_with("qemu") })
+        let process = procfs::process::Process::new(pid).ok()?;
+        let Stat { comm, starttime: started, .. } = process.stat().ok()?;
+        let words = process.cmdline().unwrap_or_default();
+        // QEMU may be run by a link, or rename itself. Another user's process hides its file.
+        let paths = [process.exe().ok(), words.first().map(PathBuf::from), Some(comm.into())];
+        let names = Vec::from_iter(paths.iter().flatten().filter_map(|path| program_name(path)));
+        let is_own_relay = words.windows(2).any(|pair| pair == ["bench", "relay"]);
+        let is_end_user = !is_own_relay
+            && names.iter().any(|name| name.starts_with("qemu-system") || END_USERS.contains(name));
+        let counts_sectors = names.iter().any(|name| name.starts_with("qemu") || *name == "kvm");
+        Some(Self { pid, started, is_end_user, counts_sectors })
+    }
+
+    /// Whether others may reach a disk through it: it has a socket on the network, or one that
+    /// listens or was accepted. True if that cannot be found out.
+    pub fn may_relay(self) -> bool {
+        let look = || {
+            let process = procfs::process::Process::new(self.pid)?;
+            let files = Vec::from_iter(process.fd()?.flatten().map(|file| file.target));
+            let dialled = process.unix()?.into_iter().filter(|socket| socket.path.is_none());
+            let dialled = HashSet::<_>::from_iter(dialled.map(|socket| socket.inode));
+            let is_way_in = |it: &_| matches!(it, FDTarget::Socket(it) if !dialled.contains(it));
+            procfs::ProcResult::Ok(files.is_empty() || files.iter().any(is_way_in))
+        };
+        !self.is_end_user && look().unwrap_or(true)
     }
 
     /// Kills the group that it leads, unless it has ended.
@@ -55,6 +87,11 @@ impl Process {
             Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
         }
     }
+}
+
+/// Also of a file that an upgrade has replaced.
+fn program_name(path: &Path) -> Option<&str> {
+    Some(path.file_name()?.to_str()?.trim_end_matches(" (deleted)"))
 }
 
 fn stat(pid: i32) -> procfs::ProcResult<Stat> {

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::paths::RunDir;
 use crate::spec::is_zero;
+use crate::strays::Strays;
 use crate::{VmSpec, Waiting, Want};
 
 /// One VM that a host should be serving.
@@ -119,6 +120,8 @@ pub(crate) struct HostFacts {
     pub memory_bytes: u64,
     /// These let a VM's URIs and console be given while the host is away.
     pub run_dir: RunDir,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub strays: Strays,
     pub consoles: PathBuf,
     /// It has a hook by which to shut `--disks-only` VMs down.
     #[serde(default)]

@@ -3,7 +3,8 @@
 //! Each connection takes a ticket, which is kept in a file for the next agent. A client hands it in
 //! by asking to disconnect, and it is void once an [end user](Process::is_end_user) has ended. Nothing
 //! else ends it: a client that hangs up may dial again, and one that has ended may have been a relay
-//! for a guest. A process that dials again for the same disk takes its ticket up again.
+//! for a guest. A process that dials again for the same disk takes its ticket up again. If it
+//! [may be a relay](Process::may_relay), it may be dialling for another client, so a doubt stays.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
@@ -116,10 +117,13 @@ impl Tickets {
     pub fn take(&self, holder: Option<Holder>) -> io::Result<TicketId> {
         let mut held = self.held.lock();
         let is_own = |it: &Ticket| !it.is_connected && holder.is_some() && it.holder == holder;
-        let id = match held.iter().find(|(_, ticket)| is_own(ticket)) {
-            Some((id, _)) => {
-                let _was_not_cut_off = fs::rename(self.file(id, true), self.file(id, false));
-                id.clone()
+        let id = match held.iter().find(|(_, ticket)| is_own(ticket)).map(|it| it.0.clone()) {
+            Some(id) => {
+                if holder.as_ref().is_some_and(|(process, _)| process.may_relay()) {
+                    held.insert(self.issue(&None)?, Ticket::default());
+                }
+                let _was_not_cut_off = fs::rename(self.file(&id, true), self.file(&id, false));
+                id
             }
             None => self.issue(&holder)?,
         };

@@ -26,7 +26,13 @@ pub enum Power {
     #[default]
     Run,
     /// Ask the guest to shut down for as long as `limit`, and keep it off.
-    Off { by: Author, limit: Duration },
+    Off {
+        by: Author,
+        limit: Duration,
+        /// Force follows a failure, so only the end of `limit` is one.
+        #[serde(default)]
+        is_forced: bool,
+    },
 }
 
 /// Tells one job's wants from another's.

@@ -137,7 +137,7 @@ impl Report {
 /// Where a host has done all that it can for a want, or all that is worth waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// No guest has begun, and none will under this want.
+    /// The guest is owed a start, and gets none under this want. That does not prove it off.
     Waiting,
     /// Its host goes on by itself once it knows the boot disk.
     Delayed,

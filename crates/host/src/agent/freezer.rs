@@ -22,8 +22,17 @@ pub struct Freezer {
     dir: LaunchDir,
     /// The freeze that must not be ended yet, and its deadline.
     wanted: watch::Sender<Option<(u64, Instant)>>,
-    /// The guest's agent takes one client at a time. Holds whether the last freeze found the guest unbegun.
-    turn: Mutex<bool>,
+    /// The guest's agent takes one client at a time. Holds what the last freeze found.
+    turn: Mutex<Found>,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Found {
+    #[default]
+    Unbegun,
+    Off,
+    /// This many file systems.
+    Frozen(u64),
 }
 
 impl Freezer {
@@ -33,31 +42,35 @@ impl Freezer {
 
     /// Ends any earlier freeze. A guest that is off, or has not begun, counts as frozen.
     pub async fn freeze(&self, id: u64, is_unbegun: bool) -> io::Result<()> {
-        let mut was_unbegun = self.turn.lock().await;
+        let mut found = self.turn.lock().await;
         let deadline = Instant::now() + FREEZE_TIME_MAX;
         self.wanted.send_replace(None);
-        self.undo().await?;
+        self.undo(0).await?;
         // Its QEMU may listen already, with no agent behind it.
-        *was_unbegun = is_unbegun;
+        *found = if is_unbegun { Found::Unbegun } else { Found::Off };
         let agent = if is_unbegun { None } else { self.connect().await? };
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
         let marked = self.dir.try_set(Mark::Frozen, true);
         marked.inspect_err(|_| _ = self.wanted.send_replace(None))?;
-        let frozen = timeout_at(deadline, agent.execute("guest-fsfreeze-freeze")).await;
+        let frozen = timeout_at(deadline, agent.freeze()).await;
         let frozen = frozen.unwrap_or_else(|_| Err(io::Error::other("its agent took too long")));
-        frozen.inspect_err(|_| _ = self.wanted.send_replace(None))
+        *found = Found::Frozen(frozen.inspect_err(|_| _ = self.wanted.send_replace(None))?);
+        Ok(())
     }
 
     /// Returns whether freeze `id` had lasted until now.
     pub async fn thaw(&self, id: u64, is_unbegun: bool) -> bool {
-        let was_unbegun = self.turn.lock().await;
-        let has_begun_since = *was_unbegun && !is_unbegun;
-        let lasted = self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some());
-        if lasted {
-            let _left_to_tend = self.undo().await;
+        let found = self.turn.lock().await;
+        if !self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some()) {
+            return false;
         }
-        lasted && !has_begun_since
+        match *found {
+            Found::Unbegun => is_unbegun,
+            Found::Off => matches!(self.connect().await, Ok(None)),
+            // A thaw that fails is left to `tend`.
+            Found::Frozen(count) => self.undo(count).await.unwrap_or(false),
+        }
     }
 
     /// False if the guest is overdue for a thaw, and still is after the time that one takes.
@@ -77,7 +90,7 @@ impl Freezer {
             let turn = self.turn.lock().await;
             self.wanted.send_if_modified(|it| it.take_if(|it| it.1 <= Instant::now()).is_some());
             let deadline = wanted.borrow_and_update().map(|(_, deadline)| deadline);
-            let thawed = if deadline.is_none() { self.undo().await } else { Ok(()) };
+            let thawed = if deadline.is_none() { self.undo(0).await.map(drop) } else { Ok(()) };
             drop(turn);
             match (thawed, deadline) {
                 (Err(error), _) => {
@@ -91,14 +104,16 @@ impl Freezer {
     }
 
     /// The agent works in order, so this also undoes a freeze that it has yet to finish.
-    async fn undo(&self) -> io::Result<()> {
+    /// Returns whether the guest says that as many file systems as were `frozen` had stayed so.
+    async fn undo(&self, frozen: u64) -> io::Result<bool> {
+        let mut has_lasted = false;
         if self.dir.has(Mark::Frozen) {
             if let Some(mut agent) = self.connect().await? {
-                timeout(ANSWER_TIME_MAX, agent.thaw()).await??;
+                has_lasted = timeout(ANSWER_TIME_MAX, agent.thaw(frozen)).await??;
             }
             self.dir.set(Mark::Frozen, false);
         }
-        Ok(())
+        Ok(has_lasted)
     }
 
     async fn connect(&self) -> io::Result<Option<GuestAgent>> {
@@ -131,12 +146,12 @@ mod tests {
                         None => (&line[..], Vec::new()),
                     };
                     let asked: Value = serde_json::from_slice(line).unwrap();
-                    if answer.is_empty() {
-                        frozen.send_replace(asked["execute"] == "guest-fsfreeze-freeze");
-                    }
-                    answer.extend(
-                        format!("{}\n", json!({"return": asked["arguments"]["id"]})).bytes(),
-                    );
+                    let result = match asked["execute"].as_str().unwrap() {
+                        "guest-fsfreeze-freeze" => json!(u8::from(!frozen.send_replace(true))),
+                        "guest-fsfreeze-thaw" => json!(u8::from(frozen.send_replace(false))),
+                        _ => asked["arguments"]["id"].clone(),
+                    };
+                    answer.extend(format!("{}\n", json!({"return": result})).bytes());
                     writer.write_all(&answer).await.unwrap();
                 }
             }
@@ -151,6 +166,16 @@ mod tests {
         let is_frozen = guest(&dir);
         std::os::unix::fs::symlink("frozen", dir.0.join("frozen")).unwrap();
         assert!(Freezer::new(dir).freeze(1, false).await.is_err() && !*is_frozen.borrow());
+    }
+
+    #[tokio::test]
+    async fn a_freeze_that_the_guest_has_ended_has_not_lasted() {
+        let folder = tempfile::tempdir().unwrap();
+        let freezer = Freezer::new(LaunchDir(folder.path().into()));
+        let _guest = guest(&freezer.dir);
+        freezer.freeze(1, false).await.unwrap();
+        freezer.connect().await.unwrap().unwrap().thaw(1).await.unwrap();
+        assert!(!freezer.thaw(1, false).await);
     }
 
     #[tokio::test]

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, try_join_all};
 
 use super::vm::Vm;
 use super::{Agent, RETRIES, console, ended, persist};
-use crate::record::{Load, VmId};
+use crate::record::{HostFacts, Load, VmId};
 use crate::{Assignment, HostError, Mode, Power, Want, hook, paths, qemu};
 
 /// Changes come at once by calls, so a busy host need not compare all its VMs after each.
@@ -53,7 +53,11 @@ impl Agent {
     async fn recover(self: &Arc<Self>) -> Result<Mirror<Load>, HostError> {
         let host = &self.host;
         let catalog = host.site.catalog();
-        host.stamp_run_dir().await?;
+        let last = catalog.get::<HostFacts>(&host.me).await?;
+        let strays = host.find_strays(last.as_ref());
+        *self.obstacle.lock() = strays.clone().err();
+        let strays = strays.map_err(HostError::Unavailable)?;
+        host.stamp_run_dir(last.as_ref()).await?;
         host.introduce().await?;
         let _set_by_an_earlier_attempt =
             host.saved_sockets.set(ended::Saved::read(catalog, &host.me).await?);
@@ -65,22 +69,30 @@ impl Agent {
 
         self.recover_transits().await?;
         let guests = assigned.iter().map(Assignment::guest_id).chain(host.transits.guests());
-        let kept = BTreeSet::from_iter(guests.map(|id| host.run_dir.launch(&id).0));
+        let kept = BTreeSet::from_iter(guests.map(|id| paths::launch_name(&id)));
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
-        for dir in
-            found.iter().filter(|dir| !kept.contains(&dir.0) && !host.owner.has_neighbour_in(dir))
-        {
-            qemu::clear_away(dir, qemu::kill(dir).await, &host.stop);
+        for dir in found.into_iter().chain(strays.launches()) {
+            if !kept.contains(&dir.name()) && !host.owner.has_neighbour_in(&dir) {
+                qemu::clear_away(&dir, false, &host.stop);
+            }
         }
-        let sockets = BTreeSet::from_iter(assigned.iter().map(|vm| host.run_dir.socket(vm)));
-        ended::retire_all_but(&host.run_dir, &sockets).await;
+        for run_dir in strays.homes().chain([&host.run_dir]) {
+            let sockets = BTreeSet::from_iter(assigned.iter().map(|vm| run_dir.socket(vm)));
+            ended::retire_all_but(run_dir, &sockets).await;
+        }
         let inherit = |vm: Assignment| {
-            hook::adopt(&host.run_dir.launch(&vm.guest_id()), &vm);
+            hook::adopt(&host.launch_dir(&vm.guest_id()), &vm);
             self.admit(vm, true)
         };
+        self.restore_order(assigned.into_iter().map(inherit).collect()).await;
+        Ok(loads)
+    }
+
+    /// Has those of these launches whose guests must boot again wait for their turns.
+    async fn restore_order(&self, inherited: Vec<Arc<Vm>>) {
         let mut lost = Vec::new();
-        for vm in Vec::from_iter(assigned.into_iter().map(inherit)) {
+        for vm in inherited {
             if vm.machine().await.is_some_and(|it| it.want != vm.assignment.want) {
                 lost.push(vm);
             }
@@ -88,7 +100,6 @@ impl Agent {
         for vms in lost.chunks(VMS_PER_COMMIT) {
             persist(|| self.give_turns_back(vms)).await;
         }
-        Ok(loads)
     }
 
     /// Has guests that went down with this host wait for those that they come after, wherever those are.
@@ -205,7 +216,14 @@ impl Agent {
         // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
         let earlier = launches_of(&vms, &id).iter().map(|vm| vm.done.subscribe()).collect();
         self.host.transits.void(&assignment.guest_id());
-        let vm = Arc::new(Vm::new(self.host.clone(), assignment, earlier, is_inherited));
+        let was_fenced = self.fenced.lock().remove(&id);
+        let vm =
+            Arc::new(Vm::new(self.host.clone(), assignment, earlier, is_inherited || was_fenced));
+        if was_fenced {
+            let (agent, vms) = (self.clone(), vec![vm.clone()]);
+            let ordering = async move { agent.restore_order(vms).await };
+            tokio::spawn(vm.ended.clone().run_until_cancelled_owned(ordering));
+        }
         vms.insert(id, vm.clone());
         self.admitted.notify_one();
         let supervise = self.clone().supervise(vm.clone());
@@ -227,6 +245,7 @@ impl Agent {
         // A stopping agent drops its disks too, and that is no reason to kill a guest.
         if !self.host.stop.is_cancelled() {
             let detached = Box::pin(vm.end(is_fenced)).await;
+            self.fenced.lock().extend(is_fenced.then(|| vm.assignment.id()));
             self.vms.lock().remove(&vm.assignment.id());
             vm.done.send_replace(Some(detached));
             if is_fenced {
@@ -244,6 +263,7 @@ impl Agent {
         let id = [fenced.assignment.id()];
         Box::pin(async move {
             let Some(Some(vm)) = self.read(&id).await?.pop() else {
+                self.fenced.lock().remove(&id[0]);
                 fenced.forget();
                 return Ok(());
             };

@@ -21,7 +21,7 @@ mod vm;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
 use disk::Disks;
@@ -44,6 +44,7 @@ use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, LaunchDir, RunDir};
 use crate::record::{HostFacts, Load, VmId};
+use crate::strays::{Strays, all_launches};
 use crate::tickets::{Tickets, TicketsByLaunch};
 use crate::{Config, Doubt, HostError, hook, qemu};
 
@@ -93,6 +94,7 @@ pub async fn start(
         unplugged: data_dir.join(UNPLUGGED),
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
+        strays: OnceLock::new(),
         owner: Owner::new(&site.endpoint().identity())?,
         transits: Transits::default(),
         limiter: Limiter::default(),
@@ -108,6 +110,8 @@ pub async fn start(
     let agent = Arc::new(Agent {
         host: Arc::new(host),
         vms: Mutex::default(),
+        fenced: Mutex::default(),
+        obstacle: Mutex::default(),
         is_recovered: SetOnce::new(),
         admitted: Notify::new(),
     });
@@ -137,14 +141,20 @@ pub async fn start(
 /// The next agent boots them again if they are still assigned.
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
-    kill_all(&run_dir.launches()?).await?;
+    let launches = all_launches(&run_dir)?;
+    kill_all(&launches).await?;
+    launches
+        .iter()
+        .filter(|dir| dir.0.exists())
+        .try_for_each(|dir| std::fs::remove_dir_all(&dir.0))?;
     let _or_its_launches_need_force = std::fs::write(data_dir.join(UNPLUGGED), "");
     run_dir.remove()
 }
 
 /// Pulls the plug on the guests that `node` has run. Its run folder may be another node's by now.
 pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
-    let (owner, mut launches) = (Owner::new(node)?, RunDir::create(config, data_dir)?.launches()?);
+    let (owner, mut launches) =
+        (Owner::new(node)?, all_launches(&RunDir::create(config, data_dir)?)?);
     launches.retain(|dir| owner.owns(dir));
     kill_all(&launches).await
 }
@@ -152,10 +162,7 @@ pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io
 /// Makes the guests of earlier nodes of its name those of `node`, which has just joined, to end.
 pub fn inherit_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
     let owner = Owner::new(node)?;
-    match RunDir::find(config, data_dir)?.launches() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        launches => launches?.iter().try_for_each(|dir| owner.inherit(dir)),
-    }
+    all_launches(&RunDir::find(config, data_dir)?)?.iter().try_for_each(|dir| owner.inherit(dir))
 }
 
 async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
@@ -174,7 +181,10 @@ struct Host {
     site: Site,
     link: Link,
     disks: Disks,
+    /// Where new launches go.
     run_dir: RunDir,
+    /// Set before any launch is taken on.
+    strays: OnceLock<Strays>,
     unplugged: PathBuf,
     tickets: TicketsByLaunch,
     saved_sockets: SetOnce<ended::Saved>,
@@ -192,6 +202,11 @@ impl Host {
     /// Since 1970. It takes no step while this agent lives.
     fn now(&self) -> Duration {
         self.began.0 + self.began.1.elapsed()
+    }
+
+    fn launch_dir(&self, guest: &VmId) -> LaunchDir {
+        let earlier = self.strays.get().and_then(|strays| strays.home(guest));
+        earlier.unwrap_or(&self.run_dir).launch(guest)
     }
 
     async fn boot_file(
@@ -215,6 +230,10 @@ impl Host {
 struct Agent {
     host: Arc<Host>,
     vms: Mutex<BTreeMap<VmId, Arc<Vm>>>,
+    /// Launches that a fence has ended, and that may be served again.
+    fenced: Mutex<BTreeSet<VmId>>,
+    /// What last kept it from finding out what an earlier agent left.
+    obstacle: Mutex<Option<String>>,
     /// Set once `vms` holds all that an earlier agent left.
     is_recovered: SetOnce<()>,
     admitted: Notify,
@@ -227,6 +246,7 @@ impl Host {
         let facts = &HostFacts {
             memory_bytes,
             run_dir: self.run_dir.clone(),
+            strays: self.strays.get().cloned().unwrap_or_default(),
             consoles: self.consoles.clone(),
             stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
             stamped_in: Some(paths::boot()),
@@ -235,17 +255,41 @@ impl Host {
         self.site.catalog().put(&self.me, facts).await
     }
 
+    /// Finds the launches that are not in the present run folder, given the `last` agent's facts.
+    fn find_strays(&self, last: Option<&HostFacts>) -> Result<&Strays, String> {
+        let find = |last: &HostFacts| {
+            let is_own = |dir: &_| !self.owner.has_stranger_in(dir);
+            let strays = last.strays.clone().after_change(&last.run_dir, &self.run_dir, is_own)?;
+            strays.homes().try_for_each(|home| ended::listen(home, &self.stop))?;
+            io::Result::Ok(strays)
+        };
+        if let Some(strays) = self.strays.get() {
+            return Ok(strays);
+        }
+        let strays = last.map_or(Ok(Strays::default()), |last| {
+            find(last).map_err(|error| {
+                format!(
+                    "its guests began in the run folder {}, which it cannot use: {error}; put that \
+                     folder back, and join the node again with it as --run-dir",
+                    last.run_dir.path().display()
+                )
+            })
+        })?;
+        let _or_the_folder_is_full = strays.save(&self.run_dir);
+        Ok(self.strays.get_or_init(|| strays))
+    }
+
     /// A run folder that was emptied since the machine booted took the record of the clients with
     /// it. They may still run, so no launch of that time can count them as gone.
-    async fn stamp_run_dir(&self) -> Result<(), HostError> {
+    async fn stamp_run_dir(&self, last: Option<&HostFacts>) -> Result<(), HostError> {
         let (catalog, stamp) = (self.site.catalog(), self.run_dir.stamp());
-        let was_stamped = |facts: HostFacts| facts.stamped_in == Some(paths::boot());
-        if !stamp.exists()
-            && !self.unplugged.exists()
-            && catalog.get(&self.me).await?.is_some_and(was_stamped)
-        {
+        let was_emptied = |last: &HostFacts| {
+            last.stamped_in == Some(paths::boot())
+                && last.strays.homes().chain([&last.run_dir]).any(|dir| !dir.stamp().exists())
+        };
+        if !self.unplugged.exists() && last.is_some_and(was_emptied) {
             for (_, load) in catalog.list::<Load>(&format!("{}/", self.me)).await? {
-                let noted = Tickets::note_strangers(&self.run_dir.launch(&load.id));
+                let noted = Tickets::note_strangers(&self.launch_dir(&load.id));
                 noted.map_err(|error| HostError::Unavailable(error.to_string()))?;
             }
         }

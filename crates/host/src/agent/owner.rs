@@ -54,6 +54,11 @@ impl Owner {
         Self::of(dir).is_some_and(|it| it.key == self.key || it.heir.as_ref() == Some(&self.key))
     }
 
+    /// Whether the launch is that of a node with another name, or of another site.
+    pub fn has_stranger_in(&self, dir: &LaunchDir) -> bool {
+        Self::of(dir).is_some_and(|it| it.key != self.key && it.seat != self.seat)
+    }
+
     /// Whether the launch is that of another node, which is running.
     pub fn has_neighbour_in(&self, dir: &LaunchDir) -> bool {
         let other =

@@ -60,7 +60,8 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     });
     router.handle_with(agent, |agent, _, wire::Status(ids)| async move {
         if tokio::time::timeout(RECOVERY_WAIT, agent.recovered()).await.is_err() {
-            let cause = "its agent is waiting for the catalog".into();
+            let obstacle = agent.obstacle.lock().clone();
+            let cause = obstacle.unwrap_or("its agent is waiting for the catalog".into());
             return Err(HostError::Unreachable { host: agent.host.me.clone(), cause });
         }
         Ok(ids.iter().map(|id| agent.find(id).map(|vm| vm.report()).unwrap_or_default()).collect())

@@ -47,8 +47,10 @@ pub struct Vm {
     wants: watch::Sender<Want>,
     /// As its [task](Self::reconcile) last left it.
     shown: watch::Sender<Option<Machine>>,
-    /// The launch is older than this agent.
+    /// The launch has been served before, by an earlier agent or until a fence.
     is_inherited: bool,
+    /// It was then open to someone else's hypervisor.
+    was_foreign: bool,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
     pub is_steered: bool,
     pub served: Arc<Served>,
@@ -90,7 +92,7 @@ impl Vm {
         earlier: Vec<watch::Receiver<Option<bool>>>,
         is_inherited: bool,
     ) -> Self {
-        let dir = host.run_dir.launch(&assignment.guest_id());
+        let dir = host.launch_dir(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
         let was_foreign = dir.has_file("started") || dir.has(Mark::Writable);
         let is_steered = assignment.mode != Mode::DisksOnly
@@ -100,8 +102,9 @@ impl Vm {
             || Arc::new(Served::new(if is_steered { assignment.spec.memory_bytes } else { 0 }));
         let ended = host.stop.child_token();
         let (guest, tickets) = (Arc::default(), host.tickets.of(&dir));
+        let is_hooked = assignment.mode == Mode::DisksOnly;
         let hypervisor: Box<dyn Hypervisor> = match &host.config {
-            _ if is_steered => Box::new(Monitor::new(Arc::clone(&guest), dir.clone())),
+            _ if is_steered => Box::new(Monitor::new(Arc::clone(&guest), dir.clone(), is_hooked)),
             #[cfg(feature = "testing")]
             crate::Config { fake: Some(fake), .. } => Box::new(fake.clone()),
             config => Box::new(Hooks::new(config, dir.clone(), tickets.clone())),
@@ -115,6 +118,7 @@ impl Vm {
             wants: watch::Sender::new(assignment.want),
             shown: watch::Sender::new(None),
             is_inherited,
+            was_foreign,
             exported: Arc::default(),
             assignment,
             is_steered,
@@ -292,9 +296,9 @@ impl Vm {
             false => Access::Through(self.gate.clone()),
             true => Access::ReadOnly,
         };
-        let listener = bind_for_group(&self.host.run_dir.socket(&self.assignment))?;
+        let listener = bind_for_group(&self.dir.run_dir().socket(&self.assignment))?;
         if let Some(saved) = self.host.saved_sockets.get() {
-            saved.retire(&self.host.run_dir, &self.assignment);
+            saved.retire(&self.dir.run_dir(), &self.assignment);
         }
         let door = Door {
             disks: self.exported.clone(),
@@ -362,7 +366,7 @@ impl Vm {
             let guest = self.guest.lock().take();
             OptionFuture::from(guest.map(|it| moving::park(it, doorway, &transits))).await;
         }
-        let socket = self.host.run_dir.socket(&self.assignment);
+        let socket = self.dir.run_dir().socket(&self.assignment);
         let _never_made = std::fs::remove_file(&socket);
         if !is_fenced && transits.is_empty() {
             ended::retire(&socket);
@@ -372,16 +376,18 @@ impl Vm {
         join_all(detaching).await.iter().all(Result::is_ok)
     }
 
-    /// Someone else's guest may die of its errors, so it is owed a start unless it was off already.
+    /// The guest has been killed, or may die of its errors, so it is owed a start unless it was off already.
     async fn cut_off(&self) {
         self.is_cut_off.store(true, Relaxed);
         self.gate.tickets.cut_off();
         let state = self.shown.borrow().as_ref().map(|machine| machine.state.clone());
-        if let Some(state) = state.filter(|it| it.life == Life::Begun && !self.is_steered)
+        if let Some(state) = state.filter(|it| it.life == Life::Begun)
             && self.hypervisor.abilities().starts
-            && self.hypervisor.observe(&self.revised()).await != Seen::Off
+            && (self.is_steered || self.hypervisor.observe(&self.revised()).await != Seen::Off)
         {
-            let _or_it_needs_a_launch = State { life: Life::Unbegun, ..state }.save(&self.dir);
+            let has_lost_memory = self.assignment.guest.is_some();
+            let owed = State { life: Life::Unbegun, has_lost_memory, ..state };
+            let _or_it_needs_a_launch = owed.save(&self.dir);
         }
     }
 
@@ -389,7 +395,7 @@ impl Vm {
     pub fn forget(&self) {
         if self.is_cut_off.load(Relaxed) {
             qemu::clear_away(&self.dir, true, &self.host.stop);
-            ended::retire(&self.host.run_dir.socket(&self.assignment));
+            ended::retire(&self.dir.run_dir().socket(&self.assignment));
         }
     }
 }

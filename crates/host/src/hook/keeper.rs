@@ -54,15 +54,13 @@ impl Keeper {
         let Order { kind, limit, .. } = self.order;
         let dir = LaunchDir(self.order.dir.clone());
         set_child_subreaper(Some(getpid()))?;
-        let mut deadline = Instant::now() + limit;
+        let deadline = Instant::now() + limit;
         let gives_up = || Instant::now() > deadline || self.is_forsaken();
         let Some(mut turn) = Turn::take(&self.order.turn, kind, gives_up)? else {
             self.tell(Err(HookError::Busy));
             return Ok(());
         };
-        if kind == Kind::Start {
-            deadline = Instant::now() + limit;
-        }
+        let deadline = Instant::now() + limit;
         // Files, since a hypervisor that the hook leaves running would keep a pipe open.
         let scratch = || io::Result::Ok(File::from(memfd_create("hook", MemfdFlags::CLOEXEC)?));
         let (output, errors) = match kind {

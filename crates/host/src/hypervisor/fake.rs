@@ -111,7 +111,7 @@ impl Eq for FakeHypervisor {}
 #[async_trait]
 impl Hypervisor for FakeHypervisor {
     fn abilities(&self) -> Abilities {
-        Abilities { starts: true, stops: true, steers: false }
+        Abilities { starts: true, stops: true, steers: false, is_shared: false }
     }
 
     async fn start(&self, vm: &Assignment) -> Result<(), HookError> {

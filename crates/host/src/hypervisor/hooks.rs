@@ -38,7 +38,8 @@ impl Hooks {
 #[async_trait]
 impl Hypervisor for Hooks {
     fn abilities(&self) -> Abilities {
-        Abilities { starts: self.start.is_some(), stops: self.stop.is_some(), steers: false }
+        let (starts, stops) = (self.start.is_some(), self.stop.is_some());
+        Abilities { starts, stops, steers: false, is_shared: false }
     }
 
     async fn start(&self, vm: &Assignment) -> Result<(), HookError> {

@@ -48,6 +48,8 @@ pub struct Abilities {
     pub stops: bool,
     /// The agent readies a paused QEMU for it, and hears of each change without looking.
     pub steers: bool,
+    /// That QEMU has a second master, which ends it at its guest's power-off, and may bring it back.
+    pub is_shared: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,6 +65,13 @@ pub enum Seen {
     /// It stays so until it is started, and a start would take effect.
     Off,
     Unknown(Doubt),
+}
+
+impl Seen {
+    /// The hypervisor can be asked, and has given no answer.
+    pub fn is_silence(&self) -> bool {
+        matches!(self, Self::Unknown(Doubt::Status(_)))
+    }
 }
 
 /// Why a VM's disks may still be in use.

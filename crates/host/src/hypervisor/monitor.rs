@@ -16,13 +16,14 @@ pub struct Monitor {
     /// Filled by whoever readies the paused QEMU: a boot, an arrival or a new agent.
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
     dir: LaunchDir,
+    is_hooked: bool,
     /// What was wished for the guest before it was asked to stop.
     interrupted: Mutex<Option<Wish>>,
 }
 
 impl Monitor {
-    pub fn new(guest: Arc<Mutex<Option<Arc<Guest>>>>, dir: LaunchDir) -> Self {
-        Self { guest, dir, interrupted: Mutex::default() }
+    pub fn new(guest: Arc<Mutex<Option<Arc<Guest>>>>, dir: LaunchDir, is_hooked: bool) -> Self {
+        Self { guest, dir, is_hooked, interrupted: Mutex::default() }
     }
 
     fn wish(&self, wish: Wish) -> Option<Wish> {
@@ -33,7 +34,7 @@ impl Monitor {
 #[async_trait]
 impl Hypervisor for Monitor {
     fn abilities(&self) -> Abilities {
-        Abilities { starts: true, stops: true, steers: true }
+        Abilities { starts: true, stops: true, steers: true, is_shared: self.is_hooked }
     }
 
     async fn start(&self, _: &Assignment) -> Result<(), HookError> {

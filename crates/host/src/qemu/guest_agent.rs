@@ -31,20 +31,30 @@ impl GuestAgent {
         Ok(Some(agent))
     }
 
-    pub async fn execute(&mut self, command: &str) -> io::Result<()> {
-        self.call(command, json!({})).await.map(drop)
+    /// Returns how many file systems it has frozen.
+    pub async fn freeze(&mut self) -> io::Result<u64> {
+        Ok(self.call("guest-fsfreeze-freeze", json!({})).await?.as_u64().unwrap_or_default())
     }
 
+    /// Returns whether as many file systems as were `frozen` had stayed so. A guest may have rebooted or
+    /// thawed itself, which Windows does after 10 s, and then reports as an error.
+    ///
     /// Fails only if a later try might still thaw the guest. An agent may have the commands blocked,
     /// or a hook that fails once all is thawed.
-    pub async fn thaw(&mut self) -> io::Result<()> {
-        let Err(error) = self.execute("guest-fsfreeze-thaw").await else { return Ok(()) };
-        if error.kind() == io::ErrorKind::Unsupported
-            || self.call("guest-fsfreeze-status", json!({})).await? == "thawed"
-        {
-            return Ok(());
+    pub async fn thaw(&mut self, frozen: u64) -> io::Result<bool> {
+        let was_thawed = self.is_thawed().await.unwrap_or(true);
+        let error = match self.call("guest-fsfreeze-thaw", json!({})).await {
+            Ok(thawed) => return Ok(thawed.as_u64().unwrap_or_default() >= frozen),
+            Err(error) => error,
+        };
+        if error.kind() == io::ErrorKind::Unsupported || self.is_thawed().await? {
+            return Ok(!was_thawed && error.to_string().contains("fsfreeze hook"));
         }
         Err(error)
+    }
+
+    async fn is_thawed(&mut self) -> io::Result<bool> {
+        Ok(self.call("guest-fsfreeze-status", json!({})).await? == "thawed")
     }
 
     pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {

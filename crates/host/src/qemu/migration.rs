@@ -61,7 +61,7 @@ pub struct Hardware {
     /// For added disks. A guest that release 0.5.0 started has none.
     #[serde(default)]
     pub(crate) has_bridge: bool,
-    /// Of the device that the agent gave it, if any.
+    /// Of its device, if it has one. Nil under the QEMU hook, which may choose its own.
     #[serde(default)]
     pub(crate) generation: Option<uuid::Uuid>,
 }
@@ -83,10 +83,10 @@ impl Guest {
         let cpu = self.query("query-cpus-fast").await?[0]["qom-path"].take();
         let features = get(cpu.clone(), "feature-words").await?;
         let memory = self.query("query-memory-size-summary").await?;
-        let generation =
-            self.query("query-vm-generation-id").await.ok().filter(|_| !self.is_hooked);
+        let generation = self.query("query-vm-generation-id").await.ok();
+        let generation = generation.and_then(|reply| reply["guid"].as_str()?.parse().ok());
         Ok(Hardware {
-            generation: generation.and_then(|reply| reply["guid"].as_str()?.parse().ok()),
+            generation: generation.map(|id| if self.is_hooked { uuid::Uuid::nil() } else { id }),
             machine: name(get("/machine".into(), "type").await?, "-machine"),
             cpu_model: name(get(cpu, "type").await?, "-x86_64-cpu"),
             features: Features::of(&features),

@@ -175,7 +175,7 @@ async fn idle_qemu(launch: &Launch) -> tokio::process::Child {
 }
 
 #[tokio::test]
-async fn a_client_that_hangs_up_counts_until_it_leaves_cleanly_or_was_a_qemu_and_ends() {
+async fn a_client_that_hangs_up_counts_until_it_is_known_to_have_gone() {
     let mut cluster = Cluster::start(4, Config::default()).await;
     let launch = &first(&cluster).await;
     drop(dial(launch).await);
@@ -186,7 +186,16 @@ async fn a_client_that_hangs_up_counts_until_it_leaves_cleanly_or_was_a_qemu_and
     cluster.restart(0).await;
     assert_eq!(doubt(&cluster, launch).await, hung_up, "another client's leaving proves nothing");
 
+    // This process listens on the network, as a relay does.
     connect(&launch.status).await.disconnect().await;
+    for _ in ["the agent that saw it", "the next"] {
+        assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Untraceable));
+        cluster.stop(0).await;
+        cluster.restart(0).await;
+    }
+
+    force(&cluster, launch).await;
+    let launch = &next(&cluster).await;
     let mut qemu = idle_qemu(launch).await;
     cluster.stop(0).await;
     cluster.restart(0).await;

@@ -214,7 +214,7 @@ impl Agent {
         let siblings = siblings_of(&transits, &transit.job);
         let held = transits.entry(transit.key()).or_insert_with(|| {
             let held = Arc::new(Held {
-                dir: self.host.run_dir.launch(&transit.guest_id()),
+                dir: self.host.launch_dir(&transit.guest_id()),
                 transit,
                 guest: Mutex::default(),
                 doorway: Mutex::default(),

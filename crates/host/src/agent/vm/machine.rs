@@ -17,7 +17,7 @@ use crate::{Assignment, HostError, Power, Want};
 /// Lets a client that has just left be seen to have gone, and a last observation finish.
 pub const GRACE: Duration = Duration::from_secs(2);
 pub const LOOKS: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_millis(250));
-/// For someone else's guest, while it may obey late.
+/// For someone else's guest, while it may obey late or be brought back, or its stop hook fails.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +26,10 @@ pub enum Action {
     Serve,
     /// Ends in [`Event::Seen`].
     Look,
+    /// As `Look`, but gives up after this time.
+    Glance(Duration),
+    /// Take on a QEMU that its other master has brought back.
+    Adopt,
     /// Fetch the boot files, and find the boot disk. Unless patient, it may end in [`Event::Delayed`].
     Load {
         is_patient: bool,
@@ -88,15 +92,39 @@ struct Attempt {
     began: Time,
     outcome: Option<Result<Stage, HostError>>,
     has_asked: bool,
+    /// Its stop hook has failed, and is run again for as long as the guest may be on.
+    is_insisting: bool,
+    /// The guest is being started without knowing whether it is on.
+    is_blind: bool,
+    inquiry: Option<Inquiry>,
     doubt: Doubt,
     rests_until: Option<Time>,
     pauses: Backoff,
 }
 
+/// Why someone else's hypervisor is asked about the guest though the attempt has failed.
+#[derive(Clone, Copy, PartialEq)]
+enum Inquiry {
+    /// It may have left a guest all the same.
+    FailedStart,
+    /// The attempt goes on once the hypervisor answers.
+    Silence,
+}
+
 impl Attempt {
     fn new(want: Want, began: Time) -> Self {
         let pauses = if want.power.is_off() { LOOKS } else { RETRIES };
-        Self { began, outcome: None, has_asked: false, doubt: Doubt::On, rests_until: None, pauses }
+        Self {
+            began,
+            outcome: None,
+            has_asked: false,
+            is_insisting: false,
+            is_blind: false,
+            inquiry: None,
+            doubt: Doubt::On,
+            rests_until: None,
+            pauses,
+        }
     }
 }
 
@@ -192,9 +220,11 @@ impl Machine {
     fn drop_harmless_action(&mut self) {
         let may_boot = matches!(self.want.power, Power::Ready | Power::Run);
         self.doing.take_if(|action| match action {
-            Action::Serve | Action::Look | Action::Ask { .. } | Action::Prove => true,
+            Action::Look | Action::Glance(_) => true,
+            Action::Serve | Action::Ask { .. } | Action::Prove => true,
             Action::Load { .. } => !may_boot,
-            Action::Spawn | Action::Start | Action::StopAsking | Action::Kill => false,
+            Action::Spawn | Action::Start | Action::Adopt => false,
+            Action::StopAsking | Action::Kill => false,
         });
     }
 
@@ -221,6 +251,9 @@ impl Machine {
             (Action::Start, _) => {
                 (self.state.life, self.has_started) = (Life::Begun, true);
                 (self.seen, self.fault) = (None, None);
+                if std::mem::take(&mut self.attempt.is_blind) {
+                    self.settle_boot(now);
+                }
             }
             (Action::StopAsking, _) => self.is_asking = false,
             (Action::Prove, _) => {
@@ -230,7 +263,8 @@ impl Machine {
                 (self.state.is_shut, self.state.obeys_until) = (true, None);
                 self.attempt.outcome = Some(Ok(Stage::Off));
             }
-            (Action::Look | Action::Ask { .. } | Action::Kill, _) => self.seen = None,
+            (Action::Look | Action::Glance(_), _) => self.seen = None,
+            (Action::Ask { .. } | Action::Adopt | Action::Kill, _) => self.seen = None,
         }
     }
 
@@ -244,6 +278,8 @@ impl Machine {
             (Seen::Halted(fault), Life::Unbegun) if !may_obey => {
                 (self.state.life, self.fault) = (Life::Failed, fault.clone());
             }
+            // A reboot of the host would have left no state that says `Begun`.
+            (Seen::Off, Life::Begun) if self.abilities.is_shared => self.note_power_off(now),
             // A QEMU whose guest powers off stays until it is killed, so this one went with its host.
             (Seen::Off, Life::Begun | Life::Paused) if self.abilities.steers => {
                 (self.state.life, self.state.has_lost_memory) = (Life::Unbegun, self.took_over);
@@ -251,13 +287,23 @@ impl Machine {
             (Seen::Off, Life::Begun) if may_obey && !self.want.power.is_off() => {
                 self.note_power_off(now);
             }
-            (Seen::On, Life::Unbegun) if self.abilities.steers => self.state.life = Life::Begun,
+            (Seen::On, Life::Unbegun | Life::Ended) => self.state.life = Life::Begun,
             _ => {}
         }
         if seen == Seen::Off && self.state.life != Life::Begun {
             self.state.obeys_until = None;
         }
+        match self.attempt.inquiry.take() {
+            Some(_) if seen.is_silence() => self.await_answer(now),
+            Some(Inquiry::Silence) => (self.attempt.outcome, self.fault) = (None, None),
+            Some(Inquiry::FailedStart) | None => {}
+        }
         self.seen = Some(seen);
+    }
+
+    fn await_answer(&mut self, now: Time) {
+        self.attempt.inquiry = Some(Inquiry::Silence);
+        self.attempt.rests_until = Some(now + LOOK_EVERY);
     }
 
     /// Without a start hook, whoever starts the guest also decides whether to, and needs its disks.
@@ -268,8 +314,18 @@ impl Machine {
     }
 
     fn fail(&mut self, action: Action, error: HostError, now: Time) {
-        self.seen = None;
+        let was_silent = self.seen.take().is_some_and(|seen| seen.is_silence());
+        if action == Action::Start && !self.abilities.steers && !self.want.power.is_off() {
+            self.attempt.inquiry = Some(Inquiry::FailedStart);
+            if was_silent {
+                self.await_answer(now);
+            }
+        }
         match &error {
+            HostError::HookFailed { .. } if self.is_forced() => {
+                (self.attempt.has_asked, self.attempt.is_insisting) = (false, true);
+                return self.attempt.rests_until = Some(now + LOOK_EVERY);
+            }
             HostError::HookFailed { .. } => return self.attempt.outcome = Some(Err(error)),
             _ if action == Action::Serve => self.disk_fault = Some(error.to_string()),
             HostError::DidNotStart { cause, .. } if self.abilities.steers => {
@@ -293,6 +349,11 @@ impl Machine {
             None if self.abilities.steers => Some(Action::Look),
             Some(Seen::Halted(_)) => Some(Action::Kill),
             _ if self.attempt.rests_until.is_some() => None,
+            _ if self.attempt.inquiry.is_some() => Some(Action::Look),
+            Some(Seen::Unknown(Doubt::On)) if self.may_return() => {
+                self.attempt.rests_until = Some(now + LOOK_EVERY);
+                Some(Action::Adopt)
+            }
             _ if matches!(self.attempt.outcome, Some(Err(_) | Ok(Stage::Off))) => None,
             _ if self.want.power.is_off() => self.towards_off(now),
             _ => self.towards_on(now),
@@ -303,25 +364,38 @@ impl Machine {
         if !self.is_served {
             return Some(Action::Serve);
         }
+        self.state.is_shut = false;
         let is_launched = self.state.boot != self.want.boot;
         if is_launched || self.state.obeys_until == Some(Time::MAX) {
             match (self.state.life, &self.seen) {
                 (Life::Begun, None) => return Some(Action::Look),
-                // A start does nothing to a guest that is on after all.
-                (Life::Begun, Some(Seen::Off | Seen::Unknown(_))) if !self.abilities.steers => {
+                (Life::Begun, Some(Seen::Off)) if !self.abilities.steers => {
                     self.state.life = Life::Unbegun;
+                }
+                (Life::Begun, Some(Seen::Unknown(doubt @ Doubt::Status(_)))) if !is_launched => {
+                    self.attempt.outcome = Some(Err(self.did_not_start(doubt)));
+                    self.await_answer(now);
+                    return None;
+                }
+                // A start does nothing to a guest that is on after all.
+                (Life::Begun, Some(Seen::Unknown(_))) if !self.abilities.steers => {
+                    let (outcome, action) = self.boot();
+                    (self.attempt.outcome, self.attempt.is_blind) = (outcome, true);
+                    return action;
                 }
                 (Life::Ended | Life::Failed, _) if is_launched => {
                     (self.state.life, self.fault) = (Life::Unbegun, None)
                 }
                 _ => {}
             }
-            self.state.boot = self.want.boot;
-            self.state.obeys_until = self.state.obeys_until.min(Some(now + LATE_POWER_OFF));
+            self.settle_boot(now);
         }
         let (outcome, action) = match (self.state.life, &self.seen) {
             (Life::Unbegun, _) => self.boot(),
-            (Life::Ended, _) => (Some(Ok(Stage::Begun)), None),
+            (Life::Ended, _) => {
+                self.attempt.rests_until = self.may_return().then_some(now + LOOK_EVERY);
+                (Some(Ok(Stage::Begun)), None)
+            }
             (Life::Failed, _) => {
                 let cause = self.fault.as_deref().unwrap_or("its QEMU has gone; `launch` it again");
                 (Some(Err(self.did_not_start(cause))), None)
@@ -339,8 +413,22 @@ impl Machine {
         action
     }
 
+    /// The state now reflects the last launch, and any shut-down that was given up.
+    fn settle_boot(&mut self, now: Time) {
+        self.state.boot = self.want.boot;
+        self.state.obeys_until = self.state.obeys_until.min(Some(now + LATE_POWER_OFF));
+    }
+
+    /// What looked like the guest's end may have been `virsh save`.
+    fn may_return(&self) -> bool {
+        self.abilities.is_shared && self.state.life == Life::Ended
+    }
+
+    fn is_forced(&self) -> bool {
+        matches!(self.want.power, Power::Off { is_forced: true, .. })
+    }
+
     fn boot(&mut self) -> (Option<Result<Stage, HostError>>, Option<Action>) {
-        self.state.is_shut = false;
         let (Abilities { starts, steers, .. }, power) = (self.abilities, self.want.power);
         let (stage, action) = match &self.seen {
             _ if !steers && (power == Power::Run || !starts) => (None, Some(Action::Start)),
@@ -373,21 +461,26 @@ impl Machine {
         if self.attempt.has_asked || !self.abilities.stops {
             return Some(Action::Prove);
         }
-        let Some(seen) = &self.seen else { return Some(Action::Look) };
+        let limit = self.stop_end().saturating_sub(now);
+        let Some(seen) = &self.seen else {
+            // A status hook that hangs must not use up the time of a guest that has yet to be asked.
+            let glance = Action::Glance(GRACE.min(limit / 4));
+            return Some(if self.is_forced() { glance } else { Action::Look });
+        };
         // It must run to shut down.
         if self.state.life == Life::Paused && !matches!(seen, Seen::Unknown(_)) {
             return Some(if self.is_served { Action::Start } else { Action::Serve });
         }
         self.attempt.has_asked = true;
         // A stop hook may have tidying to do after a guest that has powered itself off.
-        if *seen == Seen::Off && self.state.life != Life::Begun {
+        if *seen == Seen::Off && (self.state.life != Life::Begun || self.attempt.is_insisting) {
             return Some(Action::Prove);
         }
         if *seen != Seen::Off {
             self.state.obeys_until = Some(Time::MAX);
         }
         self.is_asking = true;
-        Some(Action::Ask { limit: self.stop_end().saturating_sub(now) })
+        Some(Action::Ask { limit })
     }
 
     fn stop_end(&self) -> Time {

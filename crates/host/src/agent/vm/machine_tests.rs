@@ -31,7 +31,12 @@ impl World {
     }
 
     fn agent(vm: &Assignment, state: State, now: Time) -> Machine {
-        Machine::new(vm, Abilities { starts: true, stops: true, steers: true }, state, now)
+        Machine::new(
+            vm,
+            Abilities { starts: true, stops: true, steers: true, is_shared: false },
+            state,
+            now,
+        )
     }
 
     fn send(&mut self, event: Event) {
@@ -68,7 +73,7 @@ impl World {
         let Some(action) = self.machine.doing else { return };
         let mut event = Event::Done;
         match (action, &self.qemu) {
-            (Action::Look, seen) => event = Event::Seen(seen.clone()),
+            (Action::Look | Action::Glance(_), seen) => event = Event::Seen(seen.clone()),
             (Action::Spawn, seen) => {
                 assert_eq!(*seen, Seen::Off, "a second QEMU");
                 (self.qemu, self.is_asked) = (Seen::Loading, false);
@@ -94,7 +99,9 @@ impl World {
     fn disturb(&mut self, rng: &mut StdRng) {
         let by = Author::of(&rng.random::<u64>().to_string());
         match (rng.random_range(0..40), &self.qemu) {
-            (0, _) => self.want(|want| want.power = Power::Off { by, limit: LIMIT }),
+            (0, _) => {
+                self.want(|want| want.power = Power::Off { by, limit: LIMIT, is_forced: false })
+            }
             (1, _) => self.want(|want| want.power = Power::Wait),
             (2, _) => self.want(|want| want.power = Power::Ready),
             (3, _) => self.want(|want| want.power = Power::Run),
@@ -174,4 +181,50 @@ fn a_guest_that_obeyed_an_earlier_releases_stop_boots_only_once_it_is_wanted() {
     world.want(|want| want.power = Power::Run);
     world.send(Event::Seen(Seen::Off));
     assert_eq!(world.machine.doing, Some(Action::Load { is_patient: false }));
+}
+
+/// A guest that someone else's hypervisor has started, with its disks served.
+fn foreign() -> World {
+    let mut world = World::new();
+    world.machine.abilities.steers = false;
+    [Event::Tick, Event::Done, Event::Done].into_iter().for_each(|event| world.send(event));
+    assert_eq!(world.machine.outcome(), Some(&Ok(Stage::Begun)));
+    world
+}
+
+#[test]
+fn a_launch_that_meets_silence_leaves_the_guest_begun_and_goes_on_at_the_answer() {
+    for (answer, next) in [(Seen::On, None), (Seen::Off, Some(Action::Start))] {
+        let mut world = foreign();
+        world.qemu = Seen::Unknown(Doubt::Status(crate::HookError::Busy));
+        world.want(|want| want.boot = Author::of("another launch"));
+        world.finish_action();
+        world.send(Event::Failed(world.machine.did_not_start("no daemon")));
+        for seen in [world.qemu.clone(), answer] {
+            assert_eq!(world.machine.state.life, Life::Begun);
+            assert!(matches!(world.machine.outcome(), Some(Err(_))));
+            world.pass(LOOK_EVERY);
+            assert_eq!(world.machine.doing, Some(Action::Look));
+            world.send(Event::Seen(seen));
+        }
+        assert_eq!((world.machine.doing, world.machine.fault), (next, None));
+    }
+}
+
+#[test]
+fn a_stop_hook_that_fails_is_run_again_if_force_would_follow() {
+    let mut world = foreign();
+    let by = Author::default();
+    world.want(|want| want.power = Power::Off { by, limit: LIMIT, is_forced: true });
+    while world.now < LIMIT {
+        world.send(Event::Seen(Seen::On));
+        assert!(matches!(world.machine.doing, Some(Action::Ask { .. })));
+        let (vm, host) = world.machine.names.clone();
+        world.send(Event::Failed(HostError::HookFailed { vm, host, cause: "no daemon".into() }));
+        world.finish_action();
+        assert_eq!(world.machine.outcome(), None);
+        world.pass(LOOK_EVERY);
+    }
+    (0..2).for_each(|_| world.finish_action());
+    assert_eq!(world.machine.outcome(), Some(&Ok(Stage::Off)));
 }

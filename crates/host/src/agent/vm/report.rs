@@ -69,7 +69,8 @@ impl Vm {
             && self.hypervisor.abilities().starts
             && machine.state.life == Life::Begun
             && !machine.state.may_obey(self.host.now());
-        machine.is_over() || may_have && self.observe().await == Seen::Off
+        (machine.is_over() || may_have)
+            && matches!(self.observe().await, Seen::Off | Seen::Halted(_))
     }
 
     pub fn is_unbegun(&self) -> bool {
@@ -111,9 +112,11 @@ impl Vm {
         let stop = known.stop.filter(|(serial, _)| *serial == want.serial);
         let time_left = stop.map(|(_, end)| end.saturating_sub(self.host.now()));
         let has_lost_memory = known.has_lost_memory;
-        // A fence leaves someone else's guest owed a start, though it may live on.
+        // Someone else's guest may be owed a start, and be on all the same.
+        let is_untouched =
+            || !self.was_foreign && !is_served && self.gate.tickets.doubt().is_none();
         let is_unbegun = matches!(known.life, Life::Unbegun | Life::Failed)
-            && (self.is_steered || !self.gate.tickets.has_cut_off());
+            && (self.is_steered || known.is_shut || is_untouched());
         Report {
             state,
             is_served,

@@ -166,7 +166,7 @@ impl Vm {
         }
         _ = guest.announce().await;
         if let Some(program) = &self.host.config.arrive_hook {
-            let hook = Hook::for_launch(program, &self.revised(), &self.host.run_dir);
+            let hook = Hook::for_launch(program, &self.revised(), &self.dir.run_dir());
             if let Err(cause) = hook.run(Kind::Start, hook::START_TIME_MAX, &self.dir).await {
                 tracing::warn!(vm = %self.name(), %cause, "the arrive hook failed");
                 *self.warning.lock() = Some(format!("its arrive hook failed: {cause}"));

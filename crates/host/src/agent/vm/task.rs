@@ -93,6 +93,11 @@ impl Vm {
                 tokio::spawn(async move { vm.serve().await }).await.map_err(|_| self.gone())??;
             }
             Action::Look => return Ok(Event::Seen(self.observe().await)),
+            Action::Glance(limit) => {
+                let silence = Seen::Unknown(Doubt::Status(HookError::Busy));
+                return Ok(Event::Seen(timeout(limit, self.observe()).await.unwrap_or(silence)));
+            }
+            Action::Adopt => self.find_guest().await,
             Action::Load { is_patient } => return self.load(is_patient).await,
             Action::Spawn => self.spawn().await?,
             Action::Start => self.start(is_boot).await?,
