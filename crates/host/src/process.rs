@@ -1,10 +1,10 @@
 //! Following a process that is not the agent's child.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use procfs::process::{FDTarget, Stat};
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
@@ -68,7 +68,14 @@ impl Process {
             let is_way_in = |it: &_| matches!(it, FDTarget::Socket(it) if !dialled.contains(it));
             procfs::ProcResult::Ok(files.is_empty() || files.iter().any(is_way_in))
         };
-        !self.is_end_user && look().unwrap_or(true)
+        // The kernel's list may skip a socket while others come and go.
+        !self.is_end_user && (0..3).all(|_| look().unwrap_or(true))
+    }
+
+    /// Does nothing if it has ended.
+    pub fn signal(self, signal: Signal) -> std::io::Result<()> {
+        let pid = Pid::from_raw(self.pid).filter(|_| !self.has_ended());
+        Ok(pid.map_or(Ok(()), |pid| kill_process(pid, signal))?)
     }
 
     /// Kills the group that it leads, unless it has ended.
@@ -87,6 +94,22 @@ impl Process {
             Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
         }
     }
+}
+
+/// This machine's QEMUs, by the [name](crate::paths::LaunchDir::name) of the launch whose disks they were given.
+pub fn qemus_by_launch() -> HashMap<String, Process> {
+    let with_launch = |process: procfs::process::Process| {
+        let words = process.cmdline().ok()?;
+        let (folder, _) = words.iter().find_map(|word| word.split_once("/disk.sock"))?;
+        let qemu = Process::numbered(process.pid).filter(|it| it.counts_sectors)?;
+        Some((folder.rsplit_once("/launches/")?.1.to_owned(), qemu))
+    };
+    procfs::process::all_processes()
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(with_launch)
+        .collect()
 }
 
 /// Also of a file that an upgrade has replaced.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use futures::FutureExt;
-use host::{Assignment, Author, Change, HostError, Wants};
+use host::{Assignment, Author, Change, HostError, VmState, Wants};
 
 use super::{HOST_PATIENCE, HOST_RETRY_PAUSE, by_liveness, current, read};
 use crate::records::{Halt, Job};
@@ -54,7 +54,8 @@ pub async fn ask(runner: &Runner, how: Halt, vms: &[Assignment]) -> Result<()> {
 }
 
 async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Result<()> {
-    let (hosts, mut deadline) = (&runner.flocks.hosts, None);
+    let (hosts, mut away_until) = (&runner.flocks.hosts, None);
+    let end = Instant::now() + timeout;
     let error = loop {
         // No guest is asked to go while the host of another is known to be down.
         let error = match by_liveness(runner, vms).1.first() {
@@ -66,7 +67,7 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
                 Err(error) => error,
             },
         };
-        let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
+        let deadline = *away_until.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
         let is_last = Instant::now() >= deadline;
         if error.is_transient() && by_liveness(runner, vms).1.is_empty() {
             relief::seek(runner).await;
@@ -75,6 +76,13 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
             break error;
         }
         tokio::time::sleep(HOST_RETRY_PAUSE).await;
+        // Each restart of an agent gets the same patience.
+        if Instant::now() < end
+            && by_liveness(runner, vms).1.is_empty()
+            && hosts.status(vms).await.iter().all(|vm| vm.state != VmState::Unknown)
+        {
+            away_until = None;
+        }
     };
     let give_up = |vms: &mut [Assignment]| vms.iter_mut().for_each(Assignment::want_as_before);
     let flock = runner.persist(|| runner.change(&give_up)).await?;

@@ -18,7 +18,7 @@ mod speed;
 mod throttle;
 mod vm;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use rpc::{Backoff, Identity, Router};
 use site::Site;
 use tempfile::TempPath;
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, OnceCell, SetOnce, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -43,6 +43,7 @@ use self::owner::Owner;
 use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, LaunchDir, RunDir};
+use crate::process::Process;
 use crate::record::{HostFacts, Load, VmId};
 use crate::strays::{Strays, all_launches};
 use crate::tickets::{Tickets, TicketsByLaunch};
@@ -95,6 +96,7 @@ pub async fn start(
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
         strays: OnceLock::new(),
+        earlier_qemus: OnceCell::new(),
         owner: Owner::new(&site.endpoint().identity())?,
         transits: Transits::default(),
         limiter: Limiter::default(),
@@ -185,6 +187,8 @@ struct Host {
     run_dir: RunDir,
     /// Set before any launch is taken on.
     strays: OnceLock<Strays>,
+    /// Looked for once, when the first inherited launch turns out to have no monitor.
+    earlier_qemus: OnceCell<HashMap<String, Process>>,
     unplugged: PathBuf,
     tickets: TicketsByLaunch,
     saved_sockets: SetOnce<ended::Saved>,

@@ -6,8 +6,8 @@ mod state;
 mod steered;
 mod task;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use catalog::Txn;
 use disk::LiveDisk;
@@ -31,6 +31,7 @@ use super::throttle::Throttles;
 use super::{Host, ended, moving, persist};
 use crate::hypervisor::{Hooks, Hypervisor, Monitor, Seen};
 use crate::paths::{LaunchDir, Mark};
+use crate::process::Process;
 use crate::qemu::{self, Guest, Phase};
 use crate::{Assignment, HostError, Mode, Want, bind_for_group};
 
@@ -67,6 +68,7 @@ pub struct Vm {
     /// What the sockets offer, from just before they listen.
     exported: Arc<Mutex<Disks>>,
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
+    lost_qemu: Arc<OnceLock<Process>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
     loaded: Mutex<Loaded>,
     /// Any guest that it took over has been replaced by one that booted.
@@ -102,9 +104,15 @@ impl Vm {
             || Arc::new(Served::new(if is_steered { assignment.spec.memory_bytes } else { 0 }));
         let ended = host.stop.child_token();
         let (guest, tickets) = (Arc::default(), host.tickets.of(&dir));
+        let lost_qemu = Arc::default();
         let is_hooked = assignment.mode == Mode::DisksOnly;
         let hypervisor: Box<dyn Hypervisor> = match &host.config {
-            _ if is_steered => Box::new(Monitor::new(Arc::clone(&guest), dir.clone(), is_hooked)),
+            _ if is_steered => Box::new(Monitor::new(
+                Arc::clone(&guest),
+                Arc::clone(&lost_qemu),
+                dir.clone(),
+                is_hooked,
+            )),
             #[cfg(feature = "testing")]
             crate::Config { fake: Some(fake), .. } => Box::new(fake.clone()),
             config => Box::new(Hooks::new(config, dir.clone(), tickets.clone())),
@@ -129,6 +137,7 @@ impl Vm {
             dir,
             disks: watch::Sender::new(None),
             guest,
+            lost_qemu,
             doorway: Mutex::default(),
             loaded: Mutex::default(),
             has_spawned: AtomicBool::new(false),

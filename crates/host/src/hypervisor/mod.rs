@@ -68,9 +68,9 @@ pub enum Seen {
 }
 
 impl Seen {
-    /// The hypervisor can be asked, and has given no answer.
+    /// The hypervisor has given no answer, and may give one later.
     pub fn is_silence(&self) -> bool {
-        matches!(self, Self::Unknown(Doubt::Status(_)))
+        matches!(self, Self::Unknown(Doubt::Status(_) | Doubt::LostMonitor(_)))
     }
 }
 
@@ -101,6 +101,11 @@ pub enum Doubt {
     Status(HookError),
     #[error("its QEMU's monitor cannot be opened ({0}); end that QEMU")]
     Monitor(String),
+    #[error(
+        "its QEMU, process {0}, has lost its monitor with the host's run folder; shut the guest \
+         down from inside, and end that process"
+    )]
+    LostMonitor(i32),
 }
 
 impl Doubt {

@@ -1,20 +1,24 @@
 //! A QEMU whose monitor the agent has, whether it or the QEMU hook made the process.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
+use rustix::process::Signal;
 
 use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::Assignment;
 use crate::hook::HookError;
 use crate::paths::LaunchDir;
+use crate::process::Process;
 use crate::qemu::{self, Guest, Phase, Wish};
 
 pub struct Monitor {
     /// Filled by whoever readies the paused QEMU: a boot, an arrival or a new agent.
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
+    /// An earlier agent's QEMU that cannot be reached.
+    lost: Arc<OnceLock<Process>>,
     dir: LaunchDir,
     is_hooked: bool,
     /// What was wished for the guest before it was asked to stop.
@@ -22,8 +26,13 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(guest: Arc<Mutex<Option<Arc<Guest>>>>, dir: LaunchDir, is_hooked: bool) -> Self {
-        Self { guest, dir, is_hooked, interrupted: Mutex::default() }
+    pub fn new(
+        guest: Arc<Mutex<Option<Arc<Guest>>>>,
+        lost: Arc<OnceLock<Process>>,
+        dir: LaunchDir,
+        is_hooked: bool,
+    ) -> Self {
+        Self { guest, lost, dir, is_hooked, interrupted: Mutex::default() }
     }
 
     fn wish(&self, wish: Wish) -> Option<Wish> {
@@ -53,10 +62,14 @@ impl Hypervisor for Monitor {
 
     async fn kill(&self) -> bool {
         drop(self.guest.lock().take());
-        qemu::kill(&self.dir).await
+        let is_lost_killed = self.lost.get().is_none_or(|it| it.signal(Signal::KILL).is_ok());
+        qemu::kill(&self.dir).await && is_lost_killed
     }
 
     async fn observe(&self, _: &Assignment) -> Seen {
+        if let Some(lost) = self.lost.get().filter(|it| !it.has_ended()) {
+            return Seen::Unknown(Doubt::LostMonitor(lost.pid));
+        }
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
         match phase {
             Some(Phase::Loading) => Seen::Loading,

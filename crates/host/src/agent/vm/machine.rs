@@ -288,6 +288,12 @@ impl Machine {
                 self.note_power_off(now);
             }
             (Seen::On, Life::Unbegun | Life::Ended) => self.state.life = Life::Begun,
+            (
+                Seen::Unknown(doubt @ Doubt::LostMonitor(_)),
+                Life::Unbegun | Life::Paused | Life::Begun,
+            ) => {
+                (self.state.life, self.fault) = (Life::Begun, Some(doubt.to_string()));
+            }
             _ => {}
         }
         if seen == Seen::Off && self.state.life != Life::Begun {
@@ -400,8 +406,12 @@ impl Machine {
                 let cause = self.fault.as_deref().unwrap_or("its QEMU has gone; `launch` it again");
                 (Some(Err(self.did_not_start(cause))), None)
             }
-            (_, Some(Seen::Unknown(doubt))) if self.abilities.steers => {
-                (Some(Err(self.did_not_start(doubt))), None)
+            (_, Some(seen @ Seen::Unknown(doubt))) if self.abilities.steers => {
+                let error = self.did_not_start(doubt);
+                if seen.is_silence() {
+                    self.await_answer(now);
+                }
+                (Some(Err(error)), None)
             }
             (Life::Paused, _) => (None, Some(Action::Start)),
             (_, Some(Seen::Ready | Seen::On)) if self.abilities.steers && !self.has_started => {

@@ -95,6 +95,9 @@ impl Vm {
             // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
             Some(Phase::Loading) if known.life != Life::Unbegun => VmState::Stalled,
             None if known.is_shut || machine.is_over() => VmState::Off,
+            None if is_served && self.lost_qemu.get().is_some_and(|it| !it.has_ended()) => {
+                VmState::Stalled
+            }
             None if !self.is_steered && is_served => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
         };

@@ -18,7 +18,7 @@ use crate::agent::{ability, clock, console};
 use crate::hook::{Hook, Kind};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase};
-use crate::{HostError, Mode, grant, hook};
+use crate::{HostError, Mode, grant, hook, process};
 
 /// What QEMU needs, apart from the disks.
 #[derive(Default)]
@@ -75,6 +75,14 @@ impl Vm {
             None => Guest::adopt(&self.dir).await.map(Arc::new),
             paused => paused,
         };
+        // Its folder may have been removed or copied, and a second QEMU would share its disks.
+        if guest.is_none() && self.is_inherited && self.shown.borrow().is_none() {
+            let qemus = self
+                .host
+                .earlier_qemus
+                .get_or_init(|| rpc::joined(rpc::spawn_blocking(process::qemus_by_launch)));
+            qemus.await.get(&self.dir.name()).map(|qemu| self.lost_qemu.set(*qemu));
+        }
         *self.guest.lock() = guest;
     }
 
