@@ -10,4 +10,9 @@ hosts need" gives this one. No move is promised to succeed, and P8 holds, also i
 **Why it stays.** `dirty-limit` needs KVM's dirty ring, and pausing the guest in slices would end the stream. Reading the stream all the time means holding
 whatever the guest writes while the link is slow. A mistake in any of them risks a guest, where the bug costs a move.
 
+**Tried for 0.9.0, and undone.** The agent stopped the whole QEMU with `SIGSTOP` for 10 ms of every 20, and left a mark for the next agent to continue it.
+The case passed, and QEMU was seen stopped in 32% and 36% of samples. But an agent that was killed at such a moment took the guest with it, in both of two runs, of which the second's log was read:
+"terminating on signal 1". The kernel hangs up on a process group that is orphaned while a member is stopped. QEMU would need a session of its own, which
+running guests lack, and another user's QEMU takes no signals from the agent at all. A cgroup quota needs a delegation that hosts are not asked for.
+
 **Test.** `cases/promise-newer-qemu-does-not-slow-a-fast-guest.py`, expected to fail.
