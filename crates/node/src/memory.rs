@@ -1,14 +1,15 @@
 //! The facts that no restore may undo: locks, revocations, withdrawn rights and pairings.
 //!
-//! Every node keeps them in its own folder. A restore gathers them from the nodes that it has fenced,
-//! so the restored catalog has them before it obeys anyone. A node that it missed reports later.
+//! Every node keeps them in its own folder, and a command that adds one is confirmed only once enough
+//! do. A restore gathers them from the nodes that it has fenced, so the restored catalog has them before
+//! it obeys anyone. A node that it missed reports later.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use api::Credential;
-use catalog::{Catalog, CatalogError, Dump, Txn};
+use api::{Code, Credential, Problem};
+use catalog::{Catalog, CatalogError, Dump, Txn, keepers};
 use flock::{Pledge, Withdrawal};
 use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -20,6 +21,7 @@ use crate::Folder;
 use crate::revoke::{Refused, Revoked};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+const LEARN_TIMEOUT: Duration = Duration::from_secs(4);
 const ASKED_AT_ONCE: usize = 32;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -31,13 +33,41 @@ pub(crate) struct Memory {
     pub ever_paired: BTreeSet<Name>,
 }
 
+type Table<R> = Vec<(String, R)>;
+type Tables =
+    (Table<Revoked>, Table<Credential>, Table<Withdrawal>, Table<Pledge>, Table<PairedSite>);
+
 /// Asks a node for its [`Memory`]. That comes as JSON, the only form that records have.
 #[derive(Serialize, Deserialize)]
 struct Recite;
 
 rpc::method!(Recite, "node.recite.v1" -> Result<String, String>);
 
+/// Adds to a node's memory. The answer says whether that is on its disk.
+#[derive(Serialize, Deserialize)]
+struct Learn(String);
+
+rpc::method!(Learn, "node.learn.v1" -> bool);
+
+/// Succeeds once every restore will find what the catalog has now.
+pub(crate) async fn spread(catalog: Catalog) -> Result<(), Problem> {
+    let memory = catalog.transact(Memory::in_catalog).await?;
+    let (request, endpoint) = (&Learn(serde_json::json!(memory).to_string()), catalog.endpoint());
+    let store =
+        |node| async move { endpoint.call(&node, request, LEARN_TIMEOUT).await == Ok(true) };
+    keepers::spread(&catalog, store).await?.then_some(()).ok_or_else(|| {
+        Code::Unavailable.because(
+            "the change is in force, but too few storage nodes could record it for it to outlast a \
+             restore; start them, or make room in their --dir",
+        )
+    })
+}
+
 pub(crate) fn serve(folder: &Folder, router: &Router) {
+    router.handle_with(folder, |folder, _, Learn(text)| async move {
+        let learn = move || serde_json::from_str::<Memory>(&text)?.add_to(&folder);
+        rpc::joined(rpc::spawn_blocking(learn)).await.is_ok()
+    });
     router.handle_with(folder, |folder, _, Recite| async move {
         let recite = move || anyhow::Ok(serde_json::to_string(&Memory::in_folder(&folder)?)?);
         rpc::joined(rpc::spawn_blocking(recite)).await.map_err(|error| format!("{error:#}"))
@@ -62,14 +92,31 @@ impl Memory {
     }
 
     /// For a log that a restore drops. The nodes may have had no time or room to copy it.
-    pub fn in_log(records: &Dump) -> Result<Self, CatalogError> {
-        Ok(Self {
-            refused: Refused::of(BTreeMap::from_iter(records.list::<Revoked>()?).iter()),
-            revoked_credentials: revoked(&BTreeMap::from_iter(records.list()?)).collect(),
-            withdrawals: BTreeMap::from_iter(records.list()?),
-            locks: BTreeMap::from_iter(records.list()?),
-            ever_paired: records.list::<PairedSite>()?.into_iter().map(|(_, it)| it.name).collect(),
-        })
+    pub fn in_log(log: &Dump) -> Result<Self, CatalogError> {
+        Ok(Self::in_tables((log.list()?, log.list()?, log.list()?, log.list()?, log.list()?)))
+    }
+
+    async fn in_catalog(tx: Txn) -> Result<Self, CatalogError> {
+        tokio::try_join!(tx.list(""), tx.list(""), tx.list(""), tx.list(""), tx.list(""))
+            .map(Self::in_tables)
+    }
+
+    fn in_tables((keys, credentials, withdrawals, locks, sites): Tables) -> Self {
+        Self {
+            refused: Refused::of(BTreeMap::from_iter(keys).iter()),
+            revoked_credentials: revoked(&BTreeMap::from_iter(credentials)).collect(),
+            withdrawals: BTreeMap::from_iter(withdrawals),
+            locks: BTreeMap::from_iter(locks),
+            ever_paired: sites.into_iter().map(|(_, it)| it.name).collect(),
+        }
+    }
+
+    fn add_to(self, folder: &Folder) -> anyhow::Result<()> {
+        folder.add_refused(self.refused)?;
+        folder.add_revoked_credentials(Vec::from_iter(self.revoked_credentials))?;
+        folder.add_withdrawals(&self.withdrawals)?;
+        folder.add_locks(&self.locks)?;
+        folder.add_paired(self.ever_paired.into_iter())
     }
 
     pub async fn of(endpoint: &Endpoint, node: &Peer, limit: Duration) -> anyhow::Result<Self> {

@@ -290,7 +290,7 @@ impl Node {
         revoke::start(site.catalog(), wan.clone(), &wan_router);
         listen(&wan, wan_address, &wan_router).await?;
 
-        let catalog = site.catalog().clone();
+        let [catalog, records] = [(); 2].map(|()| site.catalog().clone());
         let server = api::Server {
             listener,
             certificate,
@@ -300,6 +300,7 @@ impl Node {
             link,
             flocks: flocks.with_lock_max(settings.lock_max_s),
             enrol: Arc::new(move |request| Box::pin(enrol::admit(catalog.clone(), request))),
+            remember: Arc::new(move || Box::pin(memory::spread(records.clone()))),
         };
         let served = api::serve(server, stop.clone());
         vital.spawn(async move { served.await.context("the API has stopped") });
