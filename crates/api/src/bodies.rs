@@ -43,6 +43,18 @@ pub struct ExportRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Urls {
     pub urls: Vec<String>,
+    /// Changes each time that the site's catalog is restored.
+    #[serde(default)]
+    pub epoch: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct GcRequest {
+    /// From `/v1/urls`. The request fails if the site has been restored since, so it is safe to repeat.
+    #[serde(default)]
+    pub epoch: Option<u64>,
+    #[serde(default)]
+    pub request_id: Option<String>,
 }
 
 /// What other sites and new nodes need to know about a site.

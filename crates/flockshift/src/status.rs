@@ -1,6 +1,6 @@
 //! `status` and `gc`.
 
-use api::{Client, Collected, Empty};
+use api::{Client, Collected, GcRequest, Urls};
 use format::Name;
 
 use crate::args;
@@ -31,7 +31,9 @@ pub struct Gc {
 impl Gc {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let client = session.client(&self.site)?;
-        let done: Collected = spin("collecting", client.post("/v1/gc", &Empty {})).await?;
+        let Urls { epoch, .. } = client.get("/v1/urls").await?;
+        let request = GcRequest { epoch: Some(epoch), request_id: None };
+        let done: Collected = spin("collecting", client.post("/v1/gc", &request)).await?;
         session.print(&done, describe_cycle(&done))
     }
 }

@@ -130,7 +130,7 @@ impl Client {
 
     /// Also uses the site's API nodes that the configuration does not list.
     pub async fn with_all_nodes(self) -> Result<Self, ClientError> {
-        let Urls { urls } = self.get("/v1/urls").await?;
+        let Urls { urls, .. } = self.get("/v1/urls").await?;
         Ok(Self { nodes: self.nodes.widened(&urls).map_or(self.nodes, Arc::new), ..self })
     }
 

@@ -28,16 +28,16 @@ impl<T: DeserializeOwned + Serialize> FromRequest<Api> for Json<T> {
     }
 }
 
-/// The body of a route that has no options. It may be empty.
-pub struct NoOptions(pub Once);
+/// The body of a route that needs no options. It may be empty.
+pub struct NoOptions<T = Once>(pub T);
 
-impl FromRequest<Api> for NoOptions {
+impl<T: DeserializeOwned + Serialize + Default> FromRequest<Api> for NoOptions<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
         let bytes = Bytes::from_request(request, api).await?;
         if bytes.trim_ascii().is_empty() {
-            return Ok(Self(Once::default()));
+            return Ok(Self(T::default()));
         }
         parse(&bytes, &axum::Json::from_bytes(&bytes)?.0).map(Self)
     }

@@ -165,5 +165,6 @@ async fn revoke_credential(
         }
         Ok(())
     });
-    once(&api, request.request_id.as_deref(), ("revoke", project, name), revoke).await
+    api.lasting(once(&api, request.request_id.as_deref(), ("revoke", project, name), revoke).await)
+        .await
 }

@@ -30,9 +30,6 @@ async fn lock(
     caller.whole_site(Role::Admin)?;
     let project = &caller.project(Role::Admin)?;
     let attempt = attempt(project, &flock, request.request_id.as_ref());
-    reply(
-        api.flocks
-            .conclusively(attempt, || api.flocks.lock(project, &flock, request.clone()))
-            .await,
-    )
+    let lock = || api.flocks.lock(project, &flock, request.clone());
+    api.lasting(reply(api.flocks.conclusively(attempt, lock).await)).await
 }

@@ -65,6 +65,9 @@ const UNREAD_MAX_MS: u32 = 60_000;
 /// Answers a node that asks to join. It may be called twice with the same request.
 pub type Enrol = Arc<dyn Fn(Value) -> BoxFuture<'static, Result<Value, Problem>> + Send + Sync>;
 
+/// Succeeds once no restore can undo the locks, revocations and withdrawals made so far.
+pub type Remember = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Problem>> + Send + Sync>;
+
 pub struct Server {
     pub listener: std::net::TcpListener,
     /// Asked at each handshake, so a renewed certificate takes effect at once.
@@ -76,6 +79,7 @@ pub struct Server {
     pub link: link::Link,
     pub flocks: flock::Flocks,
     pub enrol: Enrol,
+    pub remember: Remember,
 }
 
 #[derive(Clone)]
@@ -88,6 +92,7 @@ struct Shared {
     link: link::Link,
     flocks: flock::Flocks,
     enrol: Enrol,
+    remember: Remember,
     audit: audit::writer::Writer,
     strangers: Strangers,
     turns: Arc<Turns>,
@@ -95,6 +100,14 @@ struct Shared {
     signer: Recent<Signer>,
     imports: Recent<Arc<flock::Tally>>,
     exports: Recent<()>,
+}
+
+impl Api {
+    /// Passes on the outcome of a change that must outlast a restore.
+    async fn lasting<T>(&self, outcome: Result<T, Problem>) -> Result<T, Problem> {
+        let answer = outcome?;
+        (self.remember)().await.map(|()| answer)
+    }
 }
 
 impl Deref for Api {
@@ -107,7 +120,8 @@ impl Deref for Api {
 
 /// Serves until `stop`, then drops its connections: clients carry on at another node.
 pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
-    let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol } = server;
+    let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol, remember } =
+        server;
     // Rayon starts its threads at first use, and panics if the system has none to give by then.
     rayon::spawn(|| ());
     tokio::spawn(stop.clone().run_until_cancelled_owned(history::record(site.catalog().clone())));
@@ -119,6 +133,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         link,
         flocks,
         enrol,
+        remember,
         strangers: Strangers::default(),
         turns: Arc::default(),
         credentials: Recent::default(),

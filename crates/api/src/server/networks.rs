@@ -39,5 +39,5 @@ async fn change_network(
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
     let apply = async { Ok(api.flocks.change_network(&name, &change).await?) };
-    once(&api, request_id.as_deref(), ("network", &name, &change), apply).await
+    api.lasting(once(&api, request_id.as_deref(), ("network", &name, &change), apply).await).await
 }

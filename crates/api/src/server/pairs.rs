@@ -62,7 +62,8 @@ async fn pair(
     let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
     let site = PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s: None };
     let record = async { Ok(api.flocks.pair(&site, replace).await?) };
-    once(&api, request.request_id.as_deref(), ("pair", name, &site.ca_pem, replace), record).await
+    let what = ("pair", name, &site.ca_pem, replace);
+    api.lasting(once(&api, request.request_id.as_deref(), what, record).await).await
 }
 
 /// Ends a pairing at both sites, with its jobs, holds and schedules. With `force`, only at this one.
@@ -82,7 +83,7 @@ async fn unpair(
         Ok(())
     };
     once(&api, request_id.as_deref(), ("unpair", &site, force), end).await.map(drop)?;
-    Ok(unpaired.into())
+    api.lasting(Ok(unpaired.into())).await
 }
 
 /// Caps the traffic from a paired site that no guest is waiting for: boot sets and bulk.

@@ -44,5 +44,6 @@ async fn change_project(
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
     let apply = async { Ok(api.flocks.change_project(&name, &request).await?) };
-    once(&api, request.request_id.as_deref(), ("project", &name, &request), apply).await
+    let done = once(&api, request.request_id.as_deref(), ("project", &name, &request), apply).await;
+    if request.settings.lock_s.is_some() { api.lasting(done).await } else { done }
 }

@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use catalog::{Fitness, Members};
+use catalog::{Epoch, Fitness, Members};
 use futures::{StreamExt, TryStreamExt, stream};
 use link::{Class, PairedSite};
 use site::Trouble;
@@ -16,7 +16,7 @@ use super::Api;
 use super::auth::Caller;
 use super::extract::{NoOptions, Reply, reply};
 use super::withdrawn::require_storage;
-use crate::{ClassUse, Code, Collected, LinkStatus, Pair, Problem, Role, Status, Urls};
+use crate::{ClassUse, Code, Collected, GcRequest, LinkStatus, Pair, Problem, Role, Status, Urls};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -30,10 +30,11 @@ pub fn routes() -> OpenApiRouter<Api> {
 #[utoipa::path(get, path = "/v1/urls", tag = "site", responses((status = OK, body = Urls)))]
 async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Urls> {
     caller.projects(Role::ReadOnly)?;
+    let Epoch(epoch) = api.site.catalog().epoch().await?;
     let members = api.site.catalog().members().borrow().clone();
     let nodes = members.with_role(catalog::Role::Link).filter(|it| members.is_running(&it.name));
     let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
-    Ok(Urls { urls: urls.collect() }.into())
+    Ok(Urls { urls: urls.collect(), epoch }.into())
 }
 
 /// Reports health, space, repair backlog and link use.
@@ -118,23 +119,40 @@ fn unfit_nodes(members: &Members) -> Vec<Trouble> {
             |it| it.name_is_gone,
             "reached only at the last address that the host name had; mend DNS or the hosts files",
         ),
+        naming(
+            |it| it.cannot_remember,
+            "cannot write in its own folder what a restore would need, such as locks; make room in \
+             its --dir, or mend that disk",
+        ),
     ];
     problems.into_iter().flatten().collect()
 }
 
 /// Runs one whole collection cycle.
-#[utoipa::path(post, path = "/v1/gc", tag = "site", responses((status = OK, body = Collected)))]
+#[utoipa::path(post, path = "/v1/gc", tag = "site", request_body = Option<GcRequest>,
+    responses((status = OK, body = Collected)))]
 async fn gc(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    _: NoOptions,
+    NoOptions(request): NoOptions<GcRequest>,
 ) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
     require_storage(&api)?;
-    if let Err(error) = api.flocks.drop_spared_profiles().await {
-        tracing::warn!(%error, "could not drop the boot profiles that are lost");
-    }
-    reply(collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error)))
+    let (catalog, now) = (api.site.catalog(), api.site.catalog().epoch().await?);
+    let collect = async {
+        if let Err(error) = api.flocks.drop_spared_profiles().await {
+            tracing::warn!(%error, "could not drop the boot profiles that are lost");
+        }
+        collect::run_cycle_in(&api.site, now).await
+    };
+    // Only an order that was given after a restore ends its reprieve.
+    let done = match request.epoch.is_none_or(|epoch| Epoch(epoch) == now) {
+        true => catalog.within(now, Box::pin(collect)).await,
+        false => None,
+    };
+    reply(
+        done.unwrap_or(Err(collect::Error::Restored)).map_err(|error| Code::Failed.because(error)),
+    )
 }
 
 /// Returns every catalog record at one instant, the site's secrets among them.
