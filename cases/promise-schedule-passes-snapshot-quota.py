@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A schedule goes on and stays within `--snapshots`, also after a clock has stepped back. Needs cc."""
 
 from sites_by_hand import main

@@ -30,7 +30,14 @@ pub fn vm(vm: &str) -> Vm {
 }
 
 pub fn label(id: &str) -> Label {
-    Label { name: name(id), id: id.into(), sorts_at: None, term: None, created: time() }
+    Label {
+        name: name(id),
+        id: id.into(),
+        sorts_at: None,
+        term: None,
+        stamp: None,
+        created: time(),
+    }
 }
 
 /// A flock that was made at east.

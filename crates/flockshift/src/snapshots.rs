@@ -55,8 +55,19 @@ impl Restore {
         let request = RestoreRequest { snapshot, before, typed_times, request_id: None };
         let done: Restored = session.act(&target, "restore", &request).await?;
         let target = Target { snapshot: Some(format::Name::new(&done.snapshot)?), ..target };
-        session.print(&done, format!("Restored {target}.{}{}", holes(&done), saved_as(&done)))
+        session.print(&done, format!("Restored {target}.{}{}", caveats(&done), saved_as(&done)))
     }
+}
+
+fn caveats(done: &Restored) -> String {
+    let passed_over = match &done.passed_over[..] {
+        [] => String::new(),
+        [only] => format!(" A later snapshot was passed over: {only}."),
+        all @ [.., next] => {
+            format!(" {} later snapshots were passed over: {next}, for one.", all.len())
+        }
+    };
+    passed_over + &holes(done)
 }
 
 fn holes(done: &Restored) -> String {
@@ -90,8 +101,10 @@ impl Promote {
             true => "It had been deleted at home, so launch it only if you want it back.",
             false => "Launch it next.",
         };
-        session
-            .print(&done, format!("Promoted {promoted}.{} {next}{}", holes(&done), saved_as(&done)))
+        session.print(
+            &done,
+            format!("Promoted {promoted}.{} {next}{}", caveats(&done), saved_as(&done)),
+        )
     }
 }
 

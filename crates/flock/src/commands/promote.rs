@@ -3,8 +3,8 @@
 use catalog::Txn;
 use format::Name;
 use futures::future::join_all;
+use jiff::Timestamp;
 use link::PairedSite;
-use site::Damage;
 
 use super::unfolded::Unfoldable;
 use crate::census::{Claim, Role, Trace, Verdict};
@@ -13,7 +13,7 @@ use crate::handover::{Standing, Term};
 use crate::inquiry::{self, Finding, Inquiry, update_trace};
 use crate::protect::deletion;
 use crate::records::{
-    Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
+    Choice, Entry, Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
 };
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Body, Letter};
@@ -76,12 +76,18 @@ impl Flocks {
         if flock.own_disks().is_ok() && flock.arriving().is_none() {
             return Err(lives_here(key));
         }
-        let name = match name {
-            Some(name) => Some(name.clone()),
-            None => newest_complete(tx, &flock).await?,
+        let damage = flock.damage(tx).await?;
+        let choice = match name {
+            Some(name) => Some(Choice::named(flock.whole(Some(name))?)),
+            None => flock.promotable(&damage),
         };
-        let chosen = match name {
-            Some(name) => Some(contents(tx, &flock, name).await?),
+        let passed_over = choice.iter().flat_map(Choice::report).collect();
+        // Either may hold the last writes alone, and would be pruned like any other.
+        let holed = flock.history().next_back().filter(|it| it.missing_bytes > 0);
+        let is_left = |it: &&Entry| choice.as_ref().is_some_and(|choice| choice.entry != *it);
+        let left = flock.as_handed_over(&self.name).or(holed).filter(is_left).cloned();
+        let chosen = match choice {
+            Some(choice) => Some(contents(tx, &flock, choice.entry.label.name.clone()).await?),
             // A restored flock with no snapshot still has its present state.
             None if flock.standing.live && flock.arriving().is_none() => None,
             None => return Err(no_copy(key)),
@@ -107,15 +113,20 @@ impl Flocks {
         flock.require_idle()?;
         let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
         let stays_mixed = chosen.is_none() && flock.disks.iter().any(|disks| disks.is_mixed);
-        let ((Label { name, .. }, description), saved_as) = match chosen {
+        let ((base, description), saved_as) = match chosen {
             Some(chosen) => (chosen, flock.save_later_writes(tx, why).await?),
             None => (save_present(tx, &mut flock, why).await?, None),
+        };
+        let saved_as = match left.filter(|_| flock.disks.is_none()) {
+            Some(entry) => Some(flock.save_snapshot(tx, &entry, why).await?),
+            None => saved_as,
         };
         let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
         flock.set_disks(tx, &description, None).await?;
         flock.begin_generation();
         flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
-        let job = self.raise_term(tx, &mut flock, &latest, Some(&name)).await?;
+        let job = self.raise_term(tx, &mut flock, &latest, Some(&base.name)).await?;
+        flock.fork_from(&base, Timestamp::now());
         retraction::allow(tx, &flock, latest, job);
         // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
         Flock { snapshots: Vec::new(), ..flock.clone() }.save(tx);
@@ -124,10 +135,11 @@ impl Flocks {
         aside.iter().for_each(|aside| aside.save_aside(tx));
         Ok(Restored {
             flock: key.to_string(),
-            snapshot: name.to_string(),
+            snapshot: base.name.to_string(),
             saved_as: saved_as.map(|name| name.to_string()),
             set_aside_as: aside.map(|aside| aside.key.to_string()),
             deleted_at_home,
+            passed_over,
             missing_bytes: description.missing_bytes(),
         })
     }
@@ -234,14 +246,28 @@ impl Flocks {
     }
 
     /// Keeps the later of the flock's term and this one. If that ends this site's tenure, a job fences
-    /// the disks. The caller saves the flock.
+    /// the disks. Last writes that the new home never got are kept, whether those or a hand-over's
+    /// snapshot hold them. The caller saves the flock.
     pub(crate) async fn give_way(&self, tx: &Txn, flock: &mut Flock, term: &Term) -> Result<()> {
         let was = Some(&flock.standing.term);
         update_trace(tx, &flock.lineage, |trace| trace.note_terms(was, term)).await?;
+        // Decided now, since a copy that ends from here on comes too late for the promotion.
+        let is_move = term.promotions == flock.standing.term.promotions
+            && term.moves > flock.standing.term.moves
+            && (flock.unconfirmed || !flock.standing.live);
+        let has_crossed = |entry: &Entry| is_move || entry.shared.contains(&term.home);
+        let is_news = flock.standing.term < *term;
+        let left =
+            flock.as_handed_over(&self.name).filter(|it| is_news && !has_crossed(it)).cloned();
+        let mut job = Job::new(&self.name, flock, Task::Fence);
         if flock.standing.learn(term) {
-            let mut job = Job::new(&self.name, flock, Task::Fence);
+            let last = flock.snapshots.last().filter(|entry| has_crossed(entry));
+            flock.crossed = last.map(|entry| entry.label.id.clone());
             job.seize(flock);
             self.enqueue(tx, &job, None);
+        } else if let Some(entry) = left {
+            job.snapshot = Some(flock.save_snapshot(tx, &entry, Rescue::Fenced).await?);
+            job.finish(tx, None, Outcome::Done);
         }
         Ok(())
     }
@@ -262,12 +288,6 @@ async fn end_move(tx: &Txn, id: &str, outcome: Outcome) -> Result<()> {
         interrupt(tx, id).await?;
     }
     Ok(())
-}
-
-pub async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
-    let damage = tx.get::<Damage>(&flock.key.path()).await?.unwrap_or_default();
-    let mut names = flock.history().map(|entry| &entry.label.name);
-    Ok(names.rfind(|name| !damage.snapshots.contains(name)).cloned())
 }
 
 fn lives_here(key: &Key) -> Error {
@@ -337,12 +357,18 @@ pub async fn end_needless_fence(tx: &Txn, job: &mut Job) -> Result<bool> {
     Ok(is_needless)
 }
 
-/// Stops a flock that now lives elsewhere, and keeps what it wrote since its last snapshot.
+/// Stops a flock that now lives elsewhere, and keeps whatever it wrote that the new home did not go on from.
 pub async fn fence(runner: &Runner) -> Result<()> {
     vms::halt(runner, Halt::Force).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
-        job.snapshot = flock.save_later_writes(&tx, Rescue::Fenced).await?;
+        let (crossed, last) = (flock.crossed.take(), flock.snapshots.last().map(|it| &it.label));
+        let went_on =
+            |last: &Label| Some(&last.id) == crossed.as_ref() && flock.fork_before(last).is_none();
+        job.snapshot = match last.is_some_and(went_on) {
+            true => flock.save_later_writes(&tx, Rescue::Fenced).await?,
+            false => flock.save_disks(&tx, Rescue::Fenced).await?,
+        };
         flock.remove_disks(&tx).await?;
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())

@@ -10,8 +10,9 @@ use crate::commands::lease::Lease;
 use crate::commands::unfolded::is_stranded;
 use crate::flocks::{Once, optional_name};
 use crate::protect::{deletion, notice};
-use crate::records::{Entry, Flock, Key, Remnant, Schedule};
+use crate::records::{Entry, Flock, Key, Remnant};
 use crate::retention::Keep;
+use crate::retention::pruning::Pruning;
 use crate::transfer::incoming;
 use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, retraction};
 
@@ -114,35 +115,7 @@ impl Flocks {
             Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
         let body = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            let schedule = Schedule::find(&tx, &flock).await?;
-            let has_rule =
-                schedule.as_ref().is_some_and(|it| it.rule_at(&flock, &self.name).is_some());
-            let own = flock.committed().filter(|entry| !(has_rule && entry.is_schedules()));
-            let mut labels = Vec::from_iter(own.map(|entry| &entry.label));
-            let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
-            let mut doomed = keep.doomed(&labels, &vital.unwrap_or_default());
-            flock.last_before_holes().inspect(|entry| _ = doomed.remove(&entry.label.id));
-            // One that is damaged, or that a move may delete, takes no other's place.
-            let site::Damage { snapshots: damaged, present_state, newest_examined, .. } =
-                tx.get(&key.path()).await?.unwrap_or_default();
-            let interim = flock.snapshots.iter().filter(|entry| entry.interim_of.is_some());
-            let unfit = BTreeSet::from_iter(interim.map(|entry| &entry.label.name).chain(&damaged));
-            labels.retain(|label| !unfit.contains(&label.name));
-            // Nor does one that may be of a damaged state. It stays until it has been examined.
-            let newest_first = flock.committed().rev().map(|entry| &entry.label);
-            for unexamined in newest_first
-                .take_while(|label| present_state && newest_examined.as_ref() != Some(&label.name))
-            {
-                if !unfit.contains(&unexamined.name) {
-                    labels.retain(|label| label.id != unexamined.id);
-                    doomed.remove(&unexamined.id);
-                }
-            }
-            let surplus = keep.doomed(&labels, &BTreeSet::new());
-            for kept in labels.iter().filter(|label| !surplus.contains(&label.id)) {
-                doomed.remove(&kept.id);
-            }
-            crate::lock::spare(&tx, &flock, &mut doomed).await?;
+            let Pruning { doomed, .. } = Pruning::by_hand(&tx, &flock, keep, &self.name).await?;
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
             if dry_run {
                 let removed: Vec<_> =

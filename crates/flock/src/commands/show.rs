@@ -22,6 +22,7 @@ impl Flocks {
             catalog.list::<Schedule>(prefix),
             host::lost_hosts(catalog)
         )?;
+        let damage = protect::Damages::read(self).await?;
         let hostless = BTreeSet::from_iter(lost.into_values().flatten());
         let schedules: HashMap<_, _> = schedules.into_iter().collect();
         let summarise = |(path, flock): (String, Flock)| FlockSummary {
@@ -32,7 +33,12 @@ impl Flocks {
             deleted_at_home: schedules.get(&path).is_some_and(|it| it.plan.says_deleted(&flock)),
             priority: flock.priority,
             at_home: at_home(&flock),
-            copy_age_s: protect::copy_age_s(schedules.get(&path), &flock, &self.name),
+            copy_age_s: protect::copy_age_s(
+                schedules.get(&path),
+                &flock,
+                damage.of(&path),
+                &self.name,
+            ),
             vm_count: match &flock.disks {
                 Some(disks) => disks.vms.len(),
                 None => flock.latest().map_or(0, |entry| entry.vm_count),

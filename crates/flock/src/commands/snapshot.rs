@@ -2,10 +2,15 @@
 
 use catalog::Txn;
 use format::Name;
+use jiff::Timestamp;
+use site::Damage;
 
 use crate::flocks::{Once, optional_name};
 use crate::protect::{idle, scheduler};
-use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled};
+use crate::records::{
+    Choice, Fitness, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled,
+};
+use crate::retention::dates::Clocks;
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::{
@@ -23,23 +28,44 @@ pub enum Awaited {
 /// What a restore goes back to.
 enum Moment {
     Named(Name),
-    Before(jiff::Timestamp),
+    Before(Timestamp, Clocks),
 }
 
 impl Moment {
-    fn find<'a>(&self, flock: &'a Flock) -> Result<&'a crate::records::Entry> {
-        match self {
-            Self::Named(name) => flock.entry(name),
-            Self::Before(time) => {
-                let last = flock.history().rfind(|it| it.label.created < *time && !it.is_private());
-                last.ok_or_else(|| {
-                    Error::NotFound(format!(
-                        "{} has no snapshot from before {time:.0}; `show` lists them",
-                        flock.key
-                    ))
-                })
+    fn find<'a>(&self, flock: &'a Flock, damage: &Damage) -> Result<Choice<'a>> {
+        let (time, clocks) = match self {
+            Self::Named(name) => return flock.entry(name).map(Choice::named),
+            Self::Before(time, clocks) => (*time, clocks),
+        };
+        let (mut graded, mut passed_over) = (flock.graded(damage), Vec::new());
+        graded.retain(|(entry, fitness)| {
+            !entry.is_private() && !matches!(fitness, Fitness::SavedWrites | Fitness::Arriving)
+        });
+        while let Some((entry, fitness)) = graded.pop() {
+            let label = &entry.label;
+            if label.created >= time {
+                continue;
             }
+            // A fenced home's snapshots are listed before the new home's, but may be later.
+            let is_earlier = |it: Fitness| it != Fitness::Overruled || fitness == it;
+            let earlier = graded.iter().filter(|it| is_earlier(it.1)).map(|it| &it.0.label);
+            let stood_then = fitness == Fitness::Overruled
+                && flock.fork_before(label).is_some_and(|fork| time <= fork.at);
+            let why = match fitness.objection().filter(|_| !stood_then) {
+                Some(why) => why,
+                None if clocks.is_before(&Vec::from_iter(earlier), label, time) => {
+                    return Ok(Choice { entry, passed_over });
+                }
+                None => "may have later writes than its date says",
+            };
+            passed_over.push((entry, why));
         }
+        let unfit = passed_over.first().map(|(it, why)| format!(" ({} {why})", it.label.name));
+        Err(Error::NotFound(format!(
+            "{} has no snapshot from before {time:.0}{}; `show` lists them",
+            flock.key,
+            unfit.map(|it| format!(" that is safe to choose{it}")).unwrap_or_default()
+        )))
     }
 }
 
@@ -69,7 +95,9 @@ impl Flocks {
         let key = &Key::new(project, flock);
         let moment = &match request.before {
             None => Moment::Named(Name::new(&request.snapshot)?),
-            Some(time) if request.snapshot.is_empty() => Moment::Before(time),
+            Some(time) if request.snapshot.is_empty() => {
+                Moment::Before(time, Box::pin(self.clocks()).await)
+            }
             Some(_) => return Err(Error::Invalid("give a snapshot or a time, not both".into())),
         };
         let once =
@@ -80,7 +108,8 @@ impl Flocks {
             flock.own_disks()?;
             let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
-            let entry = moment.find(&flock)?.clone();
+            let choice = moment.find(&flock, &flock.damage(&tx).await?)?;
+            let (entry, passed_over) = (choice.entry.clone(), choice.report());
             let name = &entry.label.name;
             let description = flock.contents_to_boot(&tx, &entry).await?;
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforeRestore };
@@ -100,6 +129,7 @@ impl Flocks {
                 saved_as,
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
                 deleted_at_home: false,
+                passed_over,
                 missing_bytes: description.missing_bytes(),
             })
         })
@@ -202,12 +232,14 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
     let vms::Cut { description, began, hold } = &vms::cut_frozen(runner).await?;
+    let clock = runner.flocks.site_clock().await;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {
             hold.require(&tx).await?;
         }
-        let (label, arriving) = (flock.label_at(*began, name, purpose), flock.arriving().cloned());
+        let label = clock.label(&flock, *began, name, purpose);
+        let arriving = flock.arriving().cloned();
         if label.is_scheduled()
             && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
             && idle::note(&runner.flocks, &tx, (&flock, &mut schedule), Some(description), *began)

@@ -23,6 +23,7 @@ use utoipa::ToSchema;
 pub use self::settings::{Settings, SettingsChange};
 pub use self::usage::Usage;
 use crate::records::{Flock, Schedule};
+use crate::retention::pruning::Pruning;
 use crate::{Error, Flocks, Result};
 
 /// The most that a project may have at one site. `null` is no limit.
@@ -221,8 +222,8 @@ impl Flocks {
         Ok(self.refusal(project, quota, ledger::settle(tx, project).await?, gain))
     }
 
-    /// Whether a scheduled snapshot lacks room only because wrong clocks or a restored catalog make the
-    /// project's schedules keep more than their rules count. It is then let in, or protection would end.
+    /// Whether a scheduled snapshot lacks room only because the project's schedules have had pruning
+    /// [held back](Pruning::held_back). It is then let in, or protection would end.
     pub(crate) async fn is_crowded_by_wrong_dates(&self, tx: &Txn, project: &Name) -> Result<bool> {
         let quota = tx.get::<Quota>(project).await?.unwrap_or_default();
         let Some(limit) = quota.snapshots else { return Ok(false) };
@@ -231,11 +232,9 @@ impl Flocks {
             let mut extra = 0;
             if ledger::read(&tx, project).await?.0.snapshots >= limit {
                 for (_, flock) in tx.list::<Flock>(&format!("{project}/")).await? {
-                    if let Some(schedule) = Schedule::find(&tx, &flock).await?
-                        && let Some(rule) = schedule.rule_at(&flock, &self.name)
-                    {
-                        let own = Vec::from_iter(crate::protect::scheduler::own_snapshots(&flock));
-                        extra += rule.keep.extra(&own, |it| schedule.plan.spares(it));
+                    if let Some(schedule) = Schedule::find(&tx, &flock).await? {
+                        extra +=
+                            Pruning::scheduled(&tx, &flock, &schedule, &self.name).await?.held_back;
                     }
                 }
             }

@@ -112,8 +112,10 @@ impl Flocks {
         );
         let flocks =
             self.transact(|tx| async move { Ok(tx.get_many::<Flock>(rest).await?) }).await?;
+        let damage = super::Damages::read(self).await?;
         for (path, flock) in rest.iter().zip(flocks) {
-            let protection = flock.and_then(|flock| view(&schedules[path], &flock, &self.name));
+            let protection =
+                flock.and_then(|flock| view(&schedules[path], &flock, damage.of(path), &self.name));
             all.extend(protection.map(|it| (path.clone(), it.exposure(Timestamp::now()))));
         }
         Ok(all)

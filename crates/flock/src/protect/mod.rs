@@ -13,18 +13,20 @@ pub mod stock;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use site::Damage;
 use utoipa::ToSchema;
 
 use crate::flocks::Once;
 use crate::handover::{Standing, Term};
 use crate::records::{
-    Flock, Job, Key, Outcome, Plan, Priority, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
+    Flock, Job, Key, Label, Outcome, Plan, Priority, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
 };
 use crate::retention::Keep;
 use crate::{Error, Flocks, Result};
@@ -142,7 +144,8 @@ impl Flocks {
 
     pub(crate) async fn protection(&self, tx: &Txn, flock: &Flock) -> Result<Option<Protection>> {
         let Some(schedule) = Schedule::find(tx, flock).await? else { return Ok(None) };
-        let Some(protection) = view(&schedule, flock, &self.name) else { return Ok(None) };
+        let damage = &flock.damage(tx).await?;
+        let Some(protection) = view(&schedule, flock, damage, &self.name) else { return Ok(None) };
         for id in Vec::from_iter(schedule.jobs().filter(|_| flock.standing.live)) {
             if let Some(cause) = trouble(tx, id).await? {
                 return Ok(Some(Protection {
@@ -225,18 +228,28 @@ fn widen(later: &mut Plan, backed_up: &Plan) {
 /// A copy that is dated further ahead than this has an unknown age.
 const CLOCK_SKEW_S_MAX: f64 = 60.;
 
-fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
+/// What is damaged in each of the site's flocks.
+pub struct Damages {
+    by_path: BTreeMap<String, Damage>,
+    none: Damage,
+}
+
+impl Damages {
+    pub async fn read(flocks: &Flocks) -> Result<Self> {
+        let by_path = BTreeMap::from_iter(flocks.catalog().list("").await?);
+        Ok(Self { by_path, none: Damage::default() })
+    }
+
+    pub fn of(&self, path: &str) -> &Damage {
+        self.by_path.get(path).unwrap_or(&self.none)
+    }
+}
+
+fn view(schedule: &Schedule, flock: &Flock, damage: &Damage, me: &Name) -> Option<Protection> {
     let rule = schedule.rule_at(flock, me)?;
-    let copy = rule.newest_copy(flock, me).map(|entry| &entry.label);
+    let copy = rule.newest_copy(flock, damage, me).map(|entry| &entry.label);
     let copy = copy.filter(|label| schedule.plan.counts(label));
-    let now = Timestamp::now();
-    let age_s = copy.map(|label| {
-        let unchanged = schedule.unchanged.as_ref().filter(|(id, _)| *id == label.id);
-        let age_s = |time| now.duration_since(time).as_secs_f64();
-        let since_s =
-            unchanged.map(|(_, time)| age_s(*time)).filter(|age_s| *age_s >= -CLOCK_SKEW_S_MAX);
-        since_s.into_iter().fold(age_s(label.created), f64::min)
-    });
+    let age_s = copy.and_then(|label| age_s(Some(schedule), flock, label, me));
     let is_misdated = age_s.is_some_and(|age_s| age_s < -CLOCK_SKEW_S_MAX);
     let early = schedule.early.as_ref().filter(|(id, _)| copy.is_some_and(|label| label.id == *id));
     Some(Protection {
@@ -252,13 +265,25 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     })
 }
 
+/// How much of the flock's work a snapshot lacks. It is negative if a clock has dated that in the future.
+fn age_s(schedule: Option<&Schedule>, flock: &Flock, label: &Label, me: &Name) -> Option<f64> {
+    let since_s = |time| Timestamp::now().duration_since(time).as_secs_f64();
+    let unchanged = schedule.and_then(|it| it.unchanged.as_ref());
+    let unchanged = unchanged.filter(|(_, time)| since_s(*time) >= -CLOCK_SKEW_S_MAX);
+    flock.has_work_until(label, unchanged, me).map(since_s)
+}
+
 /// See [`crate::FlockSummary::copy_age_s`].
-pub fn copy_age_s(schedule: Option<&Schedule>, flock: &Flock, me: &Name) -> Option<f64> {
-    let scheduled =
-        schedule.and_then(|schedule| view(schedule, flock, me).filter(|it| !it.is_local)?.age_s);
-    scheduled.or_else(|| {
-        let newest = flock.history().next_back().filter(|_| !flock.standing.live)?;
-        let age_s = Timestamp::now().duration_since(newest.label.created).as_secs_f64();
+pub fn copy_age_s(
+    schedule: Option<&Schedule>,
+    flock: &Flock,
+    damage: &Damage,
+    me: &Name,
+) -> Option<f64> {
+    let protection = schedule.and_then(|schedule| view(schedule, flock, damage, me));
+    protection.filter(|it| !it.is_local).and_then(|it| it.age_s).or_else(|| {
+        let newest = flock.intact(damage).next_back().filter(|_| !flock.standing.live)?;
+        let age_s = age_s(None, flock, &newest.label, me)?;
         (age_s >= -CLOCK_SKEW_S_MAX).then_some(age_s.max(0.))
     })
 }

@@ -43,7 +43,8 @@ impl<'a> Pace<'a> {
             if is_scheduled(&job.id) { flocks.transact(read).await? } else { (None, None) };
         let last_outran = schedule.as_ref().is_some_and(|it| it.outruns);
         let allowance = schedule.zip(flock).and_then(|(schedule, flock)| {
-            let Protection { every_s, age_s, .. } = view(&schedule, &flock, &flocks.name)?;
+            let Protection { every_s, age_s, .. } =
+                view(&schedule, &flock, &site::Damage::default(), &flocks.name)?;
             // After an outage, one copy brings the changes of many intervals.
             let catching_up_s = age_s.filter(|_| !last_outran).unwrap_or(0.) * CATCHING_UP_SHARE;
             Some(Duration::from_secs_f64(every_s.max(catching_up_s)))

@@ -13,11 +13,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use host::{Mode, VmSpec};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use site::Damage;
 use tokio::time::sleep;
 use utoipa::ToSchema;
 
-use super::view;
-use crate::commands::promote::newest_complete;
+use super::{Damages, view};
 use crate::flocks::heir;
 use crate::records::{Flock, Schedule};
 use crate::{Error, Flocks, Result, Usage, vms};
@@ -104,12 +104,17 @@ async fn check(
 ) -> Result<Vec<Unready>> {
     let (all, schedules) =
         tokio::try_join!(flocks.catalog().list::<Flock>(""), flocks.board.schedules.now())?;
+    let damage = Damages::read(flocks).await?;
     let (mut copies, mut found) = (Vec::new(), Vec::new());
     for (path, flock) in all {
         let schedule = schedules.get(&path).map(|it| &**it);
         let is_deleted = schedule.is_some_and(|it| it.plan.says_deleted(&flock));
         if !flock.standing.live && !is_deleted && is_meant(&flock, schedule) {
-            found.extend(schedule.and_then(|it| lateness(it, &flock, &flocks.name)));
+            let damage = damage.of(&path);
+            found.extend(schedule.and_then(|it| lateness(it, &flock, damage, &flocks.name)));
+            if flock.promotable(damage).is_some_and(|it| it.entry.missing_bytes > 0) {
+                found.push(Hindrance::Late.of(&flock, "each of its copies here has holes"));
+            }
             copies.push(flock);
         }
     }
@@ -133,8 +138,8 @@ async fn check(
     Ok(found)
 }
 
-fn lateness(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Unready> {
-    let exposure = view(schedule, flock, me)?.exposure(Timestamp::now());
+fn lateness(schedule: &Schedule, flock: &Flock, damage: &Damage, me: &Name) -> Option<Unready> {
+    let exposure = view(schedule, flock, damage, me)?.exposure(Timestamp::now());
     let cause = format!("its copy is late, and {:.0} s of work may be lost", exposure.age_s);
     exposure.is_late().then(|| Hindrance::Late.of(flock, cause))
 }
@@ -144,8 +149,8 @@ async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
     // Its schedule may have pruned the listed snapshots since.
     let now = Flock::find_of(tx, &flock.key, &flock.lineage).await?;
     let Some(now) = now else { return Ok(None) };
-    let Some(name) = newest_complete(tx, &now).await? else { return Ok(None) };
-    let description = now.contents(tx, now.entry(&name)?).await?;
+    let Some(choice) = now.promotable(&now.damage(tx).await?) else { return Ok(None) };
+    let description = now.contents(tx, choice.entry).await?;
     let mode =
         if now.is_disks_only() { Mode::DisksOnly } else { Mode::Qemu { network: !now.isolated } };
     let manner = now.manner();

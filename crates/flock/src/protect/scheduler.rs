@@ -15,6 +15,7 @@ use catalog::{Priority, Txn};
 use format::Name;
 use futures::future::select_all;
 use jiff::Timestamp;
+use site::Damage;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -26,12 +27,13 @@ use crate::flocks::heir;
 use crate::flocks::throttle::Place;
 use crate::handover::Term;
 use crate::records::{
-    Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
+    Entry, Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
     is_scheduled,
 };
+use crate::retention::pruning::Pruning;
 use crate::runner::interrupt;
 use crate::transfer::outgoing;
-use crate::{Error, Flocks, Result, Usage, lock, mend, reprieve};
+use crate::{Error, Flocks, Result, Usage, mend, reprieve};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often to see whether what refused a copy has passed.
@@ -207,15 +209,18 @@ pub(super) async fn act(
     path: &str,
     now: Timestamp,
 ) -> Result<Option<Rest>> {
-    let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
+    let (flock, schedule, damage) =
+        tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path), tx.get::<Damage>(path))?;
     let Some(before) = flock.zip(schedule) else { return Ok(None) };
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     follow_home(&mut schedule.plan, &flock);
     let (mut rest, mut is_overdue) = ((None, None), false);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
-        prune(tx, &mut flock, &schedule, rule, &flocks.name).await?;
+        let awaits_locks = prune(tx, &mut flock, &schedule, &flocks.name).await?;
         let (slot, left) = slot(&flock, rule.every, now);
+        // No record changes when a lock ends.
+        rest.1 = awaits_locks.then_some(left);
         let is_here = flock.live().is_ok() && flock.arriving().is_none();
         if is_here && is_leaving(tx, &flock).await? {
             rest = (None, Some(left));
@@ -246,7 +251,7 @@ pub(super) async fn act(
         tx.put(path, &schedule);
     }
     Ok(Some(Rest {
-        protection: view(&schedule, &flock, &flocks.name),
+        protection: view(&schedule, &flock, &damage.unwrap_or_default(), &flocks.name),
         flock,
         copy: rest.0,
         next_cut: rest.1,
@@ -311,34 +316,19 @@ pub fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration)
     (time.div_euclid(every), Duration::from_nanos((every - time.rem_euclid(every)) as u64))
 }
 
-pub fn own_snapshots(flock: &Flock) -> impl Iterator<Item = &Label> {
-    flock.committed().filter(|entry| entry.is_schedules()).map(|entry| &entry.label)
-}
-
-/// Deletes those of the schedule's own snapshots that no rule keeps.
-async fn prune(
-    tx: &Txn,
-    flock: &mut Flock,
-    schedule: &Schedule,
-    rule: &Rule,
-    me: &Name,
-) -> Result<()> {
-    let own = Vec::from_iter(own_snapshots(flock));
-    let mut doomed = rule.keep.doomed(&own, &schedule.vital(flock, me));
-    lock::spare(tx, flock, &mut doomed).await?;
-    let removed = flock.remove_snapshots(tx, |entry| {
-        doomed.contains(&entry.label.id) && !schedule.plan.spares(&entry.label)
-    });
-    crate::partner_deletion::note(tx, me, flock, &schedule.plan, &removed).await
+/// Deletes those of the schedule's own snapshots that no rule keeps. Returns whether locks keep more.
+async fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, me: &Name) -> Result<bool> {
+    let Pruning { doomed, awaits_locks, .. } = Pruning::scheduled(tx, flock, schedule, me).await?;
+    let removed = flock.remove_snapshots(tx, |entry| doomed.contains(&entry.label.id));
+    crate::partner_deletion::note(tx, me, flock, &schedule.plan, &removed).await?;
+    Ok(awaits_locks)
 }
 
 /// Prunes in the transaction that lists a scheduled snapshot, so that a quota need have no room for
 /// both it and the one that it displaces. The caller saves the flock.
 pub async fn displace(tx: &Txn, flock: &mut Flock, me: &Name) -> Result<()> {
-    if let Some(schedule) = &Schedule::find(tx, flock).await?
-        && let Some(rule) = schedule.rule_at(flock, me)
-    {
-        prune(tx, flock, schedule, rule, me).await?;
+    if let Some(schedule) = &Schedule::find(tx, flock).await? {
+        prune(tx, flock, schedule, me).await?;
     }
     Ok(())
 }
@@ -352,12 +342,11 @@ pub async fn replaces_one(tx: &Txn, flock: &Flock, me: &Name, label: &Label) -> 
         && has_saved_writes
         && is_alone
         && let Some(schedule) = &Schedule::find(tx, flock).await?
-        && let Some(rule) = schedule.rule_at(flock, me)
     {
-        let own = Vec::from_iter(own_snapshots(flock).chain([label]));
-        let mut doomed = rule.keep.doomed(&own, &[&label.id].into());
-        lock::spare(tx, flock, &mut doomed).await?;
-        return Ok(own.iter().any(|own| doomed.contains(&own.id) && !schedule.plan.spares(own)));
+        let mut after = flock.clone();
+        let shared = [flock.standing.term.home.clone()].into();
+        after.snapshots.push(Entry { shared, ..Entry::new(label.clone()) });
+        return Ok(!Pruning::scheduled(tx, &after, schedule, me).await?.doomed.is_empty());
     }
     Ok(false)
 }

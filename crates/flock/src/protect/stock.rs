@@ -51,9 +51,8 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
             {
                 flock.save(&tx);
             }
-            let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
-            let whole = labels.filter(|label| !damage.snapshots.contains(&label.name));
-            let whole = BTreeSet::from_iter(whole.map(|label| label.id.clone()));
+            let whole = flock.iter().flat_map(|flock| flock.intact(&damage));
+            let whole = BTreeSet::from_iter(whole.map(|entry| entry.label.id.clone()));
             let is_news = !whole.contains(snapshot) && !notice::is_due(&tx, home, lineage).await?;
             if let Some((flock, time)) = flock.zip(*unchanged)
                 && whole.contains(snapshot)
@@ -96,7 +95,9 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let found = flocks.transact(|tx| async move { find(&tx, path).await }).await?;
     let Some((before, schedule)) = &found else { return Ok(()) };
     let Some(rule) = schedule.rule_at(before, &flocks.name) else { return Ok(()) };
-    let Some(copy) = rule.newest_copy(before, &flocks.name) else { return Ok(()) };
+    let Some(copy) = rule.newest_copy(before, &Damage::default(), &flocks.name) else {
+        return Ok(());
+    };
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
@@ -111,7 +112,7 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };
     // A copy that has ended since the question was put is not among these.
-    let counted = before.snapshots.iter().filter(|entry| entry.shared.contains(standby));
+    let counted = before.intact(&Damage::default()).filter(|entry| entry.shared.contains(standby));
     let gone = counted.map(|entry| &entry.label.id).filter(|id| !whole.contains(*id));
     let gone = &BTreeSet::from_iter(gone);
     let forget = |tx: Txn| async move {

@@ -13,9 +13,9 @@ use host::{Mode, VmSpec};
 use jiff::Timestamp;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
-use site::{Pin, Reprieve};
+use site::{Damage, Pin, Reprieve};
 
-use super::{Bulletin, Label, Manner, Priority, Rescue, Schedule, random_id};
+use super::{Bulletin, Fork, Label, Manner, Priority, Rescue, Schedule, Stamp, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::holes::MayHaveHoles;
@@ -66,6 +66,15 @@ pub struct Flock {
     /// The highest [`Label::order`] of any deleted snapshot, which another site may still hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deleted_order: Option<Timestamp>,
+    /// The highest [`Label::order`] in the backup that this site was last restored from.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backed_up: Option<Timestamp>,
+    /// The promotions that led to the present state, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forks: Vec<Fork>,
+    /// While the disks are being fenced: the id of the last snapshot, if the new home had got that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crossed: Option<String>,
     /// The snapshot that a clone was made from.
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
@@ -187,6 +196,22 @@ fn is_zero(bytes: &u64) -> bool {
 }
 
 impl Entry {
+    pub fn new(label: Label) -> Self {
+        Self {
+            label,
+            vm_count: 0,
+            logical_bytes: 0,
+            disk_bytes: None,
+            missing_bytes: 0,
+            arriving: None,
+            also_in: BTreeSet::new(),
+            shared: BTreeSet::new(),
+            interim_of: None,
+            is_recalled: false,
+            came_ms: 0,
+        }
+    }
+
     pub fn waits_for(&self, job: &str) -> bool {
         self.arriving.as_ref().is_some_and(|transfer| transfer.id == job)
     }
@@ -313,6 +338,9 @@ impl Flock {
             disks: None,
             snapshots: Vec::new(),
             deleted_order: None,
+            backed_up: None,
+            forks: Vec::new(),
+            crossed: None,
             origin: None,
             isolated: false,
             was_disks_only: false,
@@ -567,6 +595,10 @@ impl Flock {
         whole.or(self.snapshots.last()).ok_or_else(none)
     }
 
+    pub async fn damage(&self, tx: &Txn) -> Result<Damage> {
+        Ok(tx.get(&self.key.path()).await?.unwrap_or_default())
+    }
+
     pub async fn contents(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
         let lost = || {
             Error::Failed(format!("the catalog has lost snapshot {}; `rm` it", entry.label.name))
@@ -657,8 +689,13 @@ impl Flock {
             // The writes of a fenced site belong before those of the term that fenced it.
             false => labels().filter_map(|label| label.term.as_ref()).rfind(|term| *term < now),
         };
-        let last = labels().map(Label::order).max().max(self.deleted_order);
-        Label { term: term.cloned(), ..Label::after(last, created, name, purpose) }
+        let label = Label::after(self.last_order(), created, name, purpose);
+        Label { term: term.cloned(), stamp: Some(Stamp::now()), ..label }
+    }
+
+    /// The highest [`Label::order`] of any snapshot that this site has had.
+    pub fn last_order(&self) -> Option<Timestamp> {
+        self.snapshots.iter().map(|entry| entry.label.order()).max().max(self.deleted_order)
     }
 
     /// Records a snapshot with its pin, replacing any record of the same snapshot that has no fewer holes.
@@ -686,17 +723,9 @@ impl Flock {
             let before = self.snapshots.iter().rposition(|entry| entry.label.precedes(label));
             let index = before.map_or(0, |before| before + 1);
             let entry = Entry {
-                label: label.clone(),
                 vm_count: description.vms.len(),
-                logical_bytes: description.logical_bytes(),
                 disk_bytes: Some(description.usage().disk_bytes),
-                missing_bytes,
-                arriving: None,
-                also_in: BTreeSet::new(),
-                shared: BTreeSet::new(),
-                interim_of: None,
-                is_recalled: false,
-                came_ms: 0,
+                ..Entry::new(label.clone())
             };
             self.snapshots.insert(index, entry);
             index
@@ -726,6 +755,20 @@ impl Flock {
             return Ok(None);
         }
         self.save_disks(tx, why).await
+    }
+
+    /// Lists what a committed snapshot holds once more, as saved writes, and returns the new name.
+    pub async fn save_snapshot(&mut self, tx: &Txn, entry: &Entry, why: Rescue) -> Result<Name> {
+        let label = Label { term: entry.label.term.clone(), ..self.label(None, why.purpose()) };
+        self.put_snapshot(tx, &label, &self.contents(tx, entry).await?, None);
+        Ok(label.name)
+    }
+
+    /// The flock as site `me` handed it over, if it has had no later state or promotion since.
+    pub fn as_handed_over(&self, me: &Name) -> Option<&Entry> {
+        let is_own = |it: &Term| it.home == *me && it.promotions == self.standing.term.promotions;
+        let last = self.history().next_back().filter(|_| self.disks.is_none());
+        last.filter(|it| it.label.is_of_move() && it.label.term.as_ref().is_some_and(is_own))
     }
 
     /// Deletes the snapshots that `doomed` picks, with their pins, and returns them.

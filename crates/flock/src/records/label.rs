@@ -4,7 +4,7 @@ use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{SCHEDULED, random_id};
+use super::{SCHEDULED, Stamp, random_id};
 use crate::handover::Term;
 
 const NAME_ID_CHARS: usize = 6;
@@ -15,8 +15,11 @@ const TICK: SignedDuration = SignedDuration::from_micros(1);
 pub struct Label {
     pub name: Name,
     pub id: String,
-    /// By the clock of the node that made it.
+    /// It has every write that was answered before this.
     pub created: Timestamp,
+    /// The same clock once the cut was made, so it has no later write. Releases before 0.9.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp: Option<Stamp>,
     /// Its place among the flock's snapshots, if an earlier one claims a later time than `created`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sorts_at: Option<Timestamp>,
@@ -41,7 +44,8 @@ impl Label {
             Name::new(format!("{purpose}-{time}-{}", &id[..NAME_ID_CHARS]))
                 .expect("a purpose, digits and dashes make a name")
         };
-        Self { name: name.cloned().unwrap_or_else(made), id, created: now, sorts_at, term: None }
+        let name = name.cloned().unwrap_or_else(made);
+        Self { name, id, created: now, stamp: None, sorts_at, term: None }
     }
 
     /// Whether `created` may be no more than `previous`'s time plus one, as release 0.5.0 stored it
@@ -77,6 +81,10 @@ impl Label {
 
     pub fn is_of_copy(&self) -> bool {
         self.was_made_for("copy")
+    }
+
+    pub fn is_of_move(&self) -> bool {
+        self.was_made_for("move")
     }
 
     pub fn is_scheduled(&self) -> bool {

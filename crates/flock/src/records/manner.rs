@@ -10,7 +10,7 @@ use format::Name;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Flock;
+use super::{Flock, Fork};
 use crate::handover::Term;
 
 /// Orders copies, moves and launches. `high` sorts first.
@@ -76,6 +76,8 @@ pub struct Bulletin {
     /// See [`Flock::displaced_from`]. Never left out, since calls encode fields by position.
     #[serde(default)]
     pub displaced_from: Option<Name>,
+    #[serde(default)]
+    pub forks: Vec<Fork>,
 }
 
 impl Flock {
@@ -114,6 +116,7 @@ impl Flock {
             manner,
             priority: self.priority,
             displaced_from: self.displaced_from.clone(),
+            forks: self.forks.clone(),
         })
     }
 
@@ -144,6 +147,7 @@ impl Flock {
             && self.bulletin.as_ref().is_none_or(|known| known.version < bulletin.version);
         if is_news {
             self.bulletin = Some(bulletin.clone());
+            self.learn_forks(&bulletin.forks);
             self.readers.insert(from.clone());
             self.follow_bulletin();
         }

@@ -11,6 +11,7 @@ use catalog::{Record, Txn};
 use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use site::Damage;
 
 use super::{Entry, Flock, Job, Label, Outgoing};
 use crate::Result;
@@ -120,19 +121,27 @@ impl Rule {
         if flock.standing.term.home == self.to { &self.from } else { &self.to }
     }
 
-    /// The newest snapshot that both the flock's home and its standby hold, as site `me` knows.
-    pub fn newest_shared<'a>(&self, flock: &'a Flock, me: &Name) -> Option<&'a Entry> {
+    /// Whether both the flock's home and its standby hold a snapshot, as site `me` knows.
+    fn is_shared(&self, flock: &Flock, entry: &Entry, me: &Name) -> bool {
         let standby = self.standby(flock);
-        let other = if standby == me { &flock.standing.term.home } else { standby };
-        flock.history().rfind(|entry| entry.shared.contains(other))
+        entry.shared.contains(if standby == me { &flock.standing.term.home } else { standby })
     }
 
-    /// The newest snapshot that is complete at the standby, as site `me` knows.
-    pub fn newest_copy<'a>(&self, flock: &'a Flock, me: &Name) -> Option<&'a Entry> {
-        match self.standby(flock) == me {
-            true => flock.history().next_back(),
-            false => self.newest_shared(flock, me),
-        }
+    pub fn is_at_standby(&self, flock: &Flock, entry: &Entry, me: &Name) -> bool {
+        self.standby(flock) == me || self.is_shared(flock, entry, me)
+    }
+
+    /// The newest snapshot that is intact at the standby, as site `me` knows.
+    pub fn newest_copy<'a>(
+        &self,
+        flock: &'a Flock,
+        damage: &Damage,
+        me: &Name,
+    ) -> Option<&'a Entry> {
+        // What is damaged at the home may be whole there.
+        let unknown = &Damage::default();
+        let mut intact = flock.intact(if self.standby(flock) == me { damage } else { unknown });
+        intact.rfind(|entry| self.is_at_standby(flock, entry, me))
     }
 }
 
@@ -201,12 +210,16 @@ impl Schedule {
     }
 
     /// The ids of the snapshots that no pruning may delete: the one that a promotion would use, the
-    /// one that the next copy is coded against, and the one that is on its way to replace both. Nor
-    /// may snapshots with holes displace the last that has none.
-    pub fn vital<'a>(&'a self, flock: &'a Flock, me: &Name) -> BTreeSet<&'a String> {
+    /// one that the next copy is coded against, and the one that is on its way to replace both.
+    pub fn vital<'a>(
+        &'a self,
+        flock: &'a Flock,
+        damage: &Damage,
+        me: &Name,
+    ) -> BTreeSet<&'a String> {
         let Some(rule) = self.rule_at(flock, me) else { return BTreeSet::new() };
-        let held =
-            [rule.newest_copy(flock, me), rule.newest_shared(flock, me), flock.last_before_holes()];
+        let basis = flock.history().rfind(|entry| rule.is_shared(flock, entry, me));
+        let held = [rule.newest_copy(flock, damage, me), basis];
         let sent = self.copy.iter().filter(|_| flock.standing.live).map(|(snapshot, _)| snapshot);
         held.into_iter().flatten().map(|entry| &entry.label.id).chain(sent).collect()
     }

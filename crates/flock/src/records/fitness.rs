@@ -1,0 +1,178 @@
+//! What each snapshot is good for. Whatever chooses, counts or prunes snapshots asks here. No I/O.
+
+use format::Name;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use site::Damage;
+
+use super::{Entry, Flock, Label};
+use crate::handover::Term;
+
+/// Every letter carries them.
+const FORKS_MAX: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fitness {
+    Sound,
+    /// Sound, but the job that made it may delete it.
+    Interim,
+    /// It has writes that a [`Fork`] left out.
+    Overruled,
+    /// It may be of a present state that is damaged.
+    Unexamined,
+    Holed,
+    Damaged,
+    /// It alone holds writes that were replaced.
+    SavedWrites,
+    Arriving,
+}
+
+impl Fitness {
+    /// Whether every byte of it can be read, as far as is known, and the flock once was so.
+    pub fn is_intact(self) -> bool {
+        matches!(self, Self::Sound | Self::Interim | Self::Overruled)
+    }
+
+    /// Why a command has passed over such a snapshot, if an operator might have expected it.
+    pub fn objection(self) -> Option<&'static str> {
+        match self {
+            Self::Overruled => Some("has writes that a promotion overruled"),
+            Self::Unexamined => Some("may be damaged"),
+            Self::Holed => Some("has holes"),
+            Self::Damaged => Some("is damaged"),
+            Self::Sound | Self::Interim | Self::SavedWrites | Self::Arriving => None,
+        }
+    }
+}
+
+/// A promotion, which went on from one snapshot and left out whatever came after that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    /// Of the term that it began.
+    promotions: u64,
+    pub at: Timestamp,
+    /// The snapshot's place and date. No field is left out, since calls encode them by position.
+    term: Option<Term>,
+    order: Timestamp,
+    created: Timestamp,
+}
+
+impl Fork {
+    fn leaves_out(&self, label: &Label) -> bool {
+        label.term.as_ref().is_some_and(|term| {
+            let base = (self.term.as_ref().unwrap_or(term), self.order);
+            term.promotions < self.promotions && (term, label.order()) > base
+        })
+    }
+}
+
+/// The snapshot that a command has chosen for the operator.
+pub struct Choice<'a> {
+    pub entry: &'a Entry,
+    /// The later ones that it would not take, from the newest back, and why.
+    pub passed_over: Vec<(&'a Entry, &'static str)>,
+}
+
+impl<'a> Choice<'a> {
+    pub fn named(entry: &'a Entry) -> Self {
+        Self { entry, passed_over: Vec::new() }
+    }
+
+    pub fn report(&self) -> Vec<String> {
+        self.passed_over.iter().map(|(entry, why)| format!("{} {why}", entry.label.name)).collect()
+    }
+}
+
+impl Flock {
+    /// Every snapshot, oldest first, with the worst that is known of it.
+    pub fn graded(&self, damage: &Damage) -> Vec<(&Entry, Fitness)> {
+        let is_last_examined = |it: &Entry| damage.newest_examined.as_ref() == Some(&it.label.name);
+        let examined = self.snapshots.iter().position(is_last_examined);
+        let grade = |at, entry: &Entry| match () {
+            () if entry.arriving.is_some() => Fitness::Arriving,
+            () if entry.label.saves_writes() => Fitness::SavedWrites,
+            () if damage.snapshots.contains(&entry.label.name) => Fitness::Damaged,
+            () if entry.missing_bytes > 0 => Fitness::Holed,
+            () if damage.present_state && Some(at) > examined => Fitness::Unexamined,
+            () if self.fork_before(&entry.label).is_some() => Fitness::Overruled,
+            () if entry.interim_of.is_some() => Fitness::Interim,
+            () => Fitness::Sound,
+        };
+        self.snapshots.iter().enumerate().map(|(at, entry)| (entry, grade(at, entry))).collect()
+    }
+
+    /// The snapshots that count as a copy of the flock, oldest first.
+    pub fn intact(&self, damage: &Damage) -> impl DoubleEndedIterator<Item = &Entry> + use<'_> {
+        self.graded(damage).into_iter().filter(|it| it.1.is_intact()).map(|(entry, _)| entry)
+    }
+
+    /// What a promotion takes if no snapshot is named.
+    pub fn promotable(&self, damage: &Damage) -> Option<Choice<'_>> {
+        let graded = self.graded(damage);
+        let last = |is_fit: fn(Fitness) -> bool| graded.iter().rposition(|it| is_fit(it.1));
+        let intact = last(Fitness::is_intact);
+        // An overruled one has all the work up to its fork, so nothing from before that is better.
+        let fork = intact.and_then(|at| self.fork_before(&graded[at].0.label));
+        let at = last(|it| matches!(it, Fitness::Sound | Fitness::Interim))
+            .filter(|at| fork.is_some_and(|fork| fork.order == graded[*at].0.label.order()))
+            .or(intact)
+            .or_else(|| last(|it| it == Fitness::Unexamined))
+            .or_else(|| last(|it| it == Fitness::Holed))?;
+        let later = graded[at + 1..].iter().rev();
+        let passed_over = later.filter_map(|(entry, it)| Some((*entry, it.objection()?))).collect();
+        Some(Choice { entry: graded[at].0, passed_over })
+    }
+
+    /// The promotion that left this snapshot's last writes out, if one has.
+    pub fn fork_before(&self, label: &Label) -> Option<&Fork> {
+        self.forks.iter().find(|fork| fork.leaves_out(label))
+    }
+
+    /// Records that the term which has just begun goes on from `base`.
+    pub fn fork_from(&mut self, base: &Label, at: Timestamp) {
+        // Going back to before an earlier fork undoes that one.
+        let promotions = base.term.as_ref().map_or(0, |term| term.promotions);
+        self.forks.retain(|fork| fork.promotions <= promotions);
+        self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX - 1));
+        self.forks.push(Fork {
+            promotions: self.standing.term.promotions,
+            at,
+            term: base.term.clone(),
+            order: base.order(),
+            created: base.created,
+        });
+    }
+
+    /// Takes in the home's forks, unless a restore has made it forget later ones.
+    pub(super) fn learn_forks(&mut self, told: &[Fork]) {
+        let latest = |forks: &[Fork]| forks.last().map(|fork| fork.promotions);
+        if latest(told) >= latest(&self.forks) {
+            self.forks = told.to_vec();
+        }
+    }
+
+    /// The time up to which a snapshot at site `me` has all the work of the flock's home, if that is
+    /// known. `unchanged` is a [schedule's](super::Schedule::unchanged).
+    pub fn has_work_until(
+        &self,
+        label: &Label,
+        unchanged: Option<&(String, Timestamp)>,
+        me: &Name,
+    ) -> Option<Timestamp> {
+        if let Some(fork) = self.fork_before(label) {
+            return Some(fork.created);
+        }
+        let is_fenced = |it: &Term| it.home == *me && it.promotions < self.standing.term.promotions;
+        if let Some(term) = label.term.as_ref().filter(|term| is_fenced(term)) {
+            if self.forks.iter().any(|fork| fork.promotions > term.promotions) {
+                return Some(label.created);
+            }
+            // Word of the fork has yet to come, but it is from a snapshot that had left this site.
+            let crossed =
+                self.history().rfind(|it| it.label.precedes(label) && !it.shared.is_empty());
+            return crossed.map(|entry| entry.label.created);
+        }
+        let unchanged = unchanged.filter(|(id, _)| *id == label.id);
+        Some(unchanged.map_or(label.created, |(_, time)| label.created.max(*time)))
+    }
+}
