@@ -48,6 +48,9 @@ pub struct Restored {
     /// The bytes in the snapshot's holes, if it was salvaged.
     #[serde(default)]
     pub missing_bytes: u64,
+    /// If no snapshot was named: each later one that was not taken, and why, from the newest back.
+    #[serde(default)]
+    pub passed_over: Vec<String>,
 }
 
 /// The snapshots that `rm` or `prune` deleted and those it left.

@@ -18,7 +18,7 @@ use host::VmSpec;
 use serde::{Deserialize, Serialize};
 
 pub use self::salvage::{SalvageRequest, Salvaged, Shortfall};
-use crate::records::{Entry, Flock, Key, random_id};
+use crate::records::{Flock, Key, random_id};
 use crate::{Description, Error, Flocks, Result};
 
 const DISKS_READ_AT_ONCE: usize = 32;
@@ -93,12 +93,6 @@ fn replace(root: &mut Root, new: &HashMap<Root, Root>) {
 }
 
 impl Flock {
-    /// The newest snapshot without holes, if all after it have some.
-    pub fn last_before_holes(&self) -> Option<&Entry> {
-        self.history().next_back().filter(|newest| newest.missing_bytes > 0)?;
-        self.history().rfind(|entry| entry.missing_bytes == 0)
-    }
-
     /// The kernels and other files of the present state.
     fn files(&self) -> Vec<Root> {
         self.disks.iter().flat_map(|disks| &disks.vms).flat_map(VmSpec::blobs).collect()

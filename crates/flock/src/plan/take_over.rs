@@ -205,10 +205,16 @@ async fn act(
         let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
         let name = Name::new(taken.snapshot)?;
         let label = &flock.entry(&name)?.label;
-        let unchanged = schedule.and_then(|it| it.unchanged).filter(|(id, _)| *id == label.id);
-        let as_of = unchanged.map_or(label.created, |(_, time)| time.max(label.created));
-        let age_s = asked(turn).duration_since(as_of).as_secs_f64();
-        (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), Some(age_s.max(0.)));
+        let unchanged = schedule.and_then(|it| it.unchanged);
+        let as_of = flock.has_work_until(label, unchanged.as_ref(), &flocks.name);
+        let age_s = as_of.map(|it| asked(turn).duration_since(it).as_secs_f64().max(0.));
+        (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), age_s);
+        if taken.missing_bytes > 0 {
+            item.note =
+                Some(format!("its copy has holes: {} bytes are missing", taken.missing_bytes));
+        } else if let Some(later) = taken.passed_over.first() {
+            item.note = Some(format!("a later snapshot was passed over: {later}"));
+        }
 
         flock = Flock::load(tx, &item.flock).await?;
         if flock.before_promotion.is_none() {
