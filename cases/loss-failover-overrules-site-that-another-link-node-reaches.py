@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A failover is refused while east is up and one of west's link nodes reaches it, though the other has lost its route.
 
 In the control both have a route."""

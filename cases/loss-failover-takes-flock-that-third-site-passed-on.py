@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A failover of east leaves a flock alone if north, which answers, took it from east and has passed it on.
 
 In the control north keeps its copy."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Without `--even-if-up`, a failover does not take a site for down that it cannot ask, after a plain `site unpair`.
 
 In the control they stay paired."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A failover's flocks do not wait, batch after batch, for a site that cannot have them and has lost its catalog.
 
 In the control north answers."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A plan and a `restore --before` that are repeated under their request ids after an upgrade give their first answers.
 
 In the control the sites are upgraded first."""

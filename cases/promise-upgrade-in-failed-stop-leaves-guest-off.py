@@ -37,6 +37,7 @@ def trial(s, control):
     need(lambda: not is_stopped, 0, "`stop` to fail")
     # The old command line is refused at once, and its job goes on.
     jobs_end(s, "east")
+    need(lambda: shown(s, "east:f", "deaf")["state"] == "running", 0, "the stop's job to fail")
     is_back = until(lambda: shown(s, "east:f", "quick")["state"] == "running", 30)
     return is_back, f"{said}; quick is {shown(s, 'east:f', 'quick')['state']}"
 

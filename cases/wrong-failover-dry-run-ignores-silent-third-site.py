@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A failover's dry run names the flocks that the failover then fails for a silent third site.
 
 In the control north answers."""

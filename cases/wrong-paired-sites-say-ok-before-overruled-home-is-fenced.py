@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Once a failed-over site that is paired again says `ok`, it confirms no more writes to the flocks that it has lost.
 
 The control waits for east's jobs to end before it writes."""

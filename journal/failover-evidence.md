@@ -32,4 +32,4 @@ that east could reach.
 | **Each link node follows its partners' pairings in memory** | Chosen. A node that has heard nothing suspects every site |
 
 What remains is a pairing that is made, and used for a move, while a running standby can reach neither site. The standby then knows no more than it does of
-a site that it was never paired with.
+a site that it was never paired with. [That bug is open](bugs/loss-failover-trusts-pairings-heard-before-a-cut.md).

@@ -19,4 +19,4 @@ against the flocks before its receipt was read. All are mended.
 **Not done.** The API still has two stores of request ids, one for flocks and plans and one for the site's settings. The second needs a proviso on every
 transaction and keeps no reply, so merging them would have rewritten each route for no change in what is promised. The walk covers both.
 
-**Cost.** One more read for each plan, and one commit for each refusal. A plan's id from 0.8.0 that is repeated after the upgrade can be refused as another request.
+**Cost.** One more read for each plan, and one commit for each refusal.

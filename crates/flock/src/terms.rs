@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use crate::acquaintance::{self, Acquaintance};
 use crate::flocks::heir;
 use crate::handover::Term;
-use crate::records::{Flock, Key, Remnant};
+use crate::records::{Flock, Key, Remnant, Task};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Flocks, Result};
 
@@ -118,7 +118,8 @@ async fn trade(flocks: &Flocks, site: &Name, key: &Key, lineage: &str, term: &Te
     Letter::new(flocks, key, lineage, term, Body::Notice).send(flocks, site).await.map(drop)
 }
 
-async fn follow(flocks: &Flocks, site: &Name, key: &Key, lineage: &str) -> Result<()> {
+/// Takes in where a flock went that `site` no longer has.
+pub async fn follow(flocks: &Flocks, site: &Name, key: &Key, lineage: &str) -> Result<()> {
     let trail = flocks.ask(site, &Trail(key.clone(), lineage.into()), TIMEOUT).await?;
     let Some((term, homes)) = trail else { return Ok(()) };
     acquaintance::note_homes(flocks, lineage, &homes).await?;
@@ -186,5 +187,16 @@ pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>>
         (!is_done).then(|| Trouble::of("terms not compared", &site, text))
     };
     let checks = Vec::from_iter(owed(flocks).await?.into_iter().map(check));
-    Ok(join_all(checks).await.into_iter().flatten().collect())
+    let mut problems = Vec::from_iter(join_all(checks).await.into_iter().flatten());
+    // Afterwards, so that the fences of a comparison which has just ended are among them.
+    let jobs = flocks.board.jobs().await?;
+    let fences = jobs.running().filter(|job| job.task == Task::Fence && job.outcome.is_none());
+    let paths = Vec::from_iter(fences.map(|job| job.flock.path())).join(", ");
+    problems.extend((!paths.is_empty()).then(|| {
+        let text = format!(
+            "{paths}: taken over by another site, and still being stopped here; see `job ls`"
+        );
+        Trouble::new("being fenced", text)
+    }));
+    Ok(problems)
 }

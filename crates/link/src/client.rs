@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use catalog::CatalogError;
 use format::{Fingerprint, Name};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rpc::{Method, RpcError};
 use site::Site;
 use tokio::sync::watch;
@@ -205,6 +207,43 @@ impl Link {
         let relayed = tokio::time::timeout(timeout, self.crew.relay(site, request)).await;
         relayed.unwrap_or_else(|_| Err(RpcError::TimedOut(site.clone())))
     }
+
+    /// Puts a question to `site` through each of this site's link nodes, and returns the first answer. So
+    /// silence cannot be due to one node's route.
+    pub async fn call_by_every_route<M: Method>(
+        &self,
+        site: &Name,
+        question: &M,
+        timeout: Duration,
+    ) -> Option<M::Reply> {
+        let first = async {
+            let nodes = self.crew.nodes().await.ok()?;
+            let relay = Relay::of(site, question).ok()?;
+            let calls = nodes.iter().map(|node| self.crew.call(node, &relay));
+            let mut answers = FuturesUnordered::from_iter(calls);
+            loop {
+                if let Ok(Ok(answer)) = answers.next().await? {
+                    return Relay::read::<M>(site, &answer).ok();
+                }
+            }
+        };
+        tokio::time::timeout(timeout, first).await.ok()?
+    }
+}
+
+impl Relay {
+    fn of<M: Method>(site: &Name, request: &M) -> Result<Self, RpcError> {
+        let request = postcard::to_stdvec(request).map_err(|error| garbled::<M>(site, error))?;
+        Ok(Self { site: site.clone(), method: M::NAME.into(), request: request.into() })
+    }
+
+    fn read<M: Method>(site: &Name, reply: &[u8]) -> Result<M::Reply, RpcError> {
+        postcard::from_bytes(reply).map_err(|error| garbled::<M>(site, error))
+    }
+}
+
+fn garbled<M: Method>(site: &Name, error: postcard::Error) -> RpcError {
+    RpcError::Refused(format!("{} to site {site} failed: {error}", M::NAME))
 }
 
 impl Crew {
@@ -213,11 +252,6 @@ impl Crew {
         site: &Name,
         request: &M,
     ) -> Result<M::Reply, RpcError> {
-        let garbled = |error: postcard::Error| {
-            RpcError::Refused(format!("{} to site {site} failed: {error}", M::NAME))
-        };
-        let request = postcard::to_stdvec(request).map_err(garbled)?.into();
-        let relay = Relay { site: site.clone(), method: M::NAME.into(), request };
         let mut tries = 0;
         loop {
             let nodes = self
@@ -226,11 +260,13 @@ impl Crew {
                 .map_err(|why| RpcError::Unreachable(why.to_string()))?;
             let me = nodes.iter().find(|node| node.name == *self.site.endpoint().name());
             let node = me.unwrap_or(&nodes[rand::random_range(0..nodes.len())]);
-            match self.call(node, &relay).await {
+            match self.call(node, &Relay::of(site, request)?).await {
                 Err(RpcError::Unreachable(_)) if tries < 2 => tries += 1,
                 reply => {
-                    let reply = reply?.inspect_err(|_| self.doubt(node, site))?;
-                    return postcard::from_bytes(&reply).map_err(garbled);
+                    return Relay::read::<M>(
+                        site,
+                        &reply?.inspect_err(|_| self.doubt(node, site))?,
+                    );
                 }
             }
         }

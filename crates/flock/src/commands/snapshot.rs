@@ -100,8 +100,9 @@ impl Flocks {
             }
             Some(_) => return Err(Error::Invalid("give a snapshot or a time, not both".into())),
         };
-        let once =
-            Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
+        let once = |it| Once::new("restore", key, it, request.request_id.as_ref());
+        let timeless = RestoreRequest { before: None, typed_times: None, ..request.clone() };
+        let once = once(&request)?.formerly(once(&timeless)?).despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;

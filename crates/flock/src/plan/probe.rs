@@ -53,5 +53,5 @@ pub(super) async fn answers(flocks: &Flocks, site: &Name) -> bool {
 
 /// Asks once.
 pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> bool {
-    flocks.ask(site, &CanEvacuate, PATIENCE).await == Ok(true)
+    flocks.link.call_by_every_route(site, &CanEvacuate, PATIENCE).await == Some(Ok(true))
 }

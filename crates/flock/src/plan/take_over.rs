@@ -29,7 +29,6 @@ impl Flocks {
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
         let FailoverRequest { force, even_if_up, .. } = *request;
-        let is_able = force && !even_if_up && !Vigil::over(self, from).is_down_afresh().await?;
         let found = site::flocks_in(self, &scope).await?;
         let (mut items, mut promotes) = (Vec::new(), false);
         for (flock, schedule) in &found {
@@ -43,11 +42,13 @@ impl Flocks {
         if items.is_empty() {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
         }
+        let must_be_down = force && !even_if_up && (promotes || items.is_empty());
+        let is_able = must_be_down && !Vigil::over(self, from).await?.is_down_afresh().await?;
         let refusal = match () {
             () if !force => Some(Error::Invalid(format!(
                 "a failover gives up the work since each flock's last copy; add --force if site {from} is lost"
             ))),
-            () if is_able && (promotes || items.is_empty()) => Some(is_up(from, &self.name)),
+            () if is_able => Some(is_up(from, &self.name)),
             () => scope.misfit().filter(|_| found.is_empty()),
         };
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
@@ -151,15 +152,20 @@ pub async fn run(turn: &Turn) -> Result<End> {
 /// Meets the `need`, if it is still the flock's. A promotion first needs the other sites' silence or answers.
 async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     let (flocks, PlanTask { from, even_if_up, .. }) = (turn.flocks(), &turn.plan.task);
-    let mut vigil = (*need == Need::Promotion && !even_if_up).then(|| Vigil::over(flocks, from));
-    if let Some(vigil) = &mut vigil
-        && !vigil.is_down().await?
+    let mut vigil = None;
+    if *need == Need::Promotion
+        && !even_if_up
+        && !vigil.insert(Vigil::over(flocks, from).await?).is_down().await?
     {
         return Err(is_up(from, &flocks.name));
     }
     let unfoldable = &flocks.fold_for_promotion(&turn.item().flock).await?;
     if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
-        third_sites::consult(flocks, &copy, from).await?;
+        let silent = third_sites::consult(flocks, &copy, from).await?;
+        let doubt = |site| {
+            format!("site {site} did not answer, and is not known to have been paired with {from}")
+        };
+        turn.note(|item| item.note = silent.first().map(doubt));
     }
     let vigil = &vigil;
     turn.begin(|tx, item| async move {

@@ -14,24 +14,30 @@ use link::PairedSite;
 use parking_lot::Mutex;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::probe::insist;
+use super::probe::{self, insist};
 use crate::records::Flock;
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, Result, acquaintance};
+use crate::{Error, Flocks, Result, acquaintance, terms};
 
 /// How long a site holds back an answer that would bring no news.
 const HOLD_TIME: Duration = Duration::from_secs(60);
+/// For so long a site that need not answer, and did not, is not waited for again.
+const PASS_OVER_TIME: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Every site that one was ever paired with.
 type Circle = BTreeSet<Name>;
 
-/// Each partner's, as it last told this node.
 #[derive(Default)]
-pub struct Circles(Mutex<BTreeMap<Name, Circle>>);
+pub struct Circles {
+    /// Each partner's, as it last told this node.
+    told: Mutex<BTreeMap<Name, Circle>>,
+    /// When each site that need not answer last failed to.
+    missed: Mutex<BTreeMap<Name, Instant>>,
+}
 
 /// Asks for the receiver's circle, once it is not this one.
 #[derive(Serialize, Deserialize)]
@@ -58,7 +64,7 @@ pub async fn run(flocks: Flocks) {
     let mut pairs = flocks.catalog().mirror::<PairedSite>("").await;
     loop {
         let sites = pairs.borrow_and_update().clone();
-        flocks.circles.0.lock().retain(|site, _| sites.contains_key(site.as_str()));
+        flocks.circles.told.lock().retain(|site, _| sites.contains_key(site.as_str()));
         let follow = join_all(Vec::from_iter(sites.values().map(|it| follow(&flocks, &it.name))));
         tokio::select! {
             biased;
@@ -70,9 +76,9 @@ pub async fn run(flocks: Flocks) {
 
 async fn follow(flocks: &Flocks, site: &Name) {
     loop {
-        let known = flocks.circles.0.lock().get(site).cloned();
+        let known = flocks.circles.told.lock().get(site).cloned();
         match flocks.link.call(site, &AwaitCircle(known), HOLD_TIME + CALL_TIMEOUT).await {
-            Ok(Ok(circle)) => drop(flocks.circles.0.lock().insert(site.clone(), circle)),
+            Ok(Ok(circle)) => drop(flocks.circles.told.lock().insert(site.clone(), circle)),
             _ => sleep(RETRY_PAUSE).await,
         }
     }
@@ -90,30 +96,56 @@ fn has_way(circles: &BTreeMap<Name, Circle>, me: &Name, lost: &Name, site: &Name
     reached.contains(site)
 }
 
-/// Trades the flock's term with the other paired sites, and fails if one that may have it is silent.
-pub(super) async fn consult(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<()> {
+async fn others(flocks: &Flocks, lost: &Name) -> Result<Vec<Name>> {
+    let sites = flocks.catalog().list::<PairedSite>("").await?;
+    Ok(sites.into_iter().map(|(_, site)| site.name).filter(|site| site != lost).collect())
+}
+
+/// Fails if the flock may be at `site`, which is silent.
+pub(super) fn rule_out(flocks: &Flocks, flock: &Flock, lost: &Name, site: &Name) -> Result<()> {
     let (me, key) = (&flocks.name, &flock.key);
-    let letter = &Letter::new(flocks, key, &flock.lineage, &flock.standing.term, Body::Notice);
-    let mut sites = flocks.catalog().list::<PairedSite>("").await?;
-    sites.retain(|(_, site)| site.name != *lost);
-    let ask = |(_, PairedSite { name: site, .. }): (String, PairedSite)| async move {
-        let may_have_it = || {
-            flock.readers.contains(&site)
-                || flock.snapshots.iter().any(|entry| entry.shared.contains(&site))
-                || has_way(&flocks.circles.0.lock(), me, lost, &site)
-        };
-        if (flocks.link.is_cut(&site) && !may_have_it())
-            || insist(|| async { letter.send(flocks, &site).await.is_ok() }).await
-            || !may_have_it()
-        {
-            return Ok(());
-        }
-        Err(Error::Conflict(format!(
+    if flock.readers.contains(site)
+        || flock.snapshots.iter().any(|entry| entry.shared.contains(site))
+        || has_way(&flocks.circles.told.lock(), me, lost, site)
+    {
+        return Err(Error::Conflict(format!(
             "site {site} does not answer, and {key} may have moved there; run the failover again once \
              it does, or after `site unpair {me} {site} --force` if that site is lost too"
-        )))
+        )));
+    }
+    Ok(())
+}
+
+/// For a dry run.
+pub(super) async fn silent(flocks: &Flocks, lost: &Name) -> Result<Vec<Name>> {
+    let ask = |site: Name| async move { (!probe::answers(flocks, &site).await).then_some(site) };
+    let asks = Vec::from_iter(others(flocks, lost).await?.into_iter().map(ask));
+    Ok(join_all(asks).await.into_iter().flatten().collect())
+}
+
+/// Trades the flock's term with the other paired sites. Returns those that are silent, if all are ruled out.
+pub(super) async fn consult(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<Vec<Name>> {
+    let (Flock { key, lineage, standing, .. }, missed) = (flock, &flocks.circles.missed);
+    let letter = &Letter::new(flocks, key, lineage, &standing.term, Body::Notice);
+    let ask = |site: Name| async move {
+        let trade = || async {
+            match letter.send(flocks, &site).await?.term {
+                Some(_) => Ok(()),
+                None => terms::follow(flocks, &site, key, lineage).await,
+            }
+        };
+        let was_silent = flocks.link.is_cut(&site)
+            || missed.lock().get(&site).is_some_and(|at| at.elapsed() < PASS_OVER_TIME);
+        if !was_silent || rule_out(flocks, flock, lost, &site).is_err() {
+            if insist(|| async { trade().await.is_ok() }).await {
+                return Ok(None);
+            }
+            missed.lock().insert(site.clone(), Instant::now());
+        }
+        rule_out(flocks, flock, lost, &site).map(|()| Some(site))
     };
-    join_all(Vec::from_iter(sites.into_iter().map(ask))).await.into_iter().collect()
+    let asks = Vec::from_iter(others(flocks, lost).await?.into_iter().map(ask));
+    join_all(asks).await.into_iter().filter_map(Result::transpose).collect()
 }
 
 #[cfg(test)]

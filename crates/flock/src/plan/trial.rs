@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use super::intake::{self, Applicant};
 use super::record::{Action, End, Item, PlanTask, Purpose};
-use super::{Draft, PlanCommand, send};
+use super::{Draft, PlanCommand, send, third_sites};
 use crate::records::Outcome;
 use crate::{Error, EstimateRequest, Estimated, Flocks, Priority, Result};
 
@@ -128,7 +128,15 @@ impl Flocks {
         if task.purpose == Purpose::Failover {
             let paths = open.iter().map(|item| item.flock.path()).collect();
             let unready = self.readiness(&task.from, Some(&paths)).await?;
-            return Ok(unready.into_iter().map(|it| (it.flock, it.cause)).collect());
+            let mut found = Vec::from_iter(unready.into_iter().map(|it| (it.flock, it.cause)));
+            for site in &third_sites::silent(self, &task.from).await? {
+                for Item { flock: key, .. } in &open {
+                    let doubt =
+                        third_sites::rule_out(self, &self.flock(key).await?, &task.from, site);
+                    found.extend(doubt.err().map(|cause| (key.path(), cause.to_string())));
+                }
+            }
+            return Ok(found);
         }
         let (mut sites, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for item in open {

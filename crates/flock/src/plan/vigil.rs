@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::probe::{self, ASK_PAUSE, PATIENCE};
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, GoneSite, Result};
 
 /// A longer gap between two answers of this site's catalog breaks the watch.
 const GAP_MAX: Duration = Duration::from_secs(2);
@@ -60,14 +60,24 @@ pub struct Vigil {
 }
 
 impl Vigil {
-    pub fn over(flocks: &Flocks, site: &Name) -> Self {
+    /// Fails for a site that cannot be asked, unless the operator has given it up.
+    pub async fn over(flocks: &Flocks, site: &Name) -> Result<Self> {
+        let (catalog, me) = (flocks.catalog(), &flocks.name);
+        if let (None, None) =
+            tokio::try_join!(catalog.get::<PairedSite>(site), catalog.get::<GoneSite>(site))?
+        {
+            return Err(Error::Conflict(format!(
+                "site {site} is not paired with this one, so it may be up; `site pair` them, or \
+                 `site unpair {me} {site} --force` if it is lost"
+            )));
+        }
         let mut all = flocks.vigils.0.lock();
         let seen = all.entry(site.clone()).or_insert_with(|| {
             let seen = watch::Sender::new(Seen::new(Instant::now()));
             tokio::spawn(keep(flocks.clone(), site.clone(), seen.clone()));
             seen
         });
-        Self { site: site.clone(), seen: seen.subscribe() }
+        Ok(Self { site: site.clone(), seen: seen.subscribe() })
     }
 
     /// Gives the site all of its time to answer, from now on.
