@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A site's only storage node starts with damaged inodes in its index, journal and packs, and has lost nothing once they are mended."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A storage node with one flipped bit in one pack's inode starts, and gets that pack's chunks from its peers."""
 
 from cluster import noise

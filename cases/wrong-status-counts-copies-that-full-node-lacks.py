@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`status` is `at_risk` when some chunks have one reachable copy.
 
 One storage node of five has filled, so newer chunks have two copies, and then another dies.

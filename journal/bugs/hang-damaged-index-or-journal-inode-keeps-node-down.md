@@ -1,9 +1,11 @@
-# A damaged inode in the index or the journal kept a node down
+# A damaged inode in the index or a journal kept a node down
 
-**Open.** Found by the tester, a model, that found [the same for a pack](hang-damaged-inode-keeps-node-down.md). The node exited at its start with "Bad message".
+Found by the tester (a model) that found the same for a pack. The node exited at each start.
 
-**Cause.** A damaged index is deleted before it is rebuilt, and such a file cannot be deleted. The journal took only `EIO` for an unreadable segment.
+**Cause.** A damaged index was deleted before its rebuild, and ext4 refuses to delete such a file. For a segment, only `EIO` counted as unreadable.
 
-**Attempt.** The index's folder was renamed if it could not be deleted, and the journal shared the store's list of errors. The case passed. It was part of the fix for packs, and was undone with that.
+**Attempt.** The fix below was first made as part of that for packs, and was undone with it.
 
-**Test.** The case of this name, which is expected to fail.
+**Fix.** The index's folder is moved aside first. Segments share [the packs' test](hang-damaged-inode-keeps-node-down.md) of what is unreadable.
+
+**Test.** [The case](../../cases/hang-damaged-index-or-journal-inode-keeps-node-down.py).

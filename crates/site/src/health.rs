@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::Trouble;
 use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
+use crate::storage::copy::FETCH_BYTES_MAX;
 use crate::wire::{Inspect, Report};
 use crate::{Loss, Site, fill};
 
@@ -443,7 +444,21 @@ fn fewest_good_owners(
             || reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0)
     };
     let good = Vec::from_iter(layout.members.iter().map(|member| is_good(&member.name)));
-    let count = |partition| layout.owners(partition).iter().filter(|&owner| good[owner]).count();
+    let lacks_room = |name: &Name| {
+        reports.get(name).filter(|it| it.free_bytes < FETCH_BYTES_MAX).is_some_and(
+            |Report { work, .. }| {
+                work.repair_partitions > 0 || reports.values().any(|it| it.owed_to.contains(name))
+            },
+        )
+    };
+    let short = Vec::from_iter(layout.members.iter().map(|member| lacks_room(&member.name)));
+    let count = |partition| {
+        let owners = layout.owners(partition);
+        let good = || owners.iter().filter(|&owner| good[owner]);
+        // Every chunk reached a quorum, so however many owners lack room, only the rest lack the same one.
+        let lacking = good().filter(|&owner| short[owner]).count();
+        good().count() - lacking.min(owners.len().saturating_sub(QUORUM))
+    };
     Partition::all().map(count).min().unwrap_or(0)
 }
 

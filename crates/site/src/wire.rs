@@ -270,6 +270,8 @@ pub(crate) struct Report {
     pub capacity_bytes: u64,
     pub free_bytes: u64,
     pub full: bool,
+    /// The peers that have yet to take copies from it.
+    pub owed_to: Vec<format::Name>,
     /// A stretch of its log cannot be read.
     pub has_gaps: bool,
     pub last_error: Option<String>,

@@ -44,6 +44,8 @@ impl Slot {
 pub enum Edit<'a> {
     /// Store the chunk, or raise the copy that is here.
     Add(Entry, &'a [u8]),
+    /// The same for a chunk that an old pack has. Like a move, it may use the slack.
+    Regain(Entry, &'a [u8]),
     Raise(Entry),
     /// Copy the chunk to the newest pack, if it still lives at this place.
     Move(Fingerprint, Place, &'a [u8]),
@@ -56,7 +58,7 @@ pub enum Edit<'a> {
 impl<'a> Edit<'a> {
     pub fn id(&self) -> Fingerprint {
         match *self {
-            Self::Add(entry, _) | Self::Raise(entry) => entry.id,
+            Self::Add(entry, _) | Self::Regain(entry, _) | Self::Raise(entry) => entry.id,
             Self::Move(id, ..) | Self::DropBelow(id, _) | Self::DropAt(id, _) => id,
         }
     }
@@ -64,9 +66,11 @@ impl<'a> Edit<'a> {
     /// The record to write, or `None` if the edit changes nothing.
     pub fn record(&self, old: Option<Slot>) -> Option<Record<'a>> {
         match (*self, old) {
-            (Self::Add(entry, body), None) => Some(Record { kind: Kind::Chunk, entry, body }),
+            (Self::Add(entry, body) | Self::Regain(entry, body), None) => {
+                Some(Record { kind: Kind::Chunk, entry, body })
+            }
             (_, None) => None,
-            (Self::Add(entry, _) | Self::Raise(entry), Some(slot)) => {
+            (Self::Add(entry, _) | Self::Regain(entry, _) | Self::Raise(entry), Some(slot)) => {
                 (slot.raised(entry) != slot).then(|| Record::bare(Kind::Raise, entry))
             }
             (Self::Move(id, from, body), Some(slot)) => (slot.place == from).then(|| Record {

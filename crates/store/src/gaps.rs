@@ -127,7 +127,7 @@ impl Node {
             let edits = within.filter_map(|&(Record { kind, entry, body }, _)| {
                 let entry = Entry::unsealed(entry.id, entry.stamp.max(highest));
                 match kind {
-                    Kind::Chunk => Some(Edit::Add(entry, body)),
+                    Kind::Chunk => Some(Edit::Regain(entry, body)),
                     Kind::Raise => Some(Edit::Raise(entry)),
                     Kind::Start | Kind::Drop => None,
                 }
@@ -146,6 +146,10 @@ impl Node {
             self.lost.lock().overflowed = true;
             self.losses.send_modify(|_| ());
             self.gaps.forget(gap)?;
+            if self.usage().full {
+                // The next gap needs the slack that this one took.
+                self.compact_packs(false)?;
+            }
         }
         Ok(())
     }

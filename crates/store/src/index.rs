@@ -44,7 +44,13 @@ impl Index {
     /// Opens the index with its ledger, which a new index does not have.
     pub fn open(dir: &Path) -> Result<(Self, Option<Ledger>)> {
         if Self::is_damaged(dir) {
-            fs::remove_dir_all(dir)?;
+            // A file with a damaged inode cannot be deleted, but its folder can be moved.
+            let aside =
+                dir.with_added_extension(format!("{DAMAGED}-{:08x}", rand::random::<u32>()));
+            fs::rename(dir, &aside)?;
+            if let Err(error) = fs::remove_dir_all(&aside) {
+                tracing::warn!(?aside, %error, "cannot delete the damaged index");
+            }
         }
         let seqno = SequenceNumberCounter::default();
         // Unpartitioned filters and block indexes would be read whole for each look-up.

@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disks::Disks;
 use crate::edit::Edit;
-pub use crate::error::{Error, Result};
+pub use crate::error::{Error, Result, is_unreadable};
 pub use crate::history::{HISTORY_CHANGES, Moment, Remainder};
 pub use crate::ledger::{DIGEST_BITS, Digest};
 pub use crate::marks::{Marked, Marking, Missing};

@@ -51,6 +51,8 @@ pub struct Gap {
 struct Known {
     salt: u64,
     bytes: u32,
+    /// False if its inode did not read. All of it then counts as unreadable until the next start.
+    has_length: bool,
 }
 
 /// What a read found at a chunk's place.
@@ -78,8 +80,9 @@ impl Packs {
         for file in fs::read_dir(dir)? {
             let file = file?;
             if let Some((number, salt)) = file.file_name().to_str().and_then(parse_name) {
-                let bytes = file.metadata()?.len().try_into().unwrap_or(u32::MAX);
-                known.insert(number, Known { salt, bytes });
+                let length = unless_unreadable(file.metadata())?.map(|found| found.len());
+                let bytes = length.unwrap_or(0).try_into().unwrap_or(u32::MAX);
+                known.insert(number, Known { salt, bytes, has_length: length.is_some() });
             }
         }
         Ok(Self {
@@ -112,7 +115,7 @@ impl Packs {
     pub fn create(&self, number: u32) -> Result<(File, u64)> {
         let salt = rand::random();
         let file = File::create_new(self.path(number, salt))?;
-        self.known.write().insert(number, Known { salt, bytes: 0 });
+        self.known.write().insert(number, Known { salt, bytes: 0, has_length: true });
         File::open(&self.dir)?.sync_all()?;
         Ok((file, salt))
     }
@@ -128,13 +131,20 @@ impl Packs {
         let Some(pack) = self.known.write().remove(&number) else { return Ok(()) };
         self.total_bytes.fetch_sub(pack.bytes.into(), Relaxed);
         self.files.remove(&number);
-        Ok(unless_gone(fs::remove_file(self.path(number, pack.salt))).map(drop)?)
+        match unless_gone(fs::remove_file(self.path(number, pack.salt))) {
+            // Only a check of the file system can delete a damaged inode.
+            Err(_) if !pack.has_length => Ok(()),
+            removed => Ok(removed.map(drop)?),
+        }
     }
 
     fn file(&self, number: u32) -> io::Result<Option<(Arc<File>, Known)>> {
         // Held while opening, so that `remove` cannot leave a deleted file open in the cache.
         let known = self.known.read();
         let Some(&pack) = known.get(&number) else { return Ok(None) };
+        if !pack.has_length {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let open = || {
             let file = File::open(self.path(number, pack.salt))?;
             // A chunk's neighbours are mostly read from their other owners, if at all.
@@ -236,7 +246,9 @@ impl Packs {
     ) -> Result<bool> {
         // Opened afresh: a cached descriptor would go on reading a file that someone has deleted.
         self.files.remove(&from.pack);
-        let (opened, end) = (unless_unreadable(self.file(from.pack))?, self.bytes(from.pack));
+        let opened = unless_unreadable(self.file(from.pack))?;
+        let end_of = |pack: &Known| if pack.has_length { pack.bytes } else { u32::MAX };
+        let end = self.known.read().get(&from.pack).map_or(0, end_of);
         if opened.is_none() && from.offset < end {
             note(Gap { pack: from.pack, start: from.offset, end })?;
         }
@@ -325,7 +337,7 @@ fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 /// `None` if the device failed. Other trouble, such as too many open files, stays an error.
 fn unless_unreadable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
-        Err(e) if rustix::io::Errno::from_io_error(&e) == Some(rustix::io::Errno::IO) => Ok(None),
+        Err(e) if crate::is_unreadable(&e) => Ok(None),
         other => other.map(Some),
     }
 }

@@ -169,7 +169,7 @@ impl Node {
             let id = edit.id();
             let Some(place) = self.unreadable.lock().get(&id).copied() else { continue };
             match edit {
-                Edit::Add(_, body) => {
+                Edit::Add(_, body) | Edit::Regain(_, body) => {
                     self.write([Edit::Move(id, place, body)].into_iter())?;
                     self.log.sync()?;
                 }

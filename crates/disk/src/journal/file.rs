@@ -24,8 +24,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use site::is_unreadable;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -389,11 +389,6 @@ impl SegmentFile {
     fn offset_of(&self, position: u64) -> u64 {
         self.header_bytes + (position - self.label.start)
     }
-}
-
-/// A bad sector gives this, and so does a flipped bit on a file system with checksums.
-pub(super) fn is_unreadable(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
 }
 
 fn read_around_bad_sectors(file: &File, bytes: &mut [u8], mut offset: u64) -> io::Result<()> {

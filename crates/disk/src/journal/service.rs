@@ -15,11 +15,11 @@ use format::Name;
 use parking_lot::{Mutex, RwLock};
 use rpc::{Method, Reply, Router};
 use rustix::process::{Resource, getrlimit};
-use site::Site;
+use site::{Site, is_unreadable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, is_unreadable, sync_parent};
+use super::file::{SegmentFile, sync_parent};
 use super::flush_log::{FlushLog, draft_path, spent_path};
 use super::janitor;
 use super::replay::replay;

@@ -361,6 +361,7 @@ impl Service {
             capacity_bytes: usage.capacity_bytes,
             free_bytes: usage.free_bytes,
             full: usage.full,
+            owed_to: chores.owed_to(up_to),
             has_gaps: self.store.has_gaps(),
             last_error: self.last_error.lock().clone(),
         }

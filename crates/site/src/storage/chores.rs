@@ -480,6 +480,14 @@ impl Chores {
         !((lacks && has_room(&self.me)) || invites || self.awaits_live_peer(up_to, has_room))
     }
 
+    /// The peers that may lack a write listed at or before `up_to`.
+    pub fn owed_to(&self, up_to: Serial) -> Vec<Name> {
+        let is_owed = |chores: &PeerChores| {
+            !chores.invites.is_empty() || chores.owed.front().is_some_and(|owed| owed.0 <= up_to)
+        };
+        self.peers.iter().filter(|(_, it)| is_owed(it)).map(|(name, _)| name.clone()).collect()
+    }
+
     /// Whether a peer that is up has yet to acknowledge a write listed at or before `up_to`.
     pub fn awaits_live_peer(&self, up_to: Serial, is_up: impl Fn(&Name) -> bool) -> bool {
         self.peers.iter().any(|(name, chores)| {

@@ -21,6 +21,8 @@ use crate::wire::{
 };
 
 const FETCH_CHUNKS: usize = 64;
+/// A node with less room may refuse the copies that it lacks.
+pub(crate) const FETCH_BYTES_MAX: u64 = (FETCH_CHUNKS * format::CHUNK_BYTES_MAX) as u64;
 /// Fetches in flight from all peers together, and from one. They bound repair's memory.
 const FETCHES_MAX: usize = 8;
 const FETCHES_PER_PEER: usize = 3;

@@ -4,7 +4,7 @@ mod answer;
 mod catch_up;
 mod chores;
 mod claims;
-mod copy;
+pub(crate) mod copy;
 mod hand_over;
 mod planner;
 mod read;
