@@ -24,6 +24,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
 - [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
+- [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
 - [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
@@ -31,6 +32,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
 - [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
+- [A catalog node waited for a seat while a storage node had one](hang-catalog-node-waits-while-storage-node-votes.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
@@ -48,6 +50,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
 - [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
+- [A drain never ended for a journal on its last resorts](hang-drain-never-ends-for-journal-on-last-resorts.md)
 - [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
 - [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
@@ -57,6 +60,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
+- [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
 - [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
@@ -80,17 +84,21 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
 - [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
 - [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
+- [A leader that was half cut off blocked the election](hang-half-cut-off-leader-blocks-election.md)
 - [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
 - [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
 - [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [With one of three storage nodes dead, a new disk on another stops imports and arrivals](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
 - [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
 - [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
+- [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
+- [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
 - [A link node that reaches its catalog but not its storage stalls arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
@@ -105,6 +113,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
 - [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
 - [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
 - [A move never ends if its restored destination has forgotten taking the flock](hang-move-never-ends-if-restored-destination-forgot-taking-it.md)
@@ -132,12 +141,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion that was taken back made later ones wait for a lost site](hang-promotion-waits-for-one-that-was-taken-back.md)
 - [Every later promotion waited for a site that held a copy when the flock was once deleted](hang-promotion-waits-for-site-that-held-a-copy-long-ago.md)
 - [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
+- [Protection did not resume when a standby's locks ended](hang-protection-never-resumes-when-standbys-locks-end.md)
+- [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
 - [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
+- [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
@@ -168,6 +180,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
 - [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
+- [A stalled disk stopped all of its node's VMs](hang-stalled-disk-stops-its-nodes-vms.md)
 - [With a stand-in down, a write to a lost block wedges its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
@@ -182,6 +195,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
 - [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
 - [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
+- [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
 - [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
@@ -203,6 +217,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
+- [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
@@ -216,22 +231,32 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
+- [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
+- [A cycle that was under way ended a restore's reprieve](loss-cycle-under-way-ends-restores-reprieve.md)
+- [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A drain ends if its node restarts with a stretch of its log unread](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
+- [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
 - [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
 - [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
+- [An emptied run folder led to a second guest on the same disks](loss-emptied-run-folder-boots-second-guest.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
 - [A failed `launch` fenced a running guest](loss-failed-launch-fences-guest-that-waits-for-its-disks.md)
 - [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
+- [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
+- [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
+- [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
+- [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
+- [A failover trusts pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
@@ -240,26 +265,39 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
 - [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
+- [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
+- [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
+- [A full disk forgot that a chunk was unreadable](loss-full-disk-forgets-unreadable-chunk.md)
 - [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
+- [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
+- [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
+- [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [An intact log was dropped once its node's folder was lost](loss-intact-log-is-dropped-once-its-node-folder-is-lost.md)
+- [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
+- [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
 - [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
+- [A large write was lost with its host and one storage node](loss-large-write-dies-with-its-host-and-one-node.md)
 - [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
 - [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
 - [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
+- [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
 - [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
+- [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
+- [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
@@ -268,18 +306,24 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
 - [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
 - [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
+- [Two sites that were paired again both wrote one flock](loss-paired-again-after-failover-both-sites-write.md)
+- [Pairing again freed what a stranded flock was fetching](loss-pairing-again-frees-what-stranded-flock-needs.md)
 - [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
 - [A voter that was refilling a new disk overruled a file that was set aside](loss-partly-refilled-voter-overrules-set-aside-catalog.md)
 - [A partner could replace a whole snapshot](loss-partner-replaces-whole-snapshot.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
+- [One passing read error made a node delete its flush log](loss-passing-read-error-deletes-flush-log.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
 - [A plain promote takes a flock that a lost site passed on](loss-plain-promote-takes-flock-that-lost-site-passed-on.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
+- [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
+- [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
+- [`prune` deleted the writes of an overruled hand-over](loss-prune-deletes-writes-of-overruled-hand-over.md)
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
 - [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
@@ -288,6 +332,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
+- [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
+- [A refused failover acted later](loss-refused-failover-acts-later.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
 - [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
 - [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
@@ -302,6 +348,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
+- [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
@@ -312,9 +359,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
+- [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
+- [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
+- [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A schedule pruned the snapshot that would have filled a salvaged clone](loss-schedule-prunes-what-fills-salvaged-holes.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
@@ -323,8 +373,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
+- [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
+- [A source dropped the only copy when it heard of a salvage](loss-source-drops-only-copy-when-it-hears-of-salvage.md)
 - [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
+- [A source that was paired again freed what was still arriving](loss-source-paired-again-frees-what-is-still-arriving.md)
+- [A source that filled its own holes dropped what it had sent](loss-source-that-fills-its-holes-drops-what-it-sent.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
+- [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
 - [A start hook outlived its agent, and two guests wrote one disk](loss-start-hook-outlives-agent-and-boots-second-guest.md)
 - [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
@@ -376,6 +431,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
 - [A cut between two steps starts `--force --timeout` again](promise-cut-between-steps-restarts-forced-timeout.md)
 - [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
+- [A dead host's hold stopped collection](promise-dead-hosts-idle-hold-blocks-collection.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain blamed the guests for a slow catalog](promise-drain-blames-guest-for-slow-catalog.md)
@@ -402,7 +458,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed `stop` left a hooked guest off while a reader had its disk open](promise-failed-stop-leaves-guest-off-beside-a-reader.md)
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
+- [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
+- [A fenced host booted its guests out of order](promise-fenced-host-boots-guests-out-of-order.md)
 - [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
 - [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
@@ -447,6 +505,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
+- [A restart of libvirt during a stop left the guest off](promise-libvirt-restart-in-stop-leaves-guest-off.md)
 - [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
 - [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
@@ -458,6 +517,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
 - [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
+- [A mended voter counted as a dead spare](promise-mended-voter-counts-as-dead-spare.md)
 - [Mending an arrival fetched each chunk from every paired site](promise-mending-an-arrival-fetches-from-every-partner.md)
 - [Mending an arrival ignores the link's cap](promise-mending-an-arrival-ignores-the-cap.md)
 - [During an upgrade, a move without `--detach` failed after 25 s](promise-move-fails-instead-of-waiting-for-upgrade.md)
@@ -498,6 +558,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
+- [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
@@ -524,10 +585,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
 - [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
 - [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
+- [A slow status hook was killed before its limit](promise-slow-status-hook-is-killed-early.md)
+- [A snapshot was saved with a guest that was no longer frozen](promise-snapshot-is-saved-with-guest-no-longer-frozen.md)
 - [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
+- [A copy's holes never filled from a home that had filled its own](promise-standbys-holes-never-fill-from-home-that-has-filled.md)
 - [A start hook outlived a host that was removed](promise-start-hook-outlives-removed-host.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
 - [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
@@ -537,6 +601,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
 - [`stop` fails once for a QEMU that ended during the upgrade from 0.6.0](promise-stop-fails-for-qemu-that-ended-during-upgrade.md)
 - [`stop` failed for a guest behind a relay that flushed but did not write](promise-stop-fails-for-relayed-guest-that-only-flushes.md)
+- [A stop gave up at the second restart of an agent](promise-stop-gives-up-at-second-restart-of-agent.md)
 - [A stop hook outlived its agent, and went on pressing the power button](promise-stop-hook-outlives-agent.md)
 - [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
 - [A `stop` that fails for a silent host still ends a waiting copy](promise-stop-refused-for-silent-host-ends-waiting-copy.md)
@@ -547,6 +612,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
+- [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
 - [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
@@ -558,10 +624,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [The web page's faults, W2 to W9](web-page.md)
+- [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
+- [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
 - [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
@@ -579,6 +647,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
+- [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
 - [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
@@ -589,15 +658,21 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
 - [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
+- [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
+- [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
+- [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
+- [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
+- [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
+- [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
 - [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
@@ -607,12 +682,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
+- [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
+- [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [A job that is cancelled at its destination with the link cut can end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
+- [Large writes kept a dead node from being removed](wrong-large-writes-keep-given-up-node-from-removal.md)
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
 - [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
@@ -621,6 +699,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
+- [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
@@ -630,18 +710,24 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
 - [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
+- [`nbdcopy` missed the end of a lengthened disk](wrong-nbdcopy-misses-flushed-end-of-lengthened-disk.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
 - [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
 - [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
+- [`ok-to-stop` counted a voter with a stalled disk](wrong-ok-to-stop-counts-voter-with-stalled-disk.md)
 - [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
+- [`ok-to-stop` ignored a node that refused journals](wrong-ok-to-stop-ignores-node-that-refuses-journals.md)
 - [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
 - [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
 - [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
 - [`ok-to-stop` passed the only link node that reached the other site](wrong-ok-to-stop-passes-last-link-node-with-a-route.md)
+- [`ok-to-stop` passed nodes that must vouch](wrong-ok-to-stop-passes-nodes-that-must-vouch.md)
 - [One Ctrl-C failed an import that had committed](wrong-one-ctrl-c-fails-import-that-committed.md)
 - [A site's only named node counted as up once its name was gone](wrong-only-named-node-counts-as-up.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
+- [Sites said `ok` before an overruled home was fenced](wrong-paired-sites-say-ok-before-overruled-home-is-fenced.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
+- [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
@@ -656,16 +742,26 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
 - [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
+- [`qemu-img convert` copied an unaligned write as zeros](wrong-qemu-img-copies-unaligned-write-as-zeros.md)
+- [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
+- [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
+- [`restore --before` gave a write from after its time](wrong-restore-before-holds-later-writes.md)
+- [`restore --before` chose a damaged snapshot](wrong-restore-before-picks-damaged-snapshot.md)
+- [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
+- [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
+- [`restore --before` believed a wrong date](wrong-restore-before-takes-snapshot-made-after-the-time.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
+- [A restore did not name a dropped snapshot whose name was reused](wrong-restore-omits-dropped-snapshot-of-reused-name.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
+- [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
@@ -678,10 +774,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
 - [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
+- [A copy with holes counted as protection](wrong-standby-counts-copy-with-holes-as-protection.md)
 - [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
+- [`status` counted copies that a full node lacked](wrong-status-counts-copies-that-full-node-lacks.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
@@ -699,6 +797,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
+- [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
 - [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
 - [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)
