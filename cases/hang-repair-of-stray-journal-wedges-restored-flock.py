@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """After a catalog restore, a disk whose journal had been deleted goes back to a state that it had and can be
 launched, also if a node that was down returns with a stray copy that names collected chunks.
 

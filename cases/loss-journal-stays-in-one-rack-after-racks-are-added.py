@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 2 minutes
 """Once a site has grown from one rack to three and is healthy, flushed writes outlive any one rack.
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """After a catalog restore, collection frees deleted data, also if the backup was taken while a disk that had
 taken large writes was idle and had given up its journal segment.
 

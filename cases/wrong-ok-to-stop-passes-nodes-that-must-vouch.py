@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A site goes on working after each stop that `ok-to-stop` has allowed.
 
 Three old storage nodes are replaced by three new ones. Each is drained, and is switched off if

@@ -326,6 +326,9 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
     for (id, mut record) in dump.list::<DiskRecord>()? {
         (record.holder, record.journal.from_backup) = (None, true);
         record.may_be_collected = true;
+        if record.journal.segments.is_empty() && record.journal.floor.take().is_some() {
+            dump.delete::<HoldRecord>(&crate::named::hold_id(&id));
+        }
         dump.put(&id, &record);
     }
     Ok(())

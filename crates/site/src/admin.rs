@@ -177,7 +177,17 @@ impl Site {
         }
 
         let Some(layout) = layout else { return Ok(()) };
-        self.can_spare(node, &layout, &health).await.or_else(refuse)
+        self.can_spare(node, &layout, &health).await.or_else(refuse)?;
+        let stays = |other: &Name| other != name && find(other).is_some_and(|node| node.up);
+        if node.up
+            && node.roles.contains(&Role::Storage)
+            && !self.catalog().serves_with(stays).await?
+        {
+            let reason = "too few storage nodes would be up for the catalog to take changes; start \
+                          those that are down, or `node remove` those that are drained";
+            return refuse(reason.into());
+        }
+        Ok(())
     }
 }
 

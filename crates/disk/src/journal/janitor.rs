@@ -164,7 +164,11 @@ async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is
 /// still alive finds its segment closed and starts another, as after any failure.
 async fn rewrite(nodes: &Nodes, disk: &str, record: DiskRecord) -> Result<(), DiskError> {
-    let entries = recover(nodes, disk, &record).await?;
+    let mut entries = recover(nodes, disk, &record).await?;
+    if record.journal.from_backup {
+        // The new segment is not from the backup, so it must name no chunk that has been collected since.
+        entries = Box::pin(crate::named::resolve(nodes.site(), disk, &record, entries)).await?;
+    }
     let chain = &record.journal;
     let label = Label { disk: disk.to_owned(), ticket: chain.ticket, start: chain.folded };
     let (segment, _) = &nodes.make(label, &entries).await?;
