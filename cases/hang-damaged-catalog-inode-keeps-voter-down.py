@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A voter with one flipped bit in the inode of its catalog's file starts, and copies the catalog from the others."""
 
 from damaged_inodes import rejoins, start_with_flipped_bits

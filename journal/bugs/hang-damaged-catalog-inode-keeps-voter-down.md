@@ -1,13 +1,13 @@
-# A damaged inode of the catalog's file keeps a voter down
+# A damaged inode of the catalog's file stopped its node
 
-**Open.** Found by the tester, a model, that found [the same for a pack](hang-damaged-inode-keeps-node-down.md). The node exits at its start with "Bad message", as it does for a label.
-By the code, so it does for a folder and for the store's `format`.
-No data is lost, since the other nodes serve. The way out is to repair the file system or replace the disk.
+**Found by** a tester (a model) of an earlier release. With one flipped bit in that inode, the voter exited at each start.
 
-**Cause.** The catalog sets an unreadable file aside by renaming it, and ext4 cannot rename or delete this one.
+**Cause.** ext4 answers `EBADMSG`, and only `EIO` on a read counted as an unreadable file. Giving such a file up also takes a rename, which ext4 refuses.
 
-**Why it stays.** No fix was built. Renaming the whole folder was rejected on reading the code. The folder also has the files set aside earlier,
-and the marks that keep a voter from overruling them, and those would have to reach the new folder in the same step.
-A label that cannot be read is [refused on purpose](crash-damaged-label-keeps-node-down.md), since the disk may be another node's.
+**Fix.** The voter treats it as any file that it cannot read: it is silent until the others have committed without it. It then renames the file's folder, and joins as one with an empty disk. Its mark is outside that folder, so it knows what it has forgotten.
 
-**Test.** The case of this name, which is expected to fail.
+**Rejected, unbuilt.** Numbered files. Each start would have to choose among them, and one that `fsck` had mended must never win.
+
+**Cost.** The folder stays until the operator deletes it.
+
+**Test.** The case of this name.

@@ -11,7 +11,6 @@ use std::time::Duration;
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
-use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -20,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::checked::{Checked, FailedRead};
 use super::fates::Fates;
+use super::file::is_unreadable;
 use super::format1;
 use super::loading::Loading;
 use super::mark::Mark;
@@ -111,9 +111,8 @@ impl DiskError {
     /// A bad sector gives this, and so does a flipped bit on a file system with checksums. So does a
     /// fault that passes.
     pub fn is_unreadable(&self) -> bool {
-        let is_eio = |error| Errno::from_io_error(error) == Some(Errno::IO);
-        matches!(self, Self::Database(redb::Error::Io(error)) if is_eio(error))
-            || self.failed_read().is_some_and(is_eio)
+        matches!(self, Self::Database(redb::Error::Io(error)) if is_unreadable(error))
+            || self.failed_read().is_some_and(is_unreadable)
     }
 
     /// Whether the next start may be unable to use the file.
@@ -426,6 +425,7 @@ async fn blocking<T: Send + 'static>(
 mod tests {
     use redb::BackendError;
     use redb::backends::InMemoryBackend;
+    use rustix::io::Errno;
 
     use super::*;
 

@@ -16,12 +16,18 @@ use std::time::Duration;
 
 use redb::{BackendError, StorageBackend};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
 const BLOCK_BYTES: u64 = 4096;
 /// A multiple of the largest unit in which the kernel caches a file, since it drops only whole ones.
 const SETTLE_BYTES: u64 = 8 << 20;
 const FULL_PAUSE: Duration = Duration::from_millis(200);
+
+/// A bad sector gives the first of these, and a damaged inode either of the others.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
+}
 
 #[derive(Debug)]
 pub struct Reserve {

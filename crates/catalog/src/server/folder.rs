@@ -131,7 +131,7 @@ pub fn take_next(dir: &Path, mark: &Path) -> io::Result<()> {
     for (_, awaited) in former_files(dir)? {
         unless_missing(fs::remove_file(awaited))?;
     }
-    unless_missing(fs::rename(dir.join(DATABASE), dir.join(REPLACED)))?;
+    unless_missing(set_aside(dir, REPLACED))?;
     fs::rename(dir.join(NEXT), dir.join(DATABASE))?;
     sync(dir)
 }
@@ -146,8 +146,28 @@ pub fn give_up_file(dir: &Path) -> io::Result<()> {
     for (file, _) in former_files(dir)? {
         fs::rename(file, dir.join(DAMAGED))?;
     }
-    fs::rename(dir.join(DATABASE), dir.join(DAMAGED))?;
+    set_aside(dir, DAMAGED)?;
     sync(dir)
+}
+
+/// A file whose inode is damaged cannot be renamed, so its folder is. A crash may leave the other
+/// files in that, and the node as one with an empty disk.
+fn set_aside(dir: &Path, name: &str) -> io::Result<()> {
+    match fs::rename(dir.join(DATABASE), dir.join(name)) {
+        Err(error) if file::is_unreadable(&error) => {}
+        renamed => return renamed,
+    }
+    let dir = dir.canonicalize()?;
+    let aside = dir.with_extension(format!("damaged-{:08x}", rand::random::<u32>()));
+    fs::rename(&dir, &aside)?;
+    fs::create_dir(&dir)?;
+    for entry in fs::read_dir(&aside)? {
+        let name = entry?.file_name();
+        if name != DATABASE {
+            fs::rename(aside.join(&name), dir.join(&name))?;
+        }
+    }
+    Ok(())
 }
 
 /// For a command, to which a full disk is an error instead of a wait.
@@ -172,7 +192,10 @@ pub fn open(
     let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
     let path = dir.join(DATABASE);
     let attempt = |path: &Path| -> Result<Result<_, DiskError>, StartError> {
-        let file = file::open(path).map_err(io)?;
+        let file = file::open(path).map_err(|error| match file::is_unreadable(&error) {
+            true => StartError::Unreadable { dir: dir.to_owned(), cause: error.to_string() },
+            false => io(error),
+        })?;
         lock(dir, &file)?;
         sync(dir).map_err(io)?;
         let file = DatabaseFile { file, reserve: reserve.clone() };
