@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 2 minutes
 """A restored site checks its snapshots though a node has dropped its storage role since the backup.
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`node drain --wait` succeeds only once three other nodes have the node's data.
 
 It waits for a node that is down, and its own node is lost meanwhile and removed by force. In the

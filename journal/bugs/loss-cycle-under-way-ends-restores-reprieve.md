@@ -11,4 +11,4 @@ Three more routes were found by reading: a `gc` that waits its turn at the coord
 
 **Cost.** One more read in each of a cycle's writing transactions, and one more request for `gc`.
 
-**Tests.** The case of this name, and `only_an_order_from_after_a_restore_ends_its_reprieve`.
+**Tests.** The case of this name, `loss-gc-under-way-ends-restores-reprieve`, and `only_an_order_from_after_a_restore_ends_its_reprieve`.

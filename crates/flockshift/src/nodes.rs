@@ -128,7 +128,11 @@ impl OneNode {
                 earlier.get_or_insert_with(|| Vec::from_iter(ended.map(|job| job.job.clone())));
             let health = status(client).await?.health;
             let Some(node) = health.nodes.iter().find(|node| node.name == self.node) else {
-                return Ok(());
+                anyhow::bail!(
+                    "{} was removed before its drain was seen to end; `status` says whether any \
+                     data is short of copies",
+                    self.node
+                );
             };
             anyhow::ensure!(
                 word(node.state) == "draining",

@@ -56,8 +56,9 @@ pub(crate) async fn run(
         beat(&catalog, &me, port.subscribe()).await;
     };
     let watch_disks = async {
-        if let Some(disks) = disks {
-            watch_disks(disks, &disk).await;
+        match disks {
+            Some(disks) => watch_disks(disks, &disk).await,
+            None => watch_role(&catalog, &me, &disk).await,
         }
     };
     let watch_folder = async {
@@ -150,6 +151,18 @@ async fn watch_disks(Disks { store, folders }: Disks, fault: &Fault) {
             }
         };
         report(fault, tried.err());
+    }
+}
+
+/// A backup may list a node as a storage node, though it has joined again as something else.
+async fn watch_role(catalog: &Catalog, me: &Peer, fault: &Fault) {
+    const CAUSE: &str =
+        "the catalog takes it for a storage node; `node remove --force` it, and join it again";
+    let mut members = catalog.members();
+    members.mark_changed();
+    while members.changed().await.is_ok() {
+        let is_listed = members.borrow().get(&me.name).is_some_and(|it| it.has(Role::Storage));
+        report(fault, is_listed.then(|| CAUSE.into()));
     }
 }
 
@@ -269,7 +282,8 @@ mod tests {
     /// Starts `me`, and returns once it has been up and gone down.
     async fn falls(cluster: &Cluster, me: Peer, disks: Option<Disks>, once_up: impl FnOnce()) {
         let catalog = Catalog::connect(cluster.endpoint(&me.name), cluster.seeds());
-        catalog.put(&me.name, &Node::new(me.clone(), [Role::Storage])).await.unwrap();
+        let role = if disks.is_some() { Role::Storage } else { Role::Host };
+        catalog.put(&me.name, &Node::new(me.clone(), [role])).await.unwrap();
         let mut members = cluster.catalog().members();
         tokio::spawn(run(catalog, me.clone(), disks, watch::channel(Unwritten::new()).1));
         members.wait_for(|members| members.is_up(&me.name)).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Node, Restored, Txn};
+use catalog::{Catalog, CatalogError, Node, Restored, Role, Txn};
 
 use crate::{Folder, Settings};
 
@@ -43,7 +43,8 @@ async fn record_settings(
                     .cloned(),
                 wan_address: settings.wan_address.clone(),
                 api_address: settings.api_address.clone(),
-                roles: &known.roles | &settings.roles,
+                // The layout may still count on it for chunks, which only a removal ends.
+                roles: &settings.roles | &(&known.roles & &[Role::Storage].into()),
                 ..known.clone()
             };
             if running != known {
