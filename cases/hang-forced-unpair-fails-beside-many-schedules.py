@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`site unpair --force` must give a lost site up, however many flocks had it as their standby.
 
 This is the estate of docs/scale.md: 1,000 flocks with schedules of 15 s. No guest writes. The control

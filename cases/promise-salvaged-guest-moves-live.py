@@ -36,8 +36,11 @@ def trial():
 
         need(lambda: c.run("job", "show", job)["state"] == "failed", 60, "the source to hear")
         c.run("rm", "east:shop", "--yes")
+        # Otherwise east keeps what fills the holes.
+        c.run("site", "unpair", "east", "west", "--force")
         for _ in range(3):
             c.run("gc", "east")
+        c.run("site", "pair", "east", "west")
         c.run("link", "cap", "east", "west", "1gbit")
         c.run("move", "west:reader", "east", "--live", "--max-pause", "5s", "--when", "complete")
         await_read(c, "east:reader", FAILED)

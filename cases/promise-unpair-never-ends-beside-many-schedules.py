@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`site unpair` must cancel the sites' transfers and end their schedules, however many there are.
 
 Both sites are healthy, nothing is arriving, and no promotion is open. The schedules begin 16 copies a

@@ -3,12 +3,15 @@
 //! Without `force` both sites take part. Each checks that no flock needs the other, their transfers are
 //! cancelled in the ordinary way, and only then does the pairing end at both. With `force` this site acts
 //! alone, and names each flock that it strands.
+//!
+//! Schedules keep changing their own records and their jobs', so no transaction reads more than one of them.
 
 use std::time::Duration;
 
 use catalog::{Record, Txn};
 use format::Name;
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
@@ -17,13 +20,18 @@ use utoipa::ToSchema;
 
 use crate::handover::Departure;
 use crate::partner::Partner;
-use crate::records::{Flock, Job, Key, Outcome, Plan, Progress, Schedule, Severed, Step, Task};
+use crate::records::{
+    Flock, Job, Key, Outcome, Plan, Progress, Run, Schedule, Severed, Step, Task, is_scheduled,
+};
 use crate::transfer::{dependents, needs, sever};
 use crate::{Error, Flocks, ForgottenSite, Result, Right, Until, acquaintance, sparing};
 
 /// How long a command waits for jobs to end, or for nodes to store a pairing.
 const PATIENCE: Duration = Duration::from_secs(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The other site has a transaction to make for each job and schedule.
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+const TRANSACTIONS_AT_ONCE: usize = 32;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A pairing that has ended.
@@ -60,26 +68,31 @@ impl Record for GoneSite {
     const TABLE: &str = "gone_site";
 }
 
-/// Asks a site to end its pairing with the caller, or only whether a flock is in the way.
-#[derive(Serialize, Deserialize)]
-struct Unpair {
-    is_trial: bool,
+/// What a site is asked to do about its pairing with the caller, unless a flock is in the way.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum Unpair {
+    Try,
+    EndSchedules,
+    End,
 }
 
-rpc::method!(Unpair, "flock.unpair.v1" -> Result<()>);
+rpc::method!(Unpair, "flock.unpair.v2" -> Result<()>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, Unpair { is_trial }| async move {
-        let (me, other) = (&flocks.name, &flocks.caller(&call).await?);
-        let act = |tx: Txn| async move {
-            let transfers = require_unneeded(&tx, me, other).await?;
-            if !is_trial {
-                require_none(&transfers)?;
-                end(&tx, me, other).await?;
-            }
-            Ok(())
-        };
-        flocks.transact(act).await
+    wan.handle_with(flocks, |flocks, call: Call, step: Unpair| async move {
+        let other = &flocks.caller(&call).await?;
+        let transfers = flocks.require_unneeded(other).await?;
+        if step != Unpair::Try {
+            flocks.end_schedules(other).await?;
+        }
+        if step == Unpair::End {
+            require_none(&transfers)?;
+            // Ending the pairing closes the connection, and with it this call.
+            let other = other.clone();
+            let ending = tokio::spawn(async move { flocks.end_pairing(&other, false).await });
+            ending.await.map_err(|error| Error::Unavailable(error.to_string()))??;
+        }
+        Ok(())
     });
 }
 
@@ -88,33 +101,29 @@ impl Flocks {
         if *other == self.name {
             return Err(Error::Invalid(format!("both sites are named {other}; name two sites")));
         }
-        let deadline = Instant::now() + PATIENCE;
-        let cancelled = match force {
-            true => Vec::new(),
-            false => Box::pin(self.unpair_there(other, deadline)).await?,
+        let (cancelled, unprotected) = match force {
+            true => Default::default(),
+            false => Box::pin(self.unpair_there(other)).await?,
         };
-        let end = |tx: Txn| async move {
-            ForgottenSite::take_in(&tx, &self.name, &[]).await?;
-            if force {
-                tx.put(other, &GoneSite {});
-            }
-            end(&tx, &self.name, other).await
-        };
-        let mut unpaired = self.transact(end).await?;
+        let mut unpaired = Box::pin(self.end_pairing(other, force)).await?;
         let waits = unpaired.jobs.iter().map(|id| self.job_wait(None, id, Until::Ended, PATIENCE));
-        _ = timeout_at(deadline, join_all(Vec::from_iter(waits))).await;
+        _ = timeout_at(Instant::now() + PATIENCE, join_all(Vec::from_iter(waits))).await;
         Box::pin(needs::settle(self, other)).await?;
-        unpaired.jobs.extend(cancelled);
-        unpaired.jobs.sort();
-        unpaired.jobs.dedup();
+        for (all, earlier) in
+            [(&mut unpaired.jobs, cancelled), (&mut unpaired.unprotected, unprotected)]
+        {
+            all.extend(earlier);
+            all.sort();
+            all.dedup();
+        }
         Ok(unpaired)
     }
 
-    /// Cancels the transfers with `other`, and has that site end the pairing. Returns their ids.
-    async fn unpair_there(&self, other: &Name, deadline: Instant) -> Result<Vec<String>> {
-        let check = |tx| async move { require_unneeded(&tx, &self.name, other).await };
-        self.transact(check).await?;
-        match self.ask(other, &Unpair { is_trial: true }, CALL_TIMEOUT).await {
+    /// Ends the schedules and then the transfers with `other`, and has that site end the pairing.
+    /// Returns the transfers' ids, and the schedules' flocks.
+    async fn unpair_there(&self, other: &Name) -> Result<(Vec<String>, Vec<String>)> {
+        let mut cancelled = unended(&self.require_unneeded(other).await?);
+        match self.ask(other, &Unpair::Try, CALL_TIMEOUT).await {
             Err(Error::Unreachable(cause)) => {
                 return Err(Error::Conflict(format!(
                     "{cause}, or add --force if it is gone for good"
@@ -122,25 +131,39 @@ impl Flocks {
             }
             answer => answer?,
         }
-        let mut cancelled = Vec::new();
+        let unprotected = self.end_schedules(other).await?;
+        match self.end_there(other, &mut cancelled).await {
+            Err(error) if !unprotected.is_empty() => Err(Error::Conflict(format!(
+                "the schedules with site {other} have ended, but not the pairing: {error}"
+            ))),
+            ended => ended.map(|()| (cancelled, unprotected)),
+        }
+    }
+
+    async fn end_there(&self, other: &Name, cancelled: &mut Vec<String>) -> Result<()> {
+        self.ask(other, &Unpair::EndSchedules, STEP_TIMEOUT).await?;
+        let (mut deadline, mut fewest) = (Instant::now(), usize::MAX);
         loop {
-            let transfers = self.transact(check).await?;
-            let open = Vec::from_iter(transfers.iter().filter(|job| job.outcome.is_none()));
+            let transfers = self.require_unneeded(other).await?;
+            if transfers.len() < fewest {
+                (deadline, fewest) = (Instant::now() + PATIENCE, transfers.len());
+            }
+            let open = unended(&transfers);
             // The next check names whatever keeps one from being cancelled.
-            let cancels = Vec::from_iter(open.iter().map(|job| self.job_cancel(None, &job.id)));
+            let cancels = Vec::from_iter(open.iter().map(|id| self.job_cancel(None, id)));
             _ = timeout_at(deadline, join_all(cancels)).await;
-            cancelled.extend(open.iter().map(|job| job.id.clone()));
+            cancelled.extend(open);
             let ended = async {
                 require_none(&transfers)?;
                 // Ending the pairing closes the connection, and may cut the answer off.
-                let answer = self.link.call(other, &Unpair { is_trial: false }, CALL_TIMEOUT).await;
+                let answer = self.link.call(other, &Unpair::End, CALL_TIMEOUT).await;
                 answer.unwrap_or(Ok(()))
             };
             match ended.await {
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
                     sleep(RETRY_PAUSE).await
                 }
-                ended => return ended.map(|()| cancelled),
+                ended => return ended,
             }
         }
     }
@@ -198,20 +221,128 @@ fn trust_in(site: &PairedSite) -> Right {
     Right::Pairing { site: site.name.clone(), ca_pem: site.ca_pem.clone() }
 }
 
-/// Refuses if a flock needs the pairing. Otherwise returns the transfers that have work left.
-async fn require_unneeded(tx: &Txn, me: &Name, other: &Name) -> Result<Vec<Job>> {
-    let jobs = sever::running(tx).await?;
-    let mut causes = Vec::new();
-    for job in &jobs {
-        causes.extend(stranded_by(tx, job, me, other).await?.into_iter().map(|it| it.cause));
-        if matches!(job.task, Task::Announce(_) | Task::Confirm) {
-            causes.push(format!("job {} is settling where {} lives", job.id, job.flock));
-        } else if spares_for(job, other) {
-            causes.push(format!("job {} keeps data that site {other} may need", job.id));
+impl Flocks {
+    /// A transaction for each key. Returns what they give, in order.
+    async fn transact_each<T, F>(
+        &self,
+        keys: Vec<String>,
+        body: impl Fn(Txn, String) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let (body, mut each) = (&body, Vec::new());
+        for key in keys {
+            each.push(self.transact(move |tx| body(tx, key.clone())));
+        }
+        let all: Vec<_> = stream::iter(each).buffered(TRANSACTIONS_AT_ONCE).try_collect().await?;
+        Ok(all.into_iter().flatten().collect())
+    }
+
+    /// The jobs with work left that bear on the pairing, each with the flocks that its end would strand.
+    async fn jobs_with(&self, other: &Name) -> Result<Vec<(Job, Vec<Stranded>)>> {
+        let jobs = self.board.jobs().await?;
+        let bears = |job: &Job| {
+            job.task.partner() == Some(other) || spares_for(job, other) || settles_home(job)
+        };
+        let ids = jobs.running().filter(|job| bears(job)).map(|job| job.id.clone()).collect();
+        let read = |tx: Txn, id: String| async move {
+            let Some(job) = running(&tx, &id).await? else { return Ok(None) };
+            let stranded = stranded_by(&tx, &job, &self.name, other).await?;
+            Ok(Some((job, stranded)))
+        };
+        self.transact_each(ids, read).await
+    }
+
+    /// Refuses if a flock needs the pairing. Otherwise returns the transfers that have work left.
+    async fn require_unneeded(&self, other: &Name) -> Result<Vec<Job>> {
+        let (mut transfers, mut causes) = (Vec::new(), Vec::new());
+        for (job, stranded) in self.jobs_with(other).await? {
+            causes.extend(stranded.into_iter().map(|it| it.cause));
+            if settles_home(&job) {
+                causes.push(format!("job {} is settling where {} lives", job.id, job.flock));
+            } else if spares_for(&job, other) {
+                causes.push(format!("job {} keeps data that site {other} may need", job.id));
+            } else {
+                transfers.push(job);
+            }
+        }
+        refuse_for(&causes).map(|()| transfers)
+    }
+
+    /// Ends the pairing at this site. If it is cut short, another call does the rest.
+    async fn end_pairing(&self, other: &Name, force: bool) -> Result<Unpaired> {
+        let mut jobs = self.jobs_with(other).await?;
+        jobs.retain(|(job, _)| !settles_home(job));
+        let (me, jobs) = (&self.name, &jobs);
+        let end = |tx: Txn| async move {
+            ForgottenSite::take_in(&tx, me, &[]).await?;
+            if force {
+                tx.put(other, &GoneSite {});
+            }
+            let was_paired = forget(&tx, other).await?;
+            let mut unpaired =
+                Unpaired { site: other.to_string(), was_paired, ..Unpaired::default() };
+            for (job, stranded) in jobs {
+                if is_scheduled(&job.id) {
+                    unpaired.add(job, stranded.clone());
+                } else if let Some((job, stranded)) = cut_off(&tx, &job.id, me, other).await? {
+                    unpaired.add(&job, stranded);
+                }
+            }
+            Ok(unpaired)
+        };
+        let mut unpaired = self.transact(end).await?;
+        // The schedules' copies, and whatever had begun since the look. No more can begin now.
+        let rest = self.jobs_with(other).await?.into_iter().map(|(job, _)| job.id).collect();
+        let cut_off = |tx: Txn, id: String| async move { cut_off(&tx, &id, me, other).await };
+        for (job, stranded) in self.transact_each(rest, cut_off).await? {
+            if jobs.iter().all(|(seen, _)| seen.id != job.id) {
+                unpaired.add(&job, stranded);
+            }
+        }
+        Ok(Unpaired { unprotected: self.end_schedules(other).await?, ..unpaired })
+    }
+
+    /// Ends the schedules that copy to or from `other`, and returns their flocks. Every snapshot stays.
+    async fn end_schedules(&self, other: &Name) -> Result<Vec<String>> {
+        let schedules = self.board.schedules.now().await?;
+        let names =
+            |it: &Schedule| it.plan.rule.iter().any(|it| [&it.from, &it.to].contains(&other));
+        let paths =
+            schedules.iter().filter(|(_, it)| names(it)).map(|(path, _)| path.clone()).collect();
+        let end = |tx: Txn, path: String| async move {
+            Ok(end_schedule(&tx, &path, other).await?.then_some(path))
+        };
+        self.transact_each(paths, end).await
+    }
+}
+
+impl Unpaired {
+    fn add(&mut self, job: &Job, stranded: Vec<Stranded>) {
+        self.stranded.extend(stranded);
+        if job.task.partner().is_some() && job.outcome.is_none() {
+            self.jobs.push(job.id.clone());
         }
     }
+}
+
+async fn running(tx: &Txn, id: &str) -> Result<Option<Job>> {
+    let (run, job) = tokio::try_join!(tx.get::<Run>(id), tx.get(id))?;
+    Ok(run.and(job))
+}
+
+fn unended(jobs: &[Job]) -> Vec<String> {
+    jobs.iter().filter(|job| job.outcome.is_none()).map(|job| job.id.clone()).collect()
+}
+
+fn settles_home(job: &Job) -> bool {
+    matches!(job.task, Task::Announce(_) | Task::Confirm)
+}
+
+fn refuse_for(causes: &[String]) -> Result<()> {
     match causes.first() {
-        None => Ok(jobs.into_iter().filter(|job| job.task.partner() == Some(other)).collect()),
+        None => Ok(()),
         Some(cause) => Err(Error::Conflict(format!(
             "{cause}{}; wait for that, or add --force if the other site is gone for good",
             if causes.len() > 1 { format!(", and {} more", causes.len() - 1) } else { "".into() }
@@ -264,53 +395,54 @@ async fn stranded_by(tx: &Txn, job: &Job, me: &Name, other: &Name) -> Result<Vec
     }
 }
 
-async fn end(tx: &Txn, me: &Name, other: &Name) -> Result<Unpaired> {
-    let mut unpaired = Unpaired { site: other.to_string(), ..Unpaired::default() };
-    for mut job in sever::running(tx).await? {
-        unpaired.stranded.extend(stranded_by(tx, &job, me, other).await?);
-        if spares_for(&job, other) {
-            job.finish(tx, None, Outcome::Cancelled);
-        } else if job.task.partner() == Some(other) && job.outcome.is_none() {
-            unpaired.jobs.push(job.id);
-        }
+/// Ends a job's need of a pairing that is over. Returns it as it was, with the flocks that this strands.
+async fn cut_off(
+    tx: &Txn,
+    id: &str,
+    me: &Name,
+    other: &Name,
+) -> Result<Option<(Job, Vec<Stranded>)>> {
+    let Some(job) = running(tx, id).await? else { return Ok(None) };
+    let stranded = stranded_by(tx, &job, me, other).await?;
+    if spares_for(&job, other) && tx.get::<PairedSite>(other).await?.is_none() {
+        job.clone().finish(tx, None, Outcome::Cancelled);
     }
-    sever::with_site(tx, other, Severed::Unpaired).await?;
-    unpaired.unprotected = end_schedules(tx, other).await?;
+    sever::if_unpaired(tx, &job).await?;
+    Ok(Some((job, stranded)))
+}
+
+/// Returns whether the two were paired.
+async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
     let is_gone = tx.get::<GoneSite>(other).await?.is_some();
     acquaintance::unpair(tx, other, is_gone).await?;
-    if let Some(site) = tx.get::<PairedSite>(other).await? {
-        trust_in(&site).record_withdrawal(tx).await?;
+    let paired = tx.get::<PairedSite>(other).await?;
+    if let Some(site) = &paired {
+        trust_in(site).record_withdrawal(tx).await?;
         tx.delete::<PairedSite>(other);
         tx.delete::<Partner>(other);
-        unpaired.was_paired = true;
     }
     // A site that goes on may be the home of a flock that a backup has here.
     match is_gone {
         true => tx.delete::<ForgottenSite>(other),
         false => tx.put(other, &ForgottenSite {}),
     }
-    Ok(unpaired)
+    Ok(paired.is_some())
 }
 
-/// Ends the schedules that copy to or from `other`, and returns their flocks. Every snapshot stays.
-async fn end_schedules(tx: &Txn, other: &Name) -> Result<Vec<String>> {
-    let mut schedules = tx.list::<Schedule>("").await?;
-    schedules.retain(|(_, it)| it.plan.rule.iter().any(|it| [&it.from, &it.to].contains(&other)));
-    let paths = Vec::from_iter(schedules.iter().map(|(path, _)| path.clone()));
-    let (flocks, mut ended) = (tx.get_many::<Flock>(&paths).await?, Vec::new());
-    for ((path, Schedule { plan, .. }), flock) in schedules.into_iter().zip(flocks) {
-        let Some((flock, rule)) = flock.zip(plan.rule.as_ref()) else { continue };
-        if flock.standing.live && rule.standby(&flock) == other {
-            tx.put(&path, &Schedule::new(Plan::after(Some(&plan), &flock, None)));
-        } else if flock.standing.term.home == *other && plan.says_deleted(&flock) {
-            tx.put(&path, &Schedule::new(Plan { rule: None, ..plan }));
-        } else if flock.standing.term.home == *other {
-            // Only a home may change the plan. If the two are paired again, that sends it anew.
-            tx.delete::<Schedule>(&path);
-        } else {
-            continue;
-        }
-        ended.push(path);
+/// Returns whether the flock at `path` had a schedule with `other`.
+async fn end_schedule(tx: &Txn, path: &str, other: &Name) -> Result<bool> {
+    let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
+    let Some((flock, Schedule { plan, .. })) = flock.zip(schedule) else { return Ok(false) };
+    let Some(rule) = &plan.rule else { return Ok(false) };
+    if flock.standing.live && rule.standby(&flock) == other {
+        tx.put(path, &Schedule::new(Plan::after(Some(&plan), &flock, None)));
+    } else if flock.standing.term.home == *other && plan.says_deleted(&flock) {
+        tx.put(path, &Schedule::new(Plan { rule: None, ..plan }));
+    } else if flock.standing.term.home == *other {
+        // Only a home may change the plan. If the two are paired again, that sends it anew.
+        tx.delete::<Schedule>(path);
+    } else {
+        return Ok(false);
     }
-    Ok(ended)
+    Ok(true)
 }

@@ -13,7 +13,8 @@ use futures::{StreamExt, stream};
 use link::PairedSite;
 use tokio::time::{Instant, sleep};
 
-use super::stock::{IfAbsent, Stock};
+use super::race::Race;
+use super::stock::{self, IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::records::{Flock, Key};
 use crate::transfer::needs::{self, Need};
@@ -51,9 +52,8 @@ struct Sources {
     stand_ins: Vec<(Fingerprint, Root)>,
 }
 
-/// Fills this site's holes, and keeps what other sites need for theirs until they have it.
 pub async fn run(flocks: &Flocks) {
-    tokio::join!(keep_filling(flocks), needs::run(flocks));
+    tokio::join!(keep_filling(flocks), stock::close_abandoned(flocks));
 }
 
 async fn keep_filling(flocks: &Flocks) {
@@ -206,6 +206,7 @@ impl Batch<'_> {
     /// Returns what is in the place now, if that can be told.
     async fn fill(&self, place: &Place, mut root: Root) -> Result<Option<Root>> {
         let Self { flocks, sources: Sources { stand_ins, .. }, stock, spans } = self;
+        let mut race = Race::default();
         // After a fold it starts again, but then has all that it needs at this site.
         loop {
             let filled = match place {
@@ -228,6 +229,9 @@ impl Batch<'_> {
             match flocks.transact(commit).await? {
                 Some(now) if now != filled => root = now,
                 now => return Ok(now),
+            }
+            if let Place::Flock(_, Part::Disk(id)) = place {
+                race.lose(flocks, id).await?;
             }
         }
     }

@@ -4,8 +4,9 @@
 //! without knowing.
 
 pub mod fill;
+mod race;
 mod salvage;
-mod stock;
+pub mod stock;
 
 use std::collections::{BTreeSet, HashMap};
 

@@ -14,12 +14,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
 
+use super::race::Race;
 use super::stock::{IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::flocks::Once;
 use crate::mend::stuck;
 use crate::records::{Disks, Entry, Flock, Incoming, Job, Key, Outcome, Progress};
 use crate::runner::interrupt;
+use crate::transfer::open_cuts::OpenCut;
 use crate::transfer::wants::Debt;
 use crate::transfer::{dependents, incoming};
 use crate::{Description, Error, Flocks, Result};
@@ -204,7 +206,7 @@ impl Salvage<'_> {
 
     /// Each fold meanwhile costs another look, but only at what that fold wrote.
     async fn disk(&self, key: &Key, present: &Disks, vm: &Name, disk: &Name) -> Result<()> {
-        let id = &present.id_of(vm, disk);
+        let (id, mut race) = (&present.id_of(vm, disk), Race::default());
         while let Some(seen) = &self.flocks.disk_state(id).await?.filter(|it| it.arriving.is_some())
         {
             let new = &self.roots([seen.root].into_iter().chain(seen.profile).collect()).await?;
@@ -214,10 +216,13 @@ impl Salvage<'_> {
                 if disk::replace_root(&tx, id, seen, new[&seen.root], keeps_profile).await? {
                     self.note_debt(&tx, Some((vm, disk)), seen.root, new[&seen.root]);
                     note_change(&tx, &Flock::load(&tx, key).await?).await?;
+                    return Ok(true);
                 }
-                Ok(())
+                Ok(false)
             };
-            self.flocks.transact(replace).await?;
+            if !self.flocks.transact(replace).await? {
+                race.lose(self.flocks, id).await?;
+            }
         }
         Ok(())
     }
@@ -250,7 +255,7 @@ impl Salvage<'_> {
         self.flocks.transact(replace).await
     }
 
-    async fn snapshot(&self, key: &Key, Entry { label, .. }: &Entry) -> Result<()> {
+    async fn snapshot(&self, key: &Key, entry @ Entry { label, .. }: &Entry) -> Result<()> {
         let if_waiting = &async |tx: &Txn| {
             let Some(flock) = Flock::find(tx, key).await? else { return Ok(None) };
             match flock.entry_by_id(&label.id).filter(|entry| entry.waits_for(self.job)) {
@@ -258,14 +263,17 @@ impl Salvage<'_> {
                 None => Ok::<_, Error>(None),
             }
         };
-        let read = |tx| async move { if_waiting(&tx).await };
-        let Some((seen, _)) = &self.flocks.transact(read).await? else { return Ok(()) };
+        let read = |tx| async move { Ok((if_waiting(&tx).await?, OpenCut::of(&tx, entry).await?)) };
+        let (Some((seen, _)), open) = &self.flocks.transact(read).await? else { return Ok(()) };
         let images = seen.images().flat_map(|(_, _, image)| [Some(image.root), image.profile]);
         let roots = images.flatten().chain(seen.specs().flat_map(|spec| spec.blobs()));
         let (new, mut whole) = (self.roots(roots.collect()).await?, seen.clone());
         whole.replace_roots(&new);
         for image in whole.vms.iter_mut().flat_map(|vm| &mut vm.disks) {
             image.profile.take_if(|profile| new[profile] != *profile);
+        }
+        if let Some(cut) = open {
+            cut.add_to(self.flocks, &mut whole, None, self.stock.hold()).await?;
         }
         let (whole, new) = (&whole, &new);
         let commit = |tx: Txn| async move {
@@ -277,6 +285,7 @@ impl Salvage<'_> {
                 for file in seen.specs().flat_map(|spec| spec.blobs()) {
                     self.note_debt(&tx, None, file, new[&file]);
                 }
+                OpenCut::close(&tx, entry);
                 flock.put_snapshot(&tx, label, whole, None).interim_of = None;
                 flock.save(&tx);
             }

@@ -1,15 +1,24 @@
 //! The site's chunks, as a salvage and a filling see them.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use catalog::Txn;
 use format::{Chunk, Fingerprint, Name};
-use site::{Hold, Lookup, Loss, Site};
+use jiff::Timestamp;
+use site::{Hold, HoldRecord, Lookup, Loss, Site};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 use tree::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
 
 use crate::records::random_id;
 use crate::{Error, Flocks, Result, mend};
+
+const HOLD_PREFIX: &str = "salvage/";
+/// A hold that is not renewed for this long is given up. That can only make its owner's commit fail.
+const LEASE: Duration = Duration::from_secs(20);
+const RENEWAL_PERIOD: Duration = Duration::from_secs(4);
 
 /// What to do about a chunk that the site does not seem to have.
 #[derive(Clone, Copy)]
@@ -24,12 +33,19 @@ pub struct Stock<'a> {
     site: Site,
     hold: Hold,
     if_absent: IfAbsent<'a>,
+    _renewals: AbortOnDropHandle<()>,
 }
 
 impl<'a> Stock<'a> {
     pub async fn open(flocks: &'a Flocks, if_absent: IfAbsent<'a>) -> Result<Self> {
-        let hold = flocks.site.open_hold(&format!("salvage/{}", random_id()), "salvage").await?;
-        Ok(Self { flocks, site: flocks.site.bulk(), hold, if_absent })
+        let id = &format!("{HOLD_PREFIX}{}", random_id());
+        let hold = flocks.site.open_hold(id, "salvage").await?;
+        let _renewals = AbortOnDropHandle::new(tokio::spawn(renew(flocks.clone(), id.clone())));
+        Ok(Self { flocks, site: flocks.site.bulk(), hold, if_absent, _renewals })
+    }
+
+    pub fn hold(&self) -> &Hold {
+        &self.hold
     }
 
     /// Makes the transaction depend on all that has been secured or stored being there still.
@@ -67,7 +83,43 @@ impl<'a> Stock<'a> {
     }
 }
 
-/// If this fails, collection closes the hold in time.
+/// Shows that the hold's owner is alive.
+async fn renew(flocks: Flocks, id: String) {
+    let id = &id;
+    let touch = |tx: Txn| async move {
+        if let Some(hold) = tx.get::<HoldRecord>(id).await? {
+            tx.put(id, &HoldRecord { opened_at: Timestamp::now(), ..hold });
+        }
+        Ok(())
+    };
+    loop {
+        sleep(RENEWAL_PERIOD).await;
+        // The next one makes up for a failure.
+        _ = flocks.transact(touch).await;
+    }
+}
+
+/// Closes the holds of stocks whose nodes have gone. It compares no two nodes' clocks.
+pub async fn close_abandoned(flocks: &Flocks) {
+    let mut holds = flocks.catalog().mirror::<HoldRecord>(HOLD_PREFIX).await;
+    while holds.wait_for(|holds| !holds.is_empty()).await.is_ok() {
+        let seen = flocks.catalog().list::<HoldRecord>(HOLD_PREFIX).await;
+        sleep(LEASE).await;
+        for (id, hold) in seen.iter().flatten() {
+            let close = |tx: Txn| async move {
+                if tx.get::<HoldRecord>(id).await?.as_ref() == Some(hold) {
+                    tx.delete::<HoldRecord>(id);
+                }
+                Ok(())
+            };
+            if let Err(error) = flocks.transact(close).await {
+                tracing::debug!(id, %error, "could not look at a hold; trying again");
+            }
+        }
+    }
+}
+
+/// If this fails, [`close_abandoned`] does it.
 impl Drop for Stock<'_> {
     fn drop(&mut self) {
         let (site, hold) = (self.site.clone(), self.hold.clone());

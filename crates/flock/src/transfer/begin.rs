@@ -70,7 +70,10 @@ pub async fn round(runner: &Runner, moving: Option<&Move>) -> Result<Duration> {
         flock.require_whole()?;
         stop::end_if_folded(&tx, &mut flock).await?;
         let (description, as_of) = match cut {
-            Some(vms::Cut { description, began, hold: Some(hold) }) => {
+            Some(cut) if !cut.left_out.is_empty() => {
+                return Err(Error::Unavailable(format!("some blocks of {} are late", job.flock)));
+            }
+            Some(vms::Cut { description, began, hold: Some(hold), .. }) => {
                 hold.require(&tx).await.map(|()| (description.clone(), *began))?
             }
             _ => (flock.live()?.describe(&tx).await?, Timestamp::now()),

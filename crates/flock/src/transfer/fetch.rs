@@ -14,7 +14,7 @@ use super::incoming::apply;
 use super::listing::{Comparison, list_whole};
 use super::prepare::prewarm;
 use super::shortage::{self, Shortage};
-use super::{blur, dependents, hold, word};
+use super::{blur, dependents, hold, open_cuts, word};
 use crate::handover::Arrival;
 use crate::protect::pace::Pace;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
@@ -25,6 +25,7 @@ use crate::{Description, Error, Result};
 const WALK_LEAD: Duration = Duration::from_millis(300);
 /// How often a transfer that nothing depends on looks for clones, however seldom its figures are stored.
 const CLONE_PERIOD: Duration = Duration::from_secs(1);
+const CUT_PAUSE: Duration = Duration::from_millis(250);
 const STAGE_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// How soon after it is here a boot set is reported, however seldom the figures are stored.
 const STAGED_DELAY: Duration = Duration::from_secs(1);
@@ -183,6 +184,10 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         match left {
             Left::Nothing => return Ok(true),
             Left::Dependents => is_first = false,
+            Left::Cuts => {
+                is_first = false;
+                tokio::time::sleep(CUT_PAUSE).await;
+            }
             Left::Comparing(held) => {
                 let site = runner.flocks.site.bulk();
                 comparison = Some(Comparison::of(&site, held, &cargo.description).boxed().await?);
@@ -196,6 +201,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
 pub enum Left {
     /// All of it, once these contents have been compared.
     Comparing(Description),
+    /// The dependents, once their [`open_cuts`] are complete.
+    Cuts,
     Dependents,
     Nothing,
 }
@@ -214,6 +221,9 @@ pub async fn commit(
     }
     if job.stage() == Stage::Closed {
         return Ok(Left::Nothing);
+    }
+    if open_cuts::wait_for(tx, &job.id).await? {
+        return Ok(Left::Cuts);
     }
     let is_last = dependents::release_some(tx, &mut job).await?;
     // Every launch of a clone reads the job.

@@ -31,6 +31,7 @@ pub mod map;
 pub mod needs;
 #[cfg(test)]
 mod needs_model;
+pub mod open_cuts;
 mod outcome;
 #[cfg(test)]
 mod outcome_model;
@@ -201,6 +202,11 @@ impl Flocks {
         }
         tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
     }
+}
+
+/// The work that transfers leave, and that belongs to no job.
+pub async fn follow_up(flocks: Flocks) {
+    tokio::join!(needs::run(&flocks), open_cuts::run(&flocks));
 }
 
 /// What a move with `--within` must allow for its guests to shut down.
