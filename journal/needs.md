@@ -39,8 +39,17 @@ A third site may be paired only with the site in the middle, whose filled maps h
 
 A stand-in must not take the bytes that a salvaged map keeps under its holes, since it has zeros there. It reads them through the origin, whose annex pins them.
 
+## Wrong guesses
+
+- **Giving a site up only harms that site.** One of the first eight random runs lost most of a disk. East sent a flock and deleted it, west salvaged it and
+  moved it back, and east gave west up. That freed what east's own holes needed. Such a need now stays while the site has holes that another made.
+  `SEED=3` shows it in `cases/promise-holes-fill-after-random-moves-and-salvages.py`.
+- **A need ends when its holes are filled.** They never are if the source has lost a chunk, which is a common reason to salvage, and a pin on a damaged map stops
+  collection. So the other site says when a whole pass has gained nothing, and the need ends if a loss is then proven.
+
 ## What is left
 
 - Holes that 0.8.0 made have no record of their job, and their source has no need. They rely on the sent snapshot, as they did.
 - A restore of the middle site can lose a stand-in. The third site then needs the first source, or a new copy.
+- The first source asks only the site that it sent to. If that is given up, holes that it had passed on rely on the sent snapshot.
 - The model has one transfer and two sites, with questions answered at once. It leaves out stand-ins and a restore of the destination.

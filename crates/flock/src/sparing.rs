@@ -84,13 +84,16 @@ pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     runner.update(finish).await
 }
 
-/// Whether it has been collected already, so that no wait would bring it there.
+/// Whether it has been collected or lost, so that no wait would bring it there.
 async fn is_gone(flocks: &Flocks, want: &Want) -> Result<bool> {
     // It may be on nodes that have yet to join the restored site again.
     if flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await? {
         return Ok(false);
     }
-    let found = flocks.site.look_up(&want.tops).await?;
+    if want.is_exhausted() {
+        return Ok(needs::is_damaged(flocks, &want.maps).await);
+    }
+    let found = flocks.site.look_up(&wants::tops(want.maps.clone())).await?;
     let absent = found.iter().filter(|it| matches!(it, site::Lookup::Absent(_))).count();
     Ok(absent == found.len() || (absent > 0 && want.is_refused))
 }

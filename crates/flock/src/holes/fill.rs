@@ -108,7 +108,7 @@ async fn sources(flocks: &Flocks) -> Sources {
 async fn fill_need(flocks: &Flocks, sources: &Sources, key: &str) -> Result<()> {
     let Some(need) = flocks.catalog().get::<Need>(key).await? else { return Ok(()) };
     let Some(root) = stand_in(flocks, key, &need).await? else { return Ok(()) };
-    fill_root(flocks, sources, Place::StandIn(key.into()), root).await
+    fill_root(flocks, sources, Place::StandIn(key.into()), root).await.map(drop)
 }
 
 /// The need's stand-in, if it is to have one and that has holes.
@@ -131,6 +131,7 @@ async fn fill_flock(
     path: &str,
     note: &MayHaveHoles,
 ) -> Result<()> {
+    let mut next = None;
     if let Some(flock) = flocks.catalog().get::<Flock>(path).await? {
         let holed = holed_roots(flocks, &flock).await?;
         let fills = holed.into_iter().map(|(part, root)| {
@@ -139,16 +140,26 @@ async fn fill_flock(
         let filled: Vec<_> =
             stream::iter(Vec::from_iter(fills)).buffer_unordered(ROOTS_AT_ONCE).collect().await;
         if !flocks.shortfalls(&flock).await?.is_empty() {
-            return filled.into_iter().collect();
+            let has_gained = filled.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
+            let mut asked_in_vain = Vec::new();
+            for site in &sources.sites {
+                if !has_gained && flocks.is_answered_by(site).await {
+                    asked_in_vain.push(site.clone());
+                }
+            }
+            next = Some(MayHaveHoles { asked_in_vain, ..note.clone() });
         }
     }
-    let forget = |tx: Txn| async move {
-        if tx.get::<MayHaveHoles>(path).await?.as_ref() == Some(note) {
-            tx.delete::<MayHaveHoles>(path);
+    let next = next.as_ref();
+    let record = |tx: Txn| async move {
+        match next {
+            _ if next == Some(note) || tx.get(path).await?.as_ref() != Some(note) => {}
+            Some(next) => tx.put(path, next),
+            None => tx.delete::<MayHaveHoles>(path),
         }
         Ok(())
     };
-    flocks.transact(forget).await
+    flocks.transact(record).await
 }
 
 /// The present state's come first. What is still arriving is left until it has.
@@ -171,7 +182,14 @@ async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Part, Root)>
     Ok(roots)
 }
 
-async fn fill_root(flocks: &Flocks, sources: &Sources, place: Place, mut root: Root) -> Result<()> {
+/// Returns false if the root is still as it was.
+async fn fill_root(
+    flocks: &Flocks,
+    sources: &Sources,
+    place: Place,
+    mut root: Root,
+) -> Result<bool> {
+    let before = root;
     let (spans, origin) = (tree::holes::spans(&flocks.site, root).await?, root.origin());
     for spans in spans.chunks(SPANS_AT_ONCE) {
         let stock = Stock::open(flocks, IfAbsent::FetchFrom(&sources.sites)).await?;
@@ -188,10 +206,10 @@ async fn fill_root(flocks: &Flocks, sources: &Sources, place: Place, mut root: R
                 }
             }
         }
-        let Some(now) = now else { break };
+        let Some(now) = now else { return Ok(true) };
         root = now;
     }
-    Ok(())
+    Ok(root != before)
 }
 
 /// Some spans that are filled together, under one hold.

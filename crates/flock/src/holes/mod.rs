@@ -12,7 +12,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use catalog::{Record, Txn};
 use disk::{DiskId, DiskState};
-use format::Root;
+use format::{Name, Root};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::VmSpec;
@@ -30,6 +30,9 @@ const STATES_NAMED_MAX: usize = 4;
 pub struct MayHaveHoles {
     /// Tells whether more may have been added during that look.
     nonce: String,
+    /// The sites that have since answered before and after a whole pass which filled nothing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub asked_in_vain: Vec<Name>,
 }
 
 impl Record for MayHaveHoles {
@@ -38,7 +41,7 @@ impl Record for MayHaveHoles {
 
 impl MayHaveHoles {
     pub fn note(tx: &Txn, flock: &Key) {
-        tx.put(&flock.path(), &Self { nonce: random_id() });
+        tx.put(&flock.path(), &Self { nonce: random_id(), asked_in_vain: Vec::new() });
     }
 }
 

@@ -83,7 +83,7 @@ impl Need {
 
     fn serves(&self, want: &Want) -> bool {
         match self.holes() {
-            Some((origin, _)) => origin.top.is_some_and(|top| want.tops.contains(&top.page)),
+            Some((origin, _)) => want.maps.contains(&origin),
             None => want.job.as_ref() == Some(&self.job),
         }
     }
@@ -125,12 +125,13 @@ pub struct Facts {
     /// By an answer to a question that was put after the need was read. `None` without one.
     pub is_wanted: Option<bool>,
     pub is_given_up: bool,
-    pub has_snapshot: bool,
+    /// The snapshot that was sent is still here, or holes that may have come of it are.
+    pub has_use_here: bool,
 }
 
 impl Facts {
     pub fn end_need(self) -> bool {
-        self.is_wanted == Some(false) || (self.is_given_up && !self.has_snapshot)
+        self.is_wanted == Some(false) || (self.is_given_up && !self.has_use_here)
     }
 }
 
@@ -178,7 +179,7 @@ pub async fn keeps(tx: &Txn, site: &Name, want: &Want) -> Result<bool> {
     let Some(job) = &want.job else { return Ok(false) };
     let need = tx.get::<Need>(&format!("{site}/{job}")).await?;
     let kept = wants::tops(need.iter().flat_map(Need::roots));
-    Ok(want.tops.iter().all(|top| kept.contains(top)))
+    Ok(wants::tops(want.maps.clone()).iter().all(|top| kept.contains(top)))
 }
 
 pub async fn is_given_up(flocks: &Flocks, site: &Name) -> Result<bool> {
@@ -215,12 +216,19 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         Some(_) => wants::ask(flocks, site).await.ok(),
         None => None,
     };
+    let may_fill_own = !needs.is_empty() && wants::has_foreign_holes(flocks, site).await?;
     for (key, seen) in &needs {
         let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
-        let answer = wants.as_ref().filter(|_| is_known_there).map(|wants| {
-            let lacks = wants.iter().filter(|want| seen.serves(want)).map(|want| want.lack);
-            lacks.reduce(Lack::and).filter(|lack| lack.hops < HOPS_MAX)
-        });
+        let served = Vec::from_iter(wants.iter().flatten().filter(|want| seen.serves(want)));
+        let mut lack = served.iter().map(|want| want.lack).reduce(Lack::and);
+        if lack.is_some()
+            && served.iter().all(|want| want.is_exhausted())
+            && is_damaged(flocks, &seen.roots()).await
+        {
+            lack = None;
+        }
+        let lack = lack.filter(|lack| lack.hops < HOPS_MAX);
+        let answer = (wants.is_some() && is_known_there).then_some(lack);
         let judge = |tx: Txn| async move {
             if tx.get::<Need>(key).await?.as_ref() != Some(seen) {
                 return Ok(());
@@ -231,7 +239,8 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             let facts = Facts {
                 is_wanted: answer.map(|lack| lack.is_some()),
                 is_given_up: gone?.is_some(),
-                has_snapshot: sent.is_some_and(|(flock, id)| flock.entry_by_id(id).is_some()),
+                has_use_here: may_fill_own
+                    || sent.is_some_and(|(flock, id)| flock.entry_by_id(id).is_some()),
             };
             let lack = answer.flatten().map_or(seen.lack, |it| Lack { hops: it.hops + 1, ..it });
             if facts.end_need() {
@@ -245,6 +254,13 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         flocks.transact(judge).await?;
     }
     Ok(())
+}
+
+/// Whether some chunk of these maps is proven lost. Once a site has fetched the rest, waiting brings it
+/// nothing, and holds up collection here for good.
+pub async fn is_damaged(flocks: &Flocks, maps: &[Root]) -> bool {
+    let survey = Box::pin(flocks.survey_maps(maps)).await;
+    survey.is_ok_and(|survey| maps.iter().any(|map| survey.has_lost(map)))
 }
 
 /// The maps that open jobs are sending to `site`.

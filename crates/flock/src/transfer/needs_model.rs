@@ -146,7 +146,7 @@ impl Model for Needs {
                 let facts = Facts {
                     is_wanted: if are_paired { Some(wants) } else { silence },
                     is_given_up: source.has_given_up,
-                    has_snapshot: source.has_snapshot && self.has(Guard::NeedLastsWithSnapshot),
+                    has_use_here: source.has_snapshot && self.has(Guard::NeedLastsWithSnapshot),
                 };
                 source.has_need &= !facts.end_need();
             }

@@ -21,11 +21,18 @@ pub struct Want {
     pub flock: String,
     /// The asking site's job that was to bring it. `None` for holes as such, whoever sent them.
     pub job: Option<String>,
-    /// The top pages of the maps that the job sent, or else that of the holes' origin.
-    pub tops: Vec<Fingerprint>,
-    /// The transfer is open, and has been told that its source lacks some of it.
+    /// Those that the job sent, or else the holes' origin.
+    pub maps: Vec<Root>,
+    /// The asking site has failed to give some of it.
     pub is_refused: bool,
     pub lack: Lack,
+}
+
+impl Want {
+    /// Whether it is of holes for which all that the asking site would give has been fetched.
+    pub fn is_exhausted(&self) -> bool {
+        self.is_refused && self.lack.bytes > 0
+    }
 }
 
 /// Who lacks something, and how much of it.
@@ -79,20 +86,20 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
         let source = &flocks.caller(&call).await?;
         // A transfer turns into holes, and holes are passed on. Looking in that order misses nothing.
         let mut wants = of_transfers(&flocks, source).await?;
-        let mut holes = own_holes(&flocks).await?;
+        let mut holes = own_holes(&flocks, source).await?;
         for (_, need) in flocks.catalog().list::<Need>("").await? {
             if let Some((origin, stand_in)) = need.unfilled()
                 && !needs::is_given_up(&flocks, &need.site).await?
             {
                 let bytes = stand_in.map_or(0, Root::missing_bytes);
-                add(&mut holes, origin, &need.flock.path(), Lack { bytes, ..need.lack });
+                add(&mut holes, origin, &need.flock.path(), Lack { bytes, ..need.lack }, true);
             }
         }
         for (origin, want) in holes {
             for (_, debt) in flocks.catalog().list::<Debt>(&format!("{origin}/")).await? {
                 if debt.site == *source {
-                    let (job, tops) = (Some(debt.job), tops(debt.sent.maps()));
-                    wants.push(Want { job, tops, ..want.clone() });
+                    let (job, maps) = (Some(debt.job), debt.sent.maps().collect());
+                    wants.push(Want { job, maps, ..want.clone() });
                 }
             }
             wants.push(want);
@@ -116,7 +123,7 @@ async fn of_transfers(flocks: &Flocks, source: &Name) -> Result<Vec<Want>> {
             wants.push(Want {
                 flock: flock.to_string(),
                 job: Some(id.clone()),
-                tops: tops(sent.roots()),
+                maps: sent.roots(),
                 is_refused: progress.is_some_and(|it| it.source_lacks),
                 lack: Lack::default(),
             });
@@ -130,7 +137,7 @@ type Holes = BTreeMap<Fingerprint, Want>;
 
 /// A clone, a snapshot or a restore may carry holes to where it has looked already. Each renews its
 /// flock's note, so it looks until no note is new.
-async fn own_holes(flocks: &Flocks) -> Result<Holes> {
+async fn own_holes(flocks: &Flocks, source: &Name) -> Result<Holes> {
     let (mut holes, mut seen) = (Holes::new(), HashMap::new());
     loop {
         let mut notes = flocks.catalog().list::<MayHaveHoles>("").await?;
@@ -138,21 +145,37 @@ async fn own_holes(flocks: &Flocks) -> Result<Holes> {
         if notes.is_empty() {
             return Ok(holes);
         }
-        for (path, _) in &notes {
+        for (path, note) in &notes {
+            let is_refused = note.asked_in_vain.contains(source);
             for root in flocks.roots_with_holes(path).await? {
                 let lack = Lack { hops: 0, bytes: root.missing_bytes() };
-                root.origin().into_iter().for_each(|origin| add(&mut holes, origin, path, lack));
+                root.origin()
+                    .into_iter()
+                    .for_each(|origin| add(&mut holes, origin, path, lack, is_refused));
             }
         }
         seen.extend(notes);
     }
 }
 
-fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack) {
+fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: bool) {
     for top in tops([origin]) {
-        let new = Want { flock: flock.into(), job: None, tops: vec![top], is_refused: false, lack };
-        holes.entry(top).and_modify(|want| want.lack = want.lack.and(lack)).or_insert(new);
+        let new = Want { flock: flock.into(), job: None, maps: vec![origin], is_refused, lack };
+        let want = holes.entry(top).or_insert(new);
+        (want.lack, want.is_refused) = (want.lack.and(lack), want.is_refused && is_refused);
     }
+}
+
+/// Whether any holes here were first made at another site. What belongs in them may be what this site
+/// keeps for `site`, since a flock can come back.
+pub async fn has_foreign_holes(flocks: &Flocks, site: &Name) -> Result<bool> {
+    for origin in own_holes(flocks, site).await?.into_keys() {
+        let debts = flocks.catalog().list::<Debt>(&format!("{origin}/")).await?;
+        if debts.iter().all(|(_, debt)| debt.sent.holes.is_some()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 pub fn tops(maps: impl IntoIterator<Item = Root>) -> Vec<Fingerprint> {
