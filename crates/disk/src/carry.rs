@@ -14,15 +14,13 @@ use site::Hold;
 
 use crate::DiskError;
 use crate::cache::Reader;
-use crate::draft::{Draft, Pending};
+use crate::draft::Pending;
 use crate::entry::Entry;
 use crate::error::Backoff;
-use crate::fold::Fold;
 use crate::journal::Durability;
 use crate::live::{Attached, ENTRY_OVERHEAD_BYTES, State, UNFOLDED_BYTES_MAX};
 use crate::overlay::Part;
 use crate::record::Kept;
-use crate::runs::Effort;
 use crate::upkeep::Goal;
 
 /// 65,536 sectors. A fold waits for the blocks of any more.
@@ -184,7 +182,8 @@ impl Attached {
         self.unless_ended(async {
             let mut backoff = Backoff::default();
             let root = &loop {
-                match self.add_to(root, left_out, hold).await {
+                let arriving = self.state.lock().arriving.clone();
+                match self.shared.add_to(arriving.as_deref(), root, left_out, hold).await {
                     Err(
                         error @ (DiskError::Unavailable(_)
                         | DiskError::Missing(_)
@@ -205,20 +204,5 @@ impl Attached {
             catalog.transact(keep).await
         })
         .await
-    }
-
-    async fn add_to(
-        &self,
-        root: Root,
-        writes: &[Arc<Entry>],
-        hold: &Hold,
-    ) -> Result<Root, DiskError> {
-        let (reader, nearby) = (&self.ahead().0, &self.nearby());
-        let sink = &self.shared.sink(hold, true);
-        let draft = Draft::new(root, 0);
-        let draft = draft.extend(reader, sink, draft.pending(writes)?).await?;
-        let root = Fold { reader, nearby, sink, effort: Effort::Least }.root(draft).await?;
-        sink.finish().await?;
-        Ok(root)
     }
 }

@@ -39,6 +39,9 @@ pub struct CutRoot {
     pub root: Root,
     pub profile: Option<Root>,
     pub attachment: u64,
+    /// Writes that `root` lacks, which [`crate::complete_cut`] adds. Only [`Cut::root_to_keep`] leaves
+    /// any, and only of a disk that is arriving.
+    pub left_out: Option<Root>,
 }
 
 /// A [`CutRoot`] that must go through [`keep_cut`].
@@ -78,13 +81,23 @@ impl Cut {
     /// host was its writer throughout. Both roots are durable, and safe from collection for as
     /// long as `hold` is open. A failure, or dropping the future, does not affect the guest.
     pub async fn root(self, hold: &Hold) -> Result<CutRoot, DiskError> {
+        self.store(hold, false).await
+    }
+
+    async fn store(self, hold: &Hold, may_leave_out: bool) -> Result<CutRoot, DiskError> {
         let folded = self.disk.fold(Goal::Cut { position: self.position, hold }).await?;
         let (profile, attachment) = (folded.record.profile, folded.record.attachment);
         let disk = self.disk.clone();
         // Folds go on while the rest waits for the link.
         drop(self);
-        let root = disk.put_back(folded.root, &folded.left_out, hold).boxed().await?;
-        Ok(CutRoot { root, profile, attachment })
+        let (root, left_out) = tokio::select! {
+            biased;
+            root = disk.put_back(folded.root, &folded.left_out, hold).boxed() => (root?, None),
+            writes = disk.store_when_late(&folded.left_out, hold).boxed(), if may_leave_out => {
+                (folded.root, Some(writes?))
+            }
+        };
+        Ok(CutRoot { root, profile, attachment, left_out })
     }
 
     /// As [`Self::root`], but a disk with nothing to store makes no call. The root counts for
@@ -92,7 +105,7 @@ impl Cut {
     pub async fn root_to_keep(self, hold: &Hold) -> Result<Unkept, DiskError> {
         match self.idle_root(hold) {
             Some(cut) => Ok(Unkept { cut, is_idle: true }),
-            None => self.root(hold).boxed().await.map(|cut| Unkept { cut, is_idle: false }),
+            None => self.store(hold, true).boxed().await.map(|cut| Unkept { cut, is_idle: false }),
         }
     }
 
@@ -111,7 +124,7 @@ impl Cut {
         let cuts = &mut disk.state.lock().idle_cuts;
         cuts.truncate(IDLE_CUTS_MAX - 1);
         cuts.insert(0, (hold.id.clone(), root));
-        Some(CutRoot { root, profile, attachment: disk.lease.attachment })
+        Some(CutRoot { root, profile, attachment: disk.lease.attachment, left_out: None })
     }
 }
 

@@ -24,6 +24,7 @@ mod error;
 mod fence;
 mod fold;
 pub mod journal;
+mod left_out;
 mod live;
 mod metrics;
 mod named;
@@ -48,12 +49,13 @@ pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut};
 pub use disks::Disks;
 pub use error::DiskError;
 pub use fence::{fence, is_silenced};
+pub use left_out::complete_cut;
 pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
 pub use record::{
     DiskState, after_restore, create, feed, had_journal, had_left_out, has_journal, remove, state,
 };
-pub use replace::replace_root;
+pub use replace::{ask_for_rest, replace_root};
 pub use repoll::repolling;
 pub use resize::resize;
 pub use stalls::STALL_AFTER;

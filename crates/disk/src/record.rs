@@ -20,6 +20,8 @@ pub(crate) struct DiskRecord {
     /// See [`crate::replace`].
     #[serde(default, skip_serializing_if = "is_first")]
     pub edition: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rest: Option<crate::replace::Rest>,
     pub journal: Chain,
     pub profile: Option<Root>,
     /// A few chunks of the boot set, by which other disks find a profile to borrow.
@@ -239,6 +241,7 @@ pub async fn create(
         holder: None,
         root,
         edition: 0,
+        rest: None,
         journal: Chain { ticket: rand::random(), ..Chain::default() },
         profile,
         boot_sample: Vec::new(),

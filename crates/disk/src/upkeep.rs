@@ -155,17 +155,22 @@ impl State {
 
 impl Attached {
     pub async fn keep_folding(&self) {
+        let mut rested = None;
         loop {
             match self.next_chore().await {
                 Chore::Draft => self.draft_ahead().boxed().await,
-                Chore::Fold => self.fold_until_done().await,
+                Chore::Fold => self.rest(&self.fold_until_done().await, &mut rested).await,
             }
         }
     }
 
-    async fn fold_until_done(&self) {
+    async fn fold_until_done(&self) -> DiskRecord {
         let mut backoff = Backoff::default();
-        while let Err(error) = self.fold(Goal::Background).await {
+        let record = loop {
+            let error = match self.fold(Goal::Background).await {
+                Ok(folded) => break folded.record,
+                Err(error) => error,
+            };
             let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
             self.site_full.send_replace(full);
             if matches!(error, DiskError::Missing(_) | DiskError::Unfound(_))
@@ -177,9 +182,10 @@ impl Attached {
                 _ = crate::named::renew(&self.shared.nodes, &self.lease.disk).boxed().await;
             }
             backoff.after(&self.lease.disk, "a fold", &error).await;
-        }
+        };
         self.site_full.send_replace(None);
         self.folding.has_met_loss.store(false, Relaxed);
+        record
     }
 
     async fn next_chore(&self) -> Chore {

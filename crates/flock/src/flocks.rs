@@ -93,6 +93,7 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(terms::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(plan::third_sites::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(lock::clock::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(transfer::follow_up(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));

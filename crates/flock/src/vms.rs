@@ -23,6 +23,7 @@ pub use self::turns::give_turns;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
 use crate::runner::Runner;
+use crate::transfer::open_cuts::LeftOut;
 use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network, relief};
 
 /// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
@@ -503,6 +504,8 @@ pub struct Cut {
     pub began: Timestamp,
     /// Keeps a running flock's cut until it is pinned.
     pub hold: Option<Hold>,
+    /// What the description lacks, if the flock is arriving.
+    pub left_out: LeftOut,
 }
 
 /// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
@@ -539,7 +542,14 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
     };
     let (disks, assigned, hold) = match runner.update(prepare).await? {
         Ok(running) => running,
-        Err(description) => return Ok(Cut { description, began: Timestamp::now(), hold: None }),
+        Err(description) => {
+            return Ok(Cut {
+                description,
+                began: Timestamp::now(),
+                hold: None,
+                left_out: Vec::new(),
+            });
+        }
     };
     let deadline = Instant::now() + patience;
     loop {
@@ -550,7 +560,9 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
         let vms = if leaves_out { &reachable } else { &assigned };
         let goes_on = || Instant::now() < deadline || (manner == Manner::Forced && !is_last);
         match cut_once(runner, &disks, vms, &hold, manner == Manner::Frozen).await {
-            Ok(description) => return Ok(Cut { description, began, hold: Some(hold) }),
+            Ok((description, left_out)) => {
+                return Ok(Cut { description, began, hold: Some(hold), left_out });
+            }
             Err(error) if error.is_transient() && goes_on() => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
             }
@@ -565,7 +577,7 @@ async fn cut_once(
     assigned: &[Assignment],
     hold: &Hold,
     freeze: bool,
-) -> Result<Description> {
+) -> Result<(Description, LeftOut)> {
     let Flocks { hosts, site, link, .. } = &runner.flocks;
     let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
     let open = &if stopped.vms.is_empty() {
@@ -595,7 +607,10 @@ async fn cut_once(
     // The job's lock keeps a stopped VM's disks as they are, and so pinned.
     for id in stopped.vms.iter().flat_map(|vm| disks.ids(vm)) {
         let disk::DiskState { root, profile, attachment, journal_open, .. } = states[&id];
-        cut.extend((!journal_open).then_some((id, host::CutDisk { root, profile, attachment })));
+        cut.extend(
+            (!journal_open)
+                .then_some((id, host::CutDisk { root, profile, attachment, left_out: None })),
+        );
     }
     if !states
         .iter()
@@ -605,7 +620,9 @@ async fn cut_once(
             "a host restarted during the cut, so nothing was saved; try again".into(),
         ));
     }
-    Ok(disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }))
+    let ids = disks.vms.iter().flat_map(|vm| disks.ids(vm)).enumerate();
+    let left_out = ids.filter_map(|(place, id)| Some((place, cut[&id].left_out?))).collect();
+    Ok((disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }), left_out))
 }
 
 pub fn view(status: VmStatus) -> VmView {

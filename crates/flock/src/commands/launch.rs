@@ -11,8 +11,8 @@ use crate::flocks::{Once, names, optional_name};
 use crate::handover::Standing;
 use crate::records::{Entry, Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
 use crate::runner::Runner;
-use crate::transfer::incoming;
 use crate::transfer::wire::{Body, Letter};
+use crate::transfer::{incoming, open_cuts};
 use crate::{Error, Flocks, LaunchRequest, Launched, Result, inquiry, vms};
 
 impl Flocks {
@@ -154,6 +154,9 @@ async fn make_clone(
     let (description, entry) = original.state(tx, snapshot).await?;
     let arriving =
         entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
+    if let Some(entry) = &entry {
+        open_cuts::require_closed(tx, entry).await?;
+    }
     incoming::depend(tx, arriving.as_ref(), key).await?;
 
     let from = entry.as_ref().map(|entry| &entry.label.name);

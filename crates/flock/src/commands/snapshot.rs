@@ -13,6 +13,7 @@ use crate::records::{
 use crate::retention::dates::Clocks;
 use crate::runner::Runner;
 use crate::transfer::incoming;
+use crate::transfer::open_cuts::{self, OpenCut};
 use crate::{
     Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
 };
@@ -116,6 +117,7 @@ impl Flocks {
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforeRestore };
             let saved_as = flock.save_disks(&tx, why).await?;
             let aside = unfoldable.set_aside(&mut flock, why, &self.name)?;
+            open_cuts::require_closed(&tx, &entry).await?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.begin_generation();
@@ -185,7 +187,14 @@ impl Flocks {
             Awaited::Cut => self.progressed(&id, |job| job.snapshot.is_some()).await?,
             Awaited::Commit => self.completed(&id).await?,
         };
-        Ok(job.snapshot.expect("a job that has made its cut names its snapshot"))
+        let name = job.snapshot.expect("a job that has made its cut names its snapshot");
+        if job.outcome.is_none() {
+            tokio::select! {
+                closed = open_cuts::closed(self, key, &name) => closed?,
+                ended = self.completed(&id) => drop(ended?),
+            }
+        }
+        Ok(name)
     }
 }
 
@@ -232,7 +241,7 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
 /// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
-    let vms::Cut { description, began, hold } = &vms::cut_frozen(runner).await?;
+    let vms::Cut { description, began, hold, left_out } = &vms::cut_frozen(runner).await?;
     let clock = runner.flocks.site_clock().await;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
@@ -254,7 +263,9 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         let is_excused = label.is_scheduled()
             && runner.flocks.is_crowded_by_wrong_dates(&tx, &flock.key.project).await?;
         let is_whole = arriving.is_none();
-        job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;
+        let entry = flock.put_snapshot(&tx, &label, description, arriving);
+        OpenCut::note(&tx, &job.flock, entry, left_out)?;
+        job.logical_bytes = entry.logical_bytes;
         job.snapshot = Some(label.name.clone());
         if label.is_scheduled() {
             scheduler::displace(&tx, &mut flock, &runner.flocks.name).await?;

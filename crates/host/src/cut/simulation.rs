@@ -53,7 +53,10 @@ impl Writers for Arc<Counter> {
         let root = Root::new(held.1, None);
         Ok(vec![(
             self.name.clone(),
-            disk::Unkept { cut: CutDisk { root, profile: None, attachment: 1 }, is_idle: false },
+            disk::Unkept {
+                cut: CutDisk { root, profile: None, attachment: 1, left_out: None },
+                is_idle: false,
+            },
         )])
     }
 }
