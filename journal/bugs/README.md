@@ -29,6 +29,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
+- [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
 - [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
@@ -61,6 +62,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
+- [`site unpair --force` failed beside many schedules](hang-forced-unpair-fails-beside-many-schedules.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
 - [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
@@ -74,6 +76,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
 - [In a site of few racks, an open copy fails cycles while a rack is down](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
 - [With two nodes full and one down, a stalled copy fails cycles](hang-gc-fails-with-two-owners-full-and-one-down.md)
+- [`gc` was blocked after a filling node restarted](hang-gc-is-blocked-after-filling-node-restarts.md)
 - [Collection was refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
 - [On a node with no store, no restore brought collection back](hang-gc-refused-for-good-after-restore-on-node-without-store.md)
 - [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
@@ -151,10 +154,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
 - [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
+- [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
 - [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
 - [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
+- [A restore gave the storage role back to a host](hang-restore-gives-storage-role-back-to-host.md)
 - [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
 - [A clock 30 s ahead left rebuilds overruled for three weeks](hang-restore-puts-counters-three-weeks-ahead.md)
 - [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
@@ -282,6 +287,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
 - [An intact log was dropped once its node's folder was lost](loss-intact-log-is-dropped-once-its-node-folder-is-lost.md)
+- [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
 - [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
 - [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
@@ -564,6 +570,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A restored hold stopped collection](promise-restored-idle-hold-blocks-collection.md)
 - [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
 - [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
 - [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
@@ -610,6 +617,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
 - [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
@@ -660,6 +668,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
 - [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
+- [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
@@ -764,6 +773,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
+- [A second snapshot of an arriving flock was cut late](wrong-second-snapshot-of-arriving-flock-is-cut-late.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
@@ -809,4 +819,5 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
 - [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
+- [A waiting snapshot was cut again later](wrong-waiting-snapshot-is-cut-again-later.md)
 - [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
