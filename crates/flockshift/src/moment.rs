@@ -20,8 +20,8 @@ pub enum Moment {
 
 impl Moment {
     pub fn read(text: &str) -> Option<Self> {
-        // It may be a date, a year, a time of day or so many seconds.
-        if text.parse::<f64>().is_ok() {
+        // From four digits on it may be a year, a date or a time, as well as so many seconds.
+        if text.parse::<f64>().is_ok() && text.len() > 3 {
             return None;
         }
         let day = || {
@@ -35,9 +35,10 @@ impl Moment {
             .or_else(|| ["%H:%M", "%H:%M:%S"].into_iter().find_map(daily))
     }
 
-    /// For a plan, whose bare date would begin at an hour that nobody meant.
+    /// For a plan, where a bare date names no hour, and 930 may be a time of day.
     pub fn to_come(text: &str) -> Result<Self, &'static str> {
-        let moment = Self::read(text).filter(|moment| !matches!(moment, Self::Day(_)));
+        let is_clear = |it: &Self| !matches!(it, Self::Day(_)) && text.parse::<f64>().is_err();
+        let moment = Self::read(text).filter(is_clear);
         moment.ok_or("write 22:00, 2h or 2027-01-31T22:00Z")
     }
 
