@@ -19,6 +19,8 @@ Only the last was built.
 The summary has the log's end, and the last position of each segment in it. A flush is confirmed only after both writes are synced, so the summary is never
 behind a confirmed one. It may be ahead, so it is used only to bound what damage can hide.
 
+A log that is kept for some segments gets a list of them, since its damage would otherwise cost all later ones too at the next start. A clean stop writes an empty list.
+
 ## Cost
 
 Each commit writes one more page, and up to four with many segments. It takes no further sync. At most 1,022 segments have records in the log at once, and a

@@ -160,7 +160,7 @@ pub(super) fn draft_path(path: &Path) -> PathBuf {
     path.with_added_extension("new")
 }
 
-/// While this empty file exists, the segments have all that the log has.
+/// See [`super::replay::note_spent`].
 pub(super) fn spent_path(path: &Path) -> PathBuf {
     path.with_added_extension("spent")
 }

@@ -1,12 +1,14 @@
 //! Moving what an earlier process left in its flush log into the segments' own files.
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io;
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use super::file::SegmentFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::file::{SegmentFile, sync_parent};
 use super::flush_log::{RING_BYTES, spent_path};
 use super::ring::{PAGE_BYTES, Record, scan};
 use super::summary::{SUMMARY_BYTES, Summary};
@@ -38,7 +40,28 @@ pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Do
         tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
         Some((*id, Doubt { flushed_to, may_reach, fault }))
     };
-    segments.iter().filter_map(replay_one).collect()
+    let unspent = unspent(log);
+    let due = segments.iter().filter(|(id, _)| unspent.as_ref().is_none_or(|it| it.contains(id)));
+    due.filter_map(replay_one).collect()
+}
+
+/// Records that no segment but these can need the log, which takes no more records. Damage to it then
+/// costs no other, such as one that is made later.
+pub(super) fn note_spent(log: &Path, except: impl Iterator<Item = u64>) -> io::Result<()> {
+    let mut bytes = Vec::from_iter(except.flat_map(u64::to_le_bytes));
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    let mut file = File::create(spent_path(log))?;
+    file.write_all(&bytes)?;
+    file.sync_all()?;
+    sync_parent(log)
+}
+
+/// Those exceptions. `None` if there is no such record, or it is torn.
+pub(super) fn unspent(log: &Path) -> Option<HashSet<u64>> {
+    let bytes = fs::read(spent_path(log)).ok()?;
+    let (ids, sum) = bytes.split_last_chunk()?;
+    let is_sound = u64::from_le_bytes(*sum) == xxh3_64(ids);
+    is_sound.then(|| ids.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
 }
 
 /// Returns how far the file is now known to have been synced.
@@ -47,11 +70,8 @@ fn restore(path: &Path, records: &[Record], flushed_to: u64) -> io::Result<u64> 
     file.restore(records.iter().flat_map(|record| &record.parts), flushed_to)
 }
 
-/// The ring and its summary with zeros for what cannot be read, and why. `None` if there is no ring, or it is spent.
+/// The ring and its summary with zeros for what cannot be read, and why. `None` if there is no ring.
 fn read(log: &Path) -> Option<(Vec<u8>, Option<String>)> {
-    if spent_path(log).exists() {
-        return None;
-    }
     let describe = |error| Some(format!("{}: {error}", log.display()));
     let file = match File::open(log) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return None,

@@ -20,9 +20,9 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, sync_parent};
-use super::flush_log::{FlushLog, draft_path, spent_path};
+use super::flush_log::{FlushLog, draft_path};
 use super::janitor;
-use super::replay::replay;
+use super::replay::{note_spent, replay, unspent};
 use super::room::{STEP_BYTES, admit_growth, spare_bytes};
 use super::wire::{
     Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, RequireRoom, Salvage, Sync,
@@ -230,6 +230,12 @@ impl Shelf {
         }
         let doubts = replay(&log_path(dir), &segments);
         shelf.drop_log_unless(&doubts);
+        if !doubts.is_empty()
+            && unspent(&log_path(dir)).is_none()
+            && let Err(error) = note_spent(&log_path(dir), doubts.keys().copied())
+        {
+            tracing::warn!(%error, "cannot record which segments the flush log is kept for");
+        }
         *shelf.doubts.lock() = doubts;
         for (id, path) in segments {
             match shelf.take_up(id) {
@@ -251,8 +257,7 @@ impl Shelf {
             return Ok(());
         }
         files.values().filter(|file| file.unsynced().is_some()).try_for_each(|file| file.sync())?;
-        fs::File::create(spent_path(&log))?;
-        Ok(sync_parent(&log)?)
+        Ok(note_spent(&log, std::iter::empty())?)
     }
 
     /// Sees whether the error behind a doubt has passed.

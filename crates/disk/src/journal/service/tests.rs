@@ -91,3 +91,13 @@ async fn only_a_node_that_was_closed_can_do_without_its_log() {
     assert_eq!(Stopped::new(false).await.start(ALL), (vec![QUIET, BUSY], false));
     assert_eq!(Stopped::new(true).await.start(ALL), (vec![], true));
 }
+
+#[tokio::test]
+async fn a_damaged_log_that_is_kept_costs_no_later_segment() {
+    let node = Stopped::new(false).await;
+    node.start(ALL);
+    let label = Label { disk: "later".into(), ticket: 0, start: 0 };
+    Shelf::open(&node.dir).unwrap().create(Create { segment: 3, label }).unwrap();
+    assert_eq!(node.start(ALL).0, [QUIET, BUSY]);
+    assert_eq!(node.start(0..0), (vec![], true));
+}
