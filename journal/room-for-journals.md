@@ -17,8 +17,8 @@ Only the last was built.
 | **Count journals as part of the slack, and shorten them as room runs out** | An import can use the room that this leaves, until it is deleted |
 
 Journals stop at half of the slack, and chunks may then go down to a quarter. Once journals have half of their room, a node closes segments at 16 MiB, the size of a fold.
-A node that is full all the same, as 0.8.0 may have left it, punches the folded parts out of its long segments.
+A node that is full all the same, as 0.8.0 may have left it, punches the folded parts out of its segments.
 
 ## Cost
 
-A `statvfs` for each MiB appended. While room is short, a writer pauses for a new segment every 16 MiB, and a catalog backup finds its journal gone sooner.
+A `statvfs` for each 64 KiB appended. While room is short, a writer pauses for a new segment every 16 MiB, and a catalog backup finds its journal gone sooner.

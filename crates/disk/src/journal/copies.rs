@@ -40,7 +40,17 @@ impl Record for Unreadable {
 /// As [`Site::health`], with the journals of live disks counted too.
 pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     let nodes = Nodes::new(site.clone());
-    let (mut health, members) = (site.health().await?, nodes.members().await);
+    let (health, mut full) = tokio::join!(Box::pin(site.health()), Box::pin(nodes.full()));
+    let (mut health, members) = (health?, nodes.members().await);
+    full.retain(|name| !health.nodes.iter().any(|node| node.full && node.name == *name));
+    if !full.is_empty() {
+        let names = Vec::from_iter(full.iter().map(Name::as_str)).join(", ");
+        health.degrade([Trouble::of(
+            "full",
+            names.clone(),
+            crate::DiskError::Full(names).to_string(),
+        )]);
+    }
     for (disk, Unreadable { problem, segments }) in site.catalog().list("").await? {
         let record = site.catalog().get::<DiskRecord>(&disk).await?;
         if record.is_some_and(|record| segments.iter().all(|id| record.journal.lists(*id))) {

@@ -155,10 +155,9 @@ impl SegmentFile {
         tail.end - tail.freed_to
     }
 
-    /// Gives back the room of the entries before `position`. It stops at the mark, so that
+    /// Gives back the room of the entries before `position`. The mark goes there first, so that
     /// whoever still asks for them finds damage, and not the journal's end.
     pub fn free_before(&self, position: u64) -> Result<u64, Refusal> {
-        let position = position.min(self.marked()?);
         let range = {
             let tail = self.tail.lock();
             tail.freed_to..position.min(tail.end)
@@ -166,10 +165,16 @@ impl SegmentFile {
         if range.is_empty() {
             return Ok(0);
         }
+        let file = self.open_to_write()?;
+        if self.marked()? < range.end {
+            match self.sync() {
+                Err(Refusal::Closed) => self.set_mark(&file, range.end)?,
+                synced => synced?,
+            }
+        }
         let (flags, bytes) =
             (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.end - range.start);
-        fallocate(self.open_to_write()?, flags, self.offset_of(range.start), bytes)
-            .map_err(io::Error::from)?;
+        fallocate(file, flags, self.offset_of(range.start), bytes).map_err(io::Error::from)?;
         self.tail.lock().freed_to = range.end;
         Ok(bytes)
     }

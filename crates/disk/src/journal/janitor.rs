@@ -15,7 +15,7 @@ use super::chain::Segment;
 use super::file::{Label, SegmentFile};
 use super::nodes::Nodes;
 use super::recover::recover;
-use super::room::CRAMPED_BYTES_MAX;
+use super::room::STEP_BYTES;
 use super::service::Shelf;
 use super::wire::Refusal;
 use crate::DiskError;
@@ -66,9 +66,8 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
             due.push((id, file, gap));
         }
         for some in due.chunks(SEGMENTS_PER_READ) {
-            let disks = &Vec::from_iter(some.iter().map(|(_, file, _)| file.label.disk.clone()));
-            let read = |tx: Txn| async move { tx.get_many::<DiskRecord>(disks).await };
-            let mut records = nodes.catalog().transact(read).await.unwrap_or_default().into_iter();
+            let disks = Vec::from_iter(some.iter().map(|(_, file, _)| file.label.disk.clone()));
+            let mut records = owners(&nodes, disks).await.unwrap_or_default().into_iter();
             for &(id, ref file, gap) in some {
                 let tended = match sound(&nodes, &me, id, records.next().flatten()).await {
                     listed @ Some(_) => Ok(listed),
@@ -86,23 +85,31 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
     }
 }
 
-/// On a node that is full, one unfolded entry must not keep a long segment whose room its fold needs.
+/// On a node that is full, folded entries must not wait for the next segment, which needs their room.
 async fn free_folded(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError> {
-    let mut long = shelf.list();
-    long.retain(|_, file| file.bytes() >= CRAMPED_BYTES_MAX);
+    let mut long = Vec::from_iter(shelf.list());
+    long.retain(|(_, file)| file.bytes() >= STEP_BYTES);
     if long.is_empty() || shelf.clone().on_disk(Shelf::require_room).await != Err(Refusal::Full) {
         return Ok(());
     }
-    for (id, file) in long {
-        let record = nodes.catalog().get::<DiskRecord>(&file.label.disk).await?;
-        if let Some(chain) =
-            record.map(|it| it.journal).filter(|it| it.lists(id) && !it.from_backup)
-        {
+    for some in long.chunks(SEGMENTS_PER_READ) {
+        let records =
+            owners(nodes, some.iter().map(|(_, file)| file.label.disk.clone()).collect()).await?;
+        for (&(id, _), record) in some.iter().zip(records) {
+            let chain = record.map(|it| it.journal).filter(|it| it.lists(id) && !it.from_backup);
+            let Some(chain) = chain else { continue };
             let freed = shelf.clone().on_disk(move |shelf| shelf.free_before(id, chain.folded));
-            freed.await.map_err(|refusal| DiskError::Unavailable(refusal.to_string()))?;
+            if let Err(error @ (Refusal::Failed(_) | Refusal::Full)) = freed.await {
+                tracing::warn!(%error, "cannot free the folded part of a journal");
+            }
         }
     }
     Ok(())
+}
+
+async fn owners(nodes: &Nodes, disks: Vec<String>) -> Result<Vec<Option<DiskRecord>>, DiskError> {
+    let disks = &disks;
+    Ok(nodes.catalog().transact(|tx: Txn| async move { tx.get_many(disks).await }).await?)
 }
 
 /// The segment, if it is listed with all its copies and its writer is up. Any other needs a fresh look.

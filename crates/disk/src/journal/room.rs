@@ -7,9 +7,9 @@ use super::wire::Refusal;
 
 const RESERVE_BYTES_MIN: u64 = 64 << 20;
 /// A growing segment asks for room once in this many bytes.
-pub(super) const STEP_BYTES: u64 = 1 << 20;
+pub(super) const STEP_BYTES: u64 = 64 << 10;
 /// What a segment may keep while room is short: about one fold's worth.
-pub(super) const CRAMPED_BYTES_MAX: u64 = 16 << 20;
+const CRAMPED_BYTES_MAX: u64 = 16 << 20;
 
 /// What the file system of `path` has beyond the reserve for folds and collection, if it has that.
 pub(super) fn spare_bytes(path: &Path) -> io::Result<Option<u64>> {

@@ -140,11 +140,8 @@ fn a_segment_without_a_descriptor_syncs_only_what_reads_back() {
     let file = SegmentFile::create(path.clone(), label).unwrap().without_descriptor();
     let entry = |at| encode(&[Arc::new(Entry::new(at, 0..5, Some("hello".into())))]);
     file.append(0, &entry(0)).unwrap();
-    file.sync().unwrap();
+    assert_eq!((file.free_before(60), file.bytes(), file.synced_to()), (Ok(30), 0, Ok(30)));
     file.append(30, &entry(30)).unwrap();
-
-    // Only what is synced is freed.
-    assert_eq!((file.free_before(60), file.bytes()), (Ok(30), 30));
     let mut stale = std::fs::read(&path).unwrap();
     assert!(stale.ends_with(&[&[0; 30], &entry(30)[..]].concat()));
 
