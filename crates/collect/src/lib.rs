@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::coordinator::{run_cycle, run_cycle_in};
 pub use crate::cycle::Cycle;
-pub use crate::records::{Report, Status, stamp_ahead_of, status};
+pub use crate::records::{Report, Status, after_restore, restored_ms_ago, stamp_ahead_of, status};
 
 #[derive(Clone, Debug)]
 pub struct Options {

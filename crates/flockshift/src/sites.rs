@@ -1,6 +1,7 @@
 //! The `site` and `link` commands.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use api::{CapRequest, Empty, UnpairRequest};
@@ -114,11 +115,17 @@ impl SiteCommand {
 async fn back_up(session: &Session, site: Name, path: PathBuf) -> anyhow::Result<()> {
     let key = node::backup::PublicKey::of(&session.config()?, &site)?;
     let file = path.display().to_string();
+    let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let is_stdout = inode(&path).is_some_and(|it| Some(it) == inode("/dev/stdout".as_ref()));
     let saved = node::backup::save(&session.client(&site)?, key.as_ref(), &path).await;
     let bytes = saved.with_context(|| format!("cannot back up to {file}"))?;
     let mut text = format!("Saved the catalog of {site} as {file}.");
     if key.is_none() {
         text += " It is not encrypted: add a backup_key from `site backup-key` to the site's configuration.";
+    }
+    if is_stdout {
+        eprintln!("{text}");
+        return Ok(());
     }
     let encrypted = key.is_some();
     session

@@ -38,6 +38,16 @@ impl SiteAuthority {
         self.0.issue(&node.name, &https_hosts(node.api_address.as_deref()), public_pem)
     }
 
+    pub fn issue_by(
+        &self,
+        issuer: &Endpoint,
+        node: &Node,
+        public_pem: &str,
+    ) -> Result<String, rpc::CertificateError> {
+        let hosts = https_hosts(node.api_address.as_deref());
+        self.0.issue_by(&issuer.identity(), &node.name, &hosts, public_pem)
+    }
+
     /// For the key in `folder`, which is made if there is none.
     pub fn identify(&self, node: &Node, folder: &Folder) -> anyhow::Result<Identity> {
         let key = folder.key()?;

@@ -82,7 +82,7 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
     let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
-    let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
+    let cert_pem = authority.issue_by(catalog.endpoint(), &node, &public_pem).map_err(invalid)?;
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
     let voters = catalog.voters().borrow().clone();
     let join = |tx: Txn| async {

@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use api::{Code, Credential, Problem};
-use catalog::{Catalog, CatalogError, Dump, Txn, keepers};
+use catalog::{Catalog, CatalogError, Dump, Enrolment, Node, Txn, keepers};
 use flock::{Pledge, Withdrawal};
 use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
 use link::PairedSite;
-use rpc::{Endpoint, Peer, Router};
+use rpc::{Endpoint, KeyId, Peer, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::revoke::{Refused, Revoked};
+use crate::revoke::{self, Refused, Revoked};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const LEARN_TIMEOUT: Duration = Duration::from_secs(4);
@@ -51,6 +51,7 @@ rpc::method!(Learn, "node.learn.v1" -> bool);
 
 /// Succeeds once every restore will find what the catalog has now.
 pub(crate) async fn spread(catalog: Catalog) -> Result<(), Problem> {
+    revoke::await_departed(&catalog).await?;
     let memory = catalog.transact(Memory::in_catalog).await?;
     let (request, endpoint) = (&Learn(serde_json::json!(memory).to_string()), catalog.endpoint());
     let store =
@@ -93,7 +94,16 @@ impl Memory {
 
     /// For a log that a restore drops. The nodes may have had no time or room to copy it.
     pub fn in_log(log: &Dump) -> Result<Self, CatalogError> {
-        Ok(Self::in_tables((log.list()?, log.list()?, log.list()?, log.list()?, log.list()?)))
+        let mut memory =
+            Self::in_tables((log.list()?, log.list()?, log.list()?, log.list()?, log.list()?));
+        // These were removed, and their keys were about to be revoked.
+        for (name, enrolment) in log.list::<Enrolment>()? {
+            if log.get::<Node>(&name)?.is_none() {
+                let keys = BTreeSet::from_iter(KeyId::of_pem(&enrolment.public_pem));
+                memory.refused.extend(Refused { here: keys.clone(), anywhere: keys });
+            }
+        }
+        Ok(memory)
     }
 
     async fn in_catalog(tx: Txn) -> Result<Self, CatalogError> {

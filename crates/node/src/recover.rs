@@ -69,6 +69,9 @@ pub async fn recover(
     let listing = Listing::of(&records, folder, &settings.name)?;
     // Only a new epoch lets a new key vouch in the place of a lost one.
     let rekeyed = records.get::<Node>(&settings.name)?.filter(|_| listing == Listing::Absent);
+    if rekeyed.is_some() && refounded.is_none() {
+        require_needed(&endpoint, &survey).await?;
+    }
     if rekeyed.is_some() || !catalog::can_serve_without(&records, lost)? {
         plan = survey.plan(lost, false)?;
     }

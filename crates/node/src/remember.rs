@@ -133,14 +133,17 @@ async fn ask_unlisted(catalog: &Catalog, known: &[Peer]) -> Result<BTreeSet<Name
 /// `known` are the nodes that its folder named when it started.
 pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Vec<Peer>) {
     let mut restores = catalog.mirror::<Restored>("").await;
-    let recall = async || {
-        if flock::ForgottenSite::has_heard(&catalog, &me).await? {
-            return anyhow::Ok(());
+    let enrol = async || {
+        let own = Enrolment { public_pem: folder.key()?.public_pem };
+        anyhow::Ok(catalog.transact(|tx| enrol_again(tx, &me, &own)).await?)
+    };
+    let recall = async |is_restored: bool| {
+        if !is_restored || flock::ForgottenSite::has_heard(&catalog, &me).await? {
+            return enrol().await;
         }
         let memory = Memory::in_folder(&folder)?;
         memory.repeat(&catalog).await?;
-        let own = Enrolment { public_pem: folder.key()?.public_pem };
-        catalog.transact(|tx| enrol_again(tx, &me, &own)).await?;
+        enrol().await?;
         let (home, seen) = (
             folder.required_settings()?.site,
             &memory.ever_paired | &ask_unlisted(&catalog, &known).await?,
@@ -153,10 +156,8 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, known: Ve
         catalog.note_restore(last.unwrap_or(0));
         // A node whose disk is full must go on, since making room takes the catalog.
         catalog.store_latest_restore().await;
-        if last.is_some()
-            && let Err(error) = recall().await
-        {
-            tracing::warn!("cannot tell the restored catalog what it has missed: {error:#}");
+        if let Err(error) = recall(last.is_some()).await {
+            tracing::warn!("cannot tell the catalog what it has missed: {error:#}");
             sleep(RETRY_PAUSE).await;
         } else if restores.changed().await.is_err() {
             return;

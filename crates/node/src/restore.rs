@@ -82,7 +82,7 @@ pub async fn restore(
     let settings = earlier.able_to_lead()?;
     let (rack, weight) = folder.place()?.unwrap_or((String::new(), 1));
     let node = settings.record(rack, weight);
-    let cert_pem = authority.issue(&node, &folder.key()?.public_pem)?;
+    let cert_pem = authority.issue_by(&endpoint, &node, &folder.key()?.public_pem)?;
     let enrol = |dump: &mut Dump| enrol(folder, dump, node);
     let done = pass_over_logs(folder, &settings, &endpoint, dump, losses, listing, enrol).await?;
     folder.save(&settings, &cert_pem, &ca_pem, &[settings.peer()])?;
@@ -215,6 +215,7 @@ pub(crate) fn rebuild(
     let adjust = |dump: &mut Dump, floor| {
         site::after_restore(dump, floor, &taken)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
+        collect::after_restore(dump);
         disk::after_restore(dump)?;
         host::after_restore(dump)
     };

@@ -117,6 +117,18 @@ async fn revoke_removed(catalog: Catalog) {
     }
 }
 
+/// Gives [`revoke_removed`] time for the nodes that were just removed. A voter may be needed for longer,
+/// and this node would not live to answer its own removal.
+pub(crate) async fn await_departed(catalog: &Catalog) -> Result<(), CatalogError> {
+    let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
+    let mut staying = BTreeSet::from_iter(nodes.iter().map(|(name, _)| name.as_str()));
+    staying.insert(catalog.endpoint().name());
+    let departed = enrolments.iter().filter(|(name, _)| !staying.contains(name.as_str()));
+    let waits = departed.map(|(name, _)| catalog.wait::<Enrolment>(name, |it| it.is_none()));
+    let _or_later = timeout(3 * SETTLE, join_all(Vec::from_iter(waits))).await;
+    Ok(())
+}
+
 async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
     let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
     let mut staying = BTreeSet::from_iter(nodes.into_iter().map(|(name, _)| name));

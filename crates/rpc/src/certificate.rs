@@ -117,13 +117,24 @@ impl Authority {
         self.issue_until(name, hosts, public_pem, OffsetDateTime::now_utc() + NODE_LIFE)
     }
 
-    /// A new certificate for the same key. It ends no sooner than the old one, or else a clock that
-    /// was two years behind would leave the node with one that has expired.
+    /// A new certificate for the same key.
     pub fn renew(&self, identity: &Identity, hosts: &[String]) -> Result<String, CertificateError> {
-        let end = OffsetDateTime::now_utc() + NODE_LIFE;
-        let end = end_of(&identity.cert_pem).map_or(end, |old| old.max(end));
         let key = NodeKey::from_pem(&identity.key_pem)?;
-        self.issue_until(&identity.name, hosts, &key.public_pem, end)
+        self.issue_by(identity, &identity.name, hosts, &key.public_pem)
+    }
+
+    /// As [`Self::issue`], on the node `issuer`. It ends no sooner than that node's own, or else a clock
+    /// that was two years behind would make one that has expired.
+    pub fn issue_by(
+        &self,
+        issuer: &Identity,
+        name: &Name,
+        hosts: &[String],
+        public_pem: &str,
+    ) -> Result<String, CertificateError> {
+        let end = OffsetDateTime::now_utc() + NODE_LIFE;
+        let end = end_of(&issuer.cert_pem).map_or(end, |own| own.max(end));
+        self.issue_until(name, hosts, public_pem, end)
     }
 
     fn issue_until(
