@@ -46,6 +46,9 @@ pub struct Urls {
     /// Changes each time that the site's catalog is restored.
     #[serde(default)]
     pub epoch: u64,
+    /// The time since then, if known.
+    #[serde(default)]
+    pub restored_ms_ago: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

@@ -31,7 +31,14 @@ pub struct Gc {
 impl Gc {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let client = session.client(&self.site)?;
-        let Urls { epoch, .. } = client.get("/v1/urls").await?;
+        let given = std::time::Instant::now();
+        let Urls { epoch, restored_ms_ago, .. } = client.get("/v1/urls").await?;
+        anyhow::ensure!(
+            restored_ms_ago.is_none_or(|age| u128::from(age) >= given.elapsed().as_millis()),
+            "site {} was restored while this command waited; run it again once you are sure that no \
+             newer backup exists",
+            self.site
+        );
         let request = GcRequest { epoch: Some(epoch), request_id: None };
         let done: Collected = spin("collecting", client.post("/v1/gc", &request)).await?;
         session.print(&done, describe_cycle(&done))

@@ -75,7 +75,9 @@ async fn change_node(
             }
         }?)
     };
-    once(&api, request_id.as_deref(), ("node", &node, action), change).await
+    let done = once(&api, request_id.as_deref(), ("node", &node, action), change).await;
+    let removes = matches!(action, NodeAction::Remove | NodeAction::ForceRemove);
+    if removes { api.lasting(done).await } else { done }
 }
 
 /// Succeeds if the site would lose nothing by a node's machine stopping now, and otherwise says why not.

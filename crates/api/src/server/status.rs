@@ -34,7 +34,8 @@ async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> R
     let members = api.site.catalog().members().borrow().clone();
     let nodes = members.with_role(catalog::Role::Link).filter(|it| members.is_running(&it.name));
     let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
-    Ok(Urls { urls: urls.collect(), epoch }.into())
+    let restored_ms_ago = collect::restored_ms_ago(&api.site).await?;
+    Ok(Urls { urls: urls.collect(), epoch, restored_ms_ago }.into())
 }
 
 /// Reports health, space, repair backlog and link use.
