@@ -47,9 +47,12 @@ A stand-in must not take the bytes that a salvaged map keeps under its holes, si
 - **A need ends when its holes are filled.** They never are if the source has lost a chunk, which is a common reason to salvage, and a pin on a damaged map stops
   collection. So the other site says when a whole pass has gained nothing, and the need ends if a loss is then proven.
 
+`cases/promise-salvaged-guest-moves-live.py` made its lasting holes by deleting the flock at the source, which was one of these losses. It now gives the other site up
+first, and asserts the same.
+
 ## What is left
 
-- Holes that 0.8.0 made have no record of their job, and their source has no need. They rely on the sent snapshot, as they did.
+- A source that heard of a salvage under 0.8.0 has no need for it. Those holes rely on the sent snapshot, as they did.
 - A restore of the middle site can lose a stand-in. The third site then needs the first source, or a new copy.
 - The first source asks only the site that it sent to. If that is given up, holes that it had passed on rely on the sent snapshot.
 - The model has one transfer and two sites, with questions answered at once. It leaves out stand-ins and a restore of the destination.

@@ -84,14 +84,19 @@ pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     runner.update(finish).await
 }
 
-/// Whether it has been collected or lost, so that no wait would bring it there.
+/// Whether it has been collected or lost, or never was here, so that no wait would bring it there.
 async fn is_gone(flocks: &Flocks, want: &Want) -> Result<bool> {
     // It may be on nodes that have yet to join the restored site again.
     if flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await? {
         return Ok(false);
     }
+    if want.maps.is_empty() {
+        return Ok(want.is_exhausted() || want.lack.bytes == 0);
+    }
     if want.is_exhausted() {
-        return Ok(needs::is_damaged(flocks, &want.maps).await);
+        return Ok(
+            want.lack.bytes <= want.never_had_bytes || needs::is_damaged(flocks, &want.maps).await
+        );
     }
     let found = flocks.site.look_up(&wants::tops(want.maps.clone())).await?;
     let absent = found.iter().filter(|it| matches!(it, site::Lookup::Absent(_))).count();

@@ -108,7 +108,20 @@ async fn sources(flocks: &Flocks) -> Sources {
 async fn fill_need(flocks: &Flocks, sources: &Sources, key: &str) -> Result<()> {
     let Some(need) = flocks.catalog().get::<Need>(key).await? else { return Ok(()) };
     let Some(root) = stand_in(flocks, key, &need).await? else { return Ok(()) };
-    fill_root(flocks, sources, Place::StandIn(key.into()), root).await.map(drop)
+    let has_gained = fill_root(flocks, sources, Place::StandIn(key.into()), root).await?;
+    let sites = &asked_in_vain(flocks, sources, has_gained).await;
+    flocks.transact(|tx| async move { needs::note_asked_in_vain(&tx, key, sites).await }).await
+}
+
+/// The sites that a pass has shown to have no more. One that has fallen silent may only have failed.
+async fn asked_in_vain(flocks: &Flocks, sources: &Sources, has_gained: bool) -> Vec<Name> {
+    let mut sites = Vec::new();
+    for site in &sources.sites {
+        if !has_gained && flocks.is_answered_by(site).await {
+            sites.push(site.clone());
+        }
+    }
+    sites
 }
 
 /// The need's stand-in, if it is to have one and that has holes.
@@ -141,12 +154,7 @@ async fn fill_flock(
             stream::iter(Vec::from_iter(fills)).buffer_unordered(ROOTS_AT_ONCE).collect().await;
         if !flocks.shortfalls(&flock).await?.is_empty() {
             let has_gained = filled.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
-            let mut asked_in_vain = Vec::new();
-            for site in &sources.sites {
-                if !has_gained && flocks.is_answered_by(site).await {
-                    asked_in_vain.push(site.clone());
-                }
-            }
+            let asked_in_vain = asked_in_vain(flocks, sources, has_gained).await;
             next = Some(MayHaveHoles { asked_in_vain, ..note.clone() });
         }
     }

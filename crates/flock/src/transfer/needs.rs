@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use site::Pin;
 use tokio::time::sleep;
 
-use super::wants::{self, Lack, Want};
+use super::wants::{self, Debt, Lack, Want};
 use crate::records::{Cargo, Flock, Job, Key, Outgoing, Severed, Task};
 use crate::runner::Runner;
 use crate::{Flocks, GoneSite, Result, mend};
@@ -38,8 +38,17 @@ pub struct Need {
     pub flock: Key,
     snapshot: Option<String>,
     kept: Kept,
+    /// The most that any root had in holes when it was sent.
+    #[serde(default)]
+    missing_bytes: u64,
     /// As the site last said.
     pub lack: Lack,
+    /// See [`Want::is_exhausted`].
+    #[serde(default)]
+    is_exhausted: bool,
+    /// The sites from which the last pass over the stand-in gained nothing.
+    #[serde(default)]
+    asked_in_vain: Vec<Name>,
 }
 
 impl Record for Need {
@@ -59,13 +68,17 @@ enum Kept {
 
 impl Need {
     fn new(job: &Job<Outgoing>, cargo: &Cargo, kept: Kept) -> Self {
+        let holed = cargo.description.with_holes();
         Self {
             site: job.task.to.clone(),
             job: job.id.clone(),
             flock: job.flock.clone(),
             snapshot: cargo.snapshot.as_ref().map(|label| label.id.clone()),
             kept,
+            missing_bytes: holed.iter().map(|(_, root)| root.missing_bytes()).max().unwrap_or(0),
             lack: Lack::default(),
+            is_exhausted: false,
+            asked_in_vain: Vec::new(),
         }
     }
 
@@ -91,7 +104,10 @@ impl Need {
     /// Whether its site has anything to gain from it as it is.
     fn is_of_use(&self) -> bool {
         let is_fuller = |root: Root| root.holes.is_none() || root.missing_bytes() < self.lack.bytes;
-        self.holes().is_none_or(|(_, stand_in)| stand_in.is_some_and(is_fuller))
+        match self.holes() {
+            Some((_, stand_in)) => stand_in.is_some_and(is_fuller),
+            None => !self.is_exhausted || self.lack.bytes > self.missing_bytes,
+        }
     }
 
     fn roots(&self) -> Vec<Root> {
@@ -150,10 +166,11 @@ pub async fn answer_for_holes(tx: &Txn, job: &Job<Outgoing>, cargo: &Cargo) -> R
     for (_, root) in cargo.description.with_holes() {
         let Some((origin, holes)) = root.origin().zip(root.holes) else { continue };
         let key = format!("{}/{}", job.task.to, holes.origin.page);
-        let kept = tx.get::<Need>(&key).await?.map(|need| need.kept);
-        let kept = kept.unwrap_or(Kept::Holes { origin, stand_in: None });
+        let known = tx.get::<Need>(&key).await?.map(|need| (need.kept, need.asked_in_vain));
+        let (kept, asked_in_vain) =
+            known.unwrap_or((Kept::Holes { origin, stand_in: None }, Vec::new()));
         let lack = Lack { hops: 1, bytes: root.missing_bytes() };
-        Need { lack, ..Need::new(job, cargo, kept) }.save(tx, &key);
+        Need { lack, asked_in_vain, ..Need::new(job, cargo, kept) }.save(tx, &key);
     }
     Ok(())
 }
@@ -170,8 +187,16 @@ pub async fn replace_stand_in(
     if now != old {
         return Ok(now);
     }
-    Need { kept: Kept::Holes { origin, stand_in: Some(new.into()) }, ..need }.save(tx, key);
+    let kept = Kept::Holes { origin, stand_in: Some(new.into()) };
+    Need { kept, asked_in_vain: Vec::new(), ..need }.save(tx, key);
     Ok(Some(new))
+}
+
+pub async fn note_asked_in_vain(tx: &Txn, key: &str, sites: &[Name]) -> Result<()> {
+    if let Some(need) = tx.get::<Need>(key).await?.filter(|need| need.asked_in_vain != sites) {
+        tx.put(key, &Need { asked_in_vain: sites.to_vec(), ..need });
+    }
+    Ok(())
 }
 
 /// Whether a need pins all that `site` wants of a job.
@@ -179,7 +204,7 @@ pub async fn keeps(tx: &Txn, site: &Name, want: &Want) -> Result<bool> {
     let Some(job) = &want.job else { return Ok(false) };
     let need = tx.get::<Need>(&format!("{site}/{job}")).await?;
     let kept = wants::tops(need.iter().flat_map(Need::roots));
-    Ok(wants::tops(want.maps.clone()).iter().all(|top| kept.contains(top)))
+    Ok(need.is_some() && wants::tops(want.maps.clone()).iter().all(|top| kept.contains(top)))
 }
 
 pub async fn is_given_up(flocks: &Flocks, site: &Name) -> Result<bool> {
@@ -221,8 +246,10 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
         let served = Vec::from_iter(wants.iter().flatten().filter(|want| seen.serves(want)));
         let mut lack = served.iter().map(|want| want.lack).reduce(Lack::and);
-        if lack.is_some()
-            && served.iter().all(|want| want.is_exhausted())
+        let is_exhausted = lack.is_some() && served.iter().all(|want| want.is_exhausted());
+        let is_short = lack.is_some_and(|lack| lack.bytes > seen.missing_bytes);
+        if is_exhausted
+            && (is_short || !seen.is_exhausted)
             && is_damaged(flocks, &seen.roots()).await
         {
             lack = None;
@@ -246,8 +273,8 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             if facts.end_need() {
                 tx.delete::<Need>(key);
                 tx.delete::<Pin>(&pin_key(key));
-            } else if lack != seen.lack {
-                tx.put(key, &Need { lack, ..seen.clone() });
+            } else if answer.is_some() && (lack, is_exhausted) != (seen.lack, seen.is_exhausted) {
+                tx.put(key, &Need { lack, is_exhausted, ..seen.clone() });
             }
             Ok(())
         };
@@ -291,11 +318,34 @@ async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<O
     }
     for (_, need) in flocks.catalog().list::<Need>("").await? {
         let Need { site, flock, .. } = &need;
-        if covers(flock) && need.is_of_use() && !is_given_up(flocks, site).await? {
+        if !covers(flock) || is_given_up(flocks, site).await? {
+            continue;
+        }
+        if let Some(source) = awaited_source(flocks, &need).await? {
+            return Ok(Some(format!(
+                "site {source} to give what site {site} lacks of {flock}; if {source} is lost, `site \
+                 unpair --force` it"
+            )));
+        }
+        if need.is_of_use() {
             return Ok(Some(format!(
                 "site {site} to fetch what it lacks of {flock}; if that site is lost, `site unpair \
                  --force` it"
             )));
+        }
+    }
+    Ok(None)
+}
+
+/// A paired site that may yet add to the need's stand-in: the holes' source, or any that answers.
+async fn awaited_source(flocks: &Flocks, need: &Need) -> Result<Option<Name>> {
+    let Some((Root { top: Some(origin), .. }, _)) = need.unfilled() else { return Ok(None) };
+    let debts = Debt::of(flocks, origin.page).await?;
+    for (_, PairedSite { name, .. }) in flocks.catalog().list("").await? {
+        let is_untried = name != need.site && !need.asked_in_vain.contains(&name);
+        let is_source = debts.iter().any(|debt| debt.site == name);
+        if is_untried && (is_source || flocks.is_answered_by(&name).await) {
+            return Ok(Some(name));
         }
     }
     Ok(None)

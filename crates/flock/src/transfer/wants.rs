@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::needs::{self, Need};
 use crate::holes::MayHaveHoles;
-use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run};
+use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run, Task};
 use crate::{Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -21,8 +21,10 @@ pub struct Want {
     pub flock: String,
     /// The asking site's job that was to bring it. `None` for holes as such, whoever sent them.
     pub job: Option<String>,
-    /// Those that the job sent, or else the holes' origin.
+    /// Those that the job sent, or else the holes' origin. None are known of a salvage by 0.8.0.
     pub maps: Vec<Root>,
+    /// What the job's root had in holes when it was sent, where that is known.
+    pub never_had_bytes: u64,
     /// The asking site has failed to give some of it.
     pub is_refused: bool,
     pub lack: Lack,
@@ -64,6 +66,11 @@ impl Record for Debt {
 }
 
 impl Debt {
+    pub async fn of(flocks: &Flocks, origin: Fingerprint) -> Result<Vec<Self>> {
+        let debts = flocks.catalog().list(&format!("{origin}/")).await?;
+        Ok(debts.into_iter().map(|(_, debt)| debt).collect())
+    }
+
     /// For the transaction that records a root which has just been salvaged.
     pub fn note(&self, tx: &Txn, salvaged: Root) {
         if let Some(holes) = salvaged.holes {
@@ -96,10 +103,17 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
             }
         }
         for (origin, want) in holes {
-            for (_, debt) in flocks.catalog().list::<Debt>(&format!("{origin}/")).await? {
+            let debts = Debt::of(&flocks, origin).await?;
+            if debts.is_empty() {
+                for job in untraced_salvages(&flocks, source, &want.flock).await? {
+                    wants.push(Want { job: Some(job), maps: Vec::new(), ..want.clone() });
+                }
+            }
+            for debt in debts {
                 if debt.site == *source {
                     let (job, maps) = (Some(debt.job), debt.sent.maps().collect());
-                    wants.push(Want { job, maps, ..want.clone() });
+                    let never_had_bytes = debt.sent.missing_bytes();
+                    wants.push(Want { job, maps, never_had_bytes, ..want.clone() });
                 }
             }
             wants.push(want);
@@ -124,12 +138,30 @@ async fn of_transfers(flocks: &Flocks, source: &Name) -> Result<Vec<Want>> {
                 flock: flock.to_string(),
                 job: Some(id.clone()),
                 maps: sent.roots(),
+                never_had_bytes: 0,
                 is_refused: progress.is_some_and(|it| it.source_lacks),
                 lack: Lack::default(),
             });
         }
     }
     Ok(wants)
+}
+
+/// The jobs from `source` that a release without [`Debt`]s salvaged, and that may have left holes in the
+/// flock at `path`. Clones stay in their project.
+async fn untraced_salvages(flocks: &Flocks, source: &Name, path: &str) -> Result<Vec<String>> {
+    let fits = |job: &Job| {
+        matches!(&job.task, Task::Receive(task) if task.is_salvaged && task.from == *source)
+            && path.starts_with(&format!("{}/", job.flock.project))
+    };
+    let jobs = flocks.board.jobs().await?;
+    let mut ids =
+        Vec::from_iter(jobs.all.values().filter(|job| fits(job)).map(|job| job.id.clone()));
+    if !ids.is_empty() {
+        let debts = flocks.catalog().list::<Debt>("").await?;
+        ids.retain(|id| debts.iter().all(|(_, debt)| debt.job != *id));
+    }
+    Ok(ids)
 }
 
 /// By the top page of their origin.
@@ -160,7 +192,14 @@ async fn own_holes(flocks: &Flocks, source: &Name) -> Result<Holes> {
 
 fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: bool) {
     for top in tops([origin]) {
-        let new = Want { flock: flock.into(), job: None, maps: vec![origin], is_refused, lack };
+        let new = Want {
+            flock: flock.into(),
+            job: None,
+            maps: vec![origin],
+            never_had_bytes: 0,
+            is_refused,
+            lack,
+        };
         let want = holes.entry(top).or_insert(new);
         (want.lack, want.is_refused) = (want.lack.and(lack), want.is_refused && is_refused);
     }
@@ -170,8 +209,7 @@ fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: boo
 /// keeps for `site`, since a flock can come back.
 pub async fn has_foreign_holes(flocks: &Flocks, site: &Name) -> Result<bool> {
     for origin in own_holes(flocks, site).await?.into_keys() {
-        let debts = flocks.catalog().list::<Debt>(&format!("{origin}/")).await?;
-        if debts.iter().all(|(_, debt)| debt.sent.holes.is_some()) {
+        if Debt::of(flocks, origin).await?.iter().all(|debt| debt.sent.holes.is_some()) {
             return Ok(true);
         }
     }
