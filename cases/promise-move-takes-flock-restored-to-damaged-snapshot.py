@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`move` refuses a flock that was restored to a snapshot known to be damaged, also once it has changed.
 
 The control does not grow the disk between the restore and the move.

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`disk add` does not succeed while the VM's host is dead, also when it is repeated as its error advises.
 
 The control repeats a `disk resize` instead.

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """`restore --vm` gives `missing_bytes` if it replaces a whole disk with one that has holes.
 
 The control restores the whole flock.

@@ -1,6 +1,7 @@
 //! Which snapshots the keep rules keep.
 
 pub mod dates;
+mod moves;
 #[cfg(test)]
 mod properties;
 pub mod pruning;

@@ -149,7 +149,9 @@ pub async fn change(session: &Session, target: &Target, change: Change) -> anyho
     let request = ChangeRequest { change, request_id: None };
     let done: Changed = session.act(target, "change", &request).await?;
     let saved = done.saved_as.iter().map(|name| format!(" Its earlier state is saved as @{name}."));
-    let text = format!("Changed {}:{}.{}", target.site, done.flock, String::from_iter(saved));
+    let holes = crate::snapshots::holes(done.missing_bytes);
+    let text =
+        format!("Changed {}:{}.{holes}{}", target.site, done.flock, String::from_iter(saved));
     session.print(&done, text)
 }
 
@@ -164,6 +166,8 @@ async fn add(
     let request = ImportRequest { update: true, add: true, ..ImportRequest::default() };
     let (done, _) = upload(&client, &file, folder, request, Some(addition)).await?;
     let next = if addition == Addition::Vms { " Start them with `launch`." } else { "" };
-    session
-        .print(&Changed { flock: done.flock, saved_as: None }, format!("Added to {target}.{next}"))
+    session.print(
+        &Changed { flock: done.flock, saved_as: None, missing_bytes: 0 },
+        format!("Added to {target}.{next}"),
+    )
 }

@@ -67,11 +67,11 @@ fn caveats(done: &Restored) -> String {
             format!(" {} later snapshots were passed over: {next}, for one.", all.len())
         }
     };
-    passed_over + &holes(done)
+    passed_over + &holes(done.missing_bytes)
 }
 
-fn holes(done: &Restored) -> String {
-    match done.missing_bytes {
+pub fn holes(missing_bytes: u64) -> String {
+    match missing_bytes {
         0 => String::new(),
         missing => format!(
             " {} of it never arrived, and read as errors; `show` lists the snapshots without holes.",

@@ -8,7 +8,7 @@ use site::Hold;
 use utoipa::ToSchema;
 
 use super::edit::Edit;
-use crate::commands::snapshot::Awaited;
+use crate::commands::snapshot::{Awaited, inherit_damage};
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
 use crate::{Description, Error, Flocks, Result, StopRequest};
@@ -48,6 +48,9 @@ pub struct Changed {
     pub flock: String,
     /// The snapshot that holds the state which a restore replaced.
     pub saved_as: Option<String>,
+    /// The bytes in the holes of the VMs that a restore has put back.
+    #[serde(default)]
+    pub missing_bytes: u64,
 }
 
 /// What an import adds to a flock, instead of replacing it.
@@ -108,7 +111,7 @@ impl Flocks {
         hold: &Hold,
     ) -> Result<Changed> {
         let mut edit = Edit::new(&tx, Flock::load(&tx, key).await?)?;
-        let mut saved_as = None;
+        let (mut saved_as, mut missing_bytes) = (None, 0);
         match change {
             Change::ResizeDisk { vm, disk, size, shrink } => {
                 let (vm, disk) = (&Name::new(vm)?, &Name::new(disk)?);
@@ -131,11 +134,16 @@ impl Flocks {
                 edit.set(&Name::new(vm)?, *cpus, *memory_bytes)?;
             }
             Change::RestoreVms { snapshot, vms } => {
-                saved_as = restore(&tx, &mut edit, snapshot, &names(vms)?, cut).await?;
+                (saved_as, missing_bytes) =
+                    restore(&tx, &mut edit, snapshot, &names(vms)?, cut).await?;
             }
         }
         edit.save().await?;
-        Ok(Changed { flock: key.to_string(), saved_as: saved_as.map(|name| name.to_string()) })
+        Ok(Changed {
+            flock: key.to_string(),
+            saved_as: saved_as.map(|name| name.to_string()),
+            missing_bytes,
+        })
     }
 
     /// Shuts down a VM that is to be removed, unless that was done before or will be refused.
@@ -197,14 +205,14 @@ impl Flocks {
 }
 
 /// Returns the name of a snapshot that holds what the VMs had before. In a running flock that must
-/// be `cut`, since only its hosts can make one cut of it.
+/// be `cut`, since only its hosts can make one cut of it. Also returns what [`put_back`] does.
 async fn restore(
     tx: &Txn,
     edit: &mut Edit,
     snapshot: &str,
     vms: &[Name],
     cut: Option<&Name>,
-) -> Result<Option<Name>> {
+) -> Result<(Option<Name>, u64)> {
     let flock = &mut edit.flock;
     let replaced = flock.live()?.only(|name| vms.contains(name));
     let present = replaced.describe(tx).await?;
@@ -221,11 +229,11 @@ async fn restore(
         }
         saved_as = flock.save_disks(tx, Rescue::BeforeRestore).await?;
     }
-    put_back(tx, edit, snapshot, vms).await.map(|()| saved_as)
+    put_back(tx, edit, snapshot, vms).await.map(|missing_bytes| (saved_as, missing_bytes))
 }
 
-/// Replaces the VMs with those of a snapshot.
-async fn put_back(tx: &Txn, edit: &mut Edit, snapshot: &str, vms: &[Name]) -> Result<()> {
+/// Replaces the VMs with those of a snapshot, and returns the bytes in their holes.
+async fn put_back(tx: &Txn, edit: &mut Edit, snapshot: &str, vms: &[Name]) -> Result<u64> {
     let flock = &edit.flock;
     let mut then = flock.contents(tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
     then.take_profiles(&flock.live()?.only(|name| vms.contains(name)).describe(tx).await?);
@@ -233,7 +241,9 @@ async fn put_back(tx: &Txn, edit: &mut Edit, snapshot: &str, vms: &[Name]) -> Re
         edit.replace_vm(then.vm(name)?).await?;
     }
     edit.forget_absent_vms();
-    Ok(())
+    then.vms.retain(|vm| vms.contains(&vm.spec.name));
+    inherit_damage(tx, &edit.flock, &Name::new(snapshot)?, &then).await?;
+    Ok(then.missing_bytes())
 }
 
 impl Addition {

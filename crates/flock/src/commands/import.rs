@@ -116,7 +116,15 @@ impl Flocks {
             Ok(Lease::open(&tx, id, key, purpose, pinned.as_ref()).id)
         };
         let id = self.once(once, begin).await?;
-        self.begun(project, &id).await
+        let begun = self.begun(project, &id).await?;
+        // No commit follows, and the first one may have failed only to reach the hosts.
+        if let (Begun::Done(_), Some(plan)) = (&begun, &plan)
+            && plan.addition == Some(Addition::Disks)
+        {
+            let vms = Vec::from_iter(plan.description.specs().map(|vm| vm.name.clone()));
+            self.refit(key, &vms).await?;
+        }
+        Ok(begun)
     }
 
     /// Fails as the commit would, if it came now. It changes nothing and keeps no room.

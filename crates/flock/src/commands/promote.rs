@@ -6,6 +6,7 @@ use futures::future::join_all;
 use jiff::Timestamp;
 use link::PairedSite;
 
+use super::snapshot::inherit_damage;
 use super::unfolded::Unfoldable;
 use crate::census::{Claim, Role, Trace, Verdict};
 use crate::flocks::{Once, optional_name};
@@ -122,6 +123,7 @@ impl Flocks {
             None => saved_as,
         };
         let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
+        inherit_damage(tx, &flock, &base.name, &description).await?;
         flock.set_disks(tx, &description, None).await?;
         flock.begin_generation();
         flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
@@ -257,14 +259,17 @@ impl Flocks {
             && (flock.unconfirmed || !flock.standing.live);
         let has_crossed = |entry: &Entry| is_move || entry.shared.contains(&term.home);
         let is_news = flock.standing.term < *term;
-        let left =
-            flock.as_handed_over(&self.name).filter(|it| is_news && !has_crossed(it)).cloned();
+        let left = flock.as_handed_over(&self.name).filter(|_| is_news && !is_move).cloned();
         let mut job = Job::new(&self.name, flock, Task::Fence);
         if flock.standing.learn(term) {
             let last = flock.snapshots.last().filter(|entry| has_crossed(entry));
             flock.crossed = last.map(|entry| entry.label.id.clone());
             job.seize(flock);
             self.enqueue(tx, &job, None);
+        } else if let Some(entry) =
+            left.as_ref().filter(|it| has_crossed(it) && flock.fork_before(&it.label).is_none())
+        {
+            flock.crossed = Some(entry.label.id.clone());
         } else if let Some(entry) = left {
             job.snapshot = Some(flock.save_snapshot(tx, &entry, Rescue::Fenced).await?);
             job.finish(tx, None, Outcome::Done);
@@ -369,6 +374,7 @@ pub async fn fence(runner: &Runner) -> Result<()> {
             true => flock.save_later_writes(&tx, Rescue::Fenced).await?,
             false => flock.save_disks(&tx, Rescue::Fenced).await?,
         };
+        flock.crossed = crossed.filter(|_| job.snapshot.is_none());
         flock.remove_disks(&tx).await?;
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())

@@ -6,6 +6,7 @@ use jiff::Timestamp;
 use site::Damage;
 
 use crate::flocks::{Once, optional_name};
+use crate::mend::{self, Finding};
 use crate::protect::{idle, scheduler};
 use crate::records::{
     Choice, Fitness, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled,
@@ -15,7 +16,8 @@ use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::open_cuts::{self, OpenCut};
 use crate::{
-    Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
+    Committed, Description, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest,
+    Usage, vms,
 };
 
 /// How far a command waits for its snapshot. The two differ only for a flock that is still arriving.
@@ -42,19 +44,20 @@ impl Moment {
         graded.retain(|(entry, fitness)| {
             !entry.is_private() && !matches!(fitness, Fitness::SavedWrites | Fitness::Arriving)
         });
-        while let Some((entry, fitness)) = graded.pop() {
+        for (at, &(entry, fitness)) in graded.iter().enumerate().rev() {
             let label = &entry.label;
             if label.created >= time {
                 continue;
             }
             // A fenced home's snapshots are listed before the new home's, but may be later.
-            let is_earlier = |it: Fitness| it != Fitness::Overruled || fitness == it;
-            let earlier = graded.iter().filter(|it| is_earlier(it.1)).map(|it| &it.0.label);
+            let is_in_order = |it: &&(_, Fitness)| it.1 != Fitness::Overruled || fitness == it.1;
+            let labels = Vec::from_iter(graded.iter().filter(is_in_order).map(|it| &it.0.label));
+            let at = graded[..at].iter().filter(is_in_order).count();
             let stood_then = fitness == Fitness::Overruled
                 && flock.fork_before(label).is_some_and(|fork| time <= fork.at);
             let why = match fitness.objection().filter(|_| !stood_then) {
                 Some(why) => why,
-                None if clocks.is_before(&Vec::from_iter(earlier), label, time) => {
+                None if clocks.is_before(&labels, at, time) => {
                     return Ok(Choice { entry, passed_over });
                 }
                 None => "may have later writes than its date says",
@@ -118,6 +121,7 @@ impl Flocks {
             let saved_as = flock.save_disks(&tx, why).await?;
             let aside = unfoldable.set_aside(&mut flock, why, &self.name)?;
             open_cuts::require_closed(&tx, &entry).await?;
+            inherit_damage(&tx, &flock, name, &description).await?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.begin_generation();
@@ -196,6 +200,26 @@ impl Flocks {
         }
         Ok(name)
     }
+}
+
+/// Makes the present state as damaged as the part of a snapshot that has been `put_back` into it.
+pub(super) async fn inherit_damage(
+    tx: &Txn,
+    flock: &Flock,
+    snapshot: &Name,
+    put_back: &Description,
+) -> Result<()> {
+    let damage = flock.damage(tx).await?;
+    if !damage.lists(Some(snapshot)) {
+        return Ok(());
+    }
+    let is_at_fault = |it: &Description| it.roots().iter().any(|root| damage.roots.contains(root));
+    if is_at_fault(put_back) || !is_at_fault(&flock.contents(tx, flock.entry(snapshot)?).await?) {
+        let is_lost = !damage.is_out_of_reach(Some(snapshot));
+        let finding = if is_lost { Finding::Lost } else { Finding::OutOfReach };
+        mend::note_lack(tx, &flock.key, None, finding).await?;
+    }
+    Ok(())
 }
 
 /// Spares the cut of a job that begins with its flock's lock a commit of its own.

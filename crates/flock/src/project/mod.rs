@@ -117,6 +117,13 @@ impl Quota {
     }
 }
 
+/// Whether the project's snapshots and `more` would be over its quota. It keeps no room.
+pub(crate) async fn lacks_places(tx: &Txn, project: &Name, more: u64) -> Result<bool> {
+    let quota = tx.get::<Quota>(project).await?.unwrap_or_default();
+    let Some(limit) = quota.snapshots else { return Ok(false) };
+    Ok(ledger::read(tx, project).await?.0.snapshots + more > limit)
+}
+
 fn iec(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().iec().to_string()
 }

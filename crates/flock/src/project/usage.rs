@@ -74,7 +74,11 @@ impl Flock {
             (None, _) => {
                 // Release 0.5.0 recorded only the bytes that are not zero.
                 let size = |entry: &Entry| entry.disk_bytes.unwrap_or(entry.logical_bytes);
-                let disk_bytes = self.snapshots.iter().map(size).max().unwrap_or(0);
+                let counted = |entry: &Entry| match self.left_with {
+                    Some((last, bytes)) if entry.label.order() <= last => size(entry).min(bytes),
+                    _ => size(entry),
+                };
+                let disk_bytes = self.snapshots.iter().map(counted).max().unwrap_or(0);
                 Usage { disk_bytes, ..Usage::NONE }
             }
         };

@@ -149,7 +149,7 @@ pub async fn hear_bulletin(
 ) -> Result<()> {
     let hear = |tx: Txn| async move {
         if let Some(mut flock) = Flock::find_of(&tx, key, lineage).await?
-            && flock.hear(from, bulletin)
+            && (flock.hear(from, bulletin) | flock.save_left_out(&tx).await?)
         {
             flock.save(&tx);
         }

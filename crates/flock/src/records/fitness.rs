@@ -50,6 +50,7 @@ impl Fitness {
 pub struct Fork {
     /// Of the term that it began.
     promotions: u64,
+    home: Name,
     pub at: Timestamp,
     /// The snapshot's place and date. No field is left out, since calls encode them by position.
     term: Option<Term>,
@@ -61,7 +62,9 @@ impl Fork {
     fn leaves_out(&self, label: &Label) -> bool {
         label.term.as_ref().is_some_and(|term| {
             let base = (self.term.as_ref().unwrap_or(term), self.order);
-            term.promotions < self.promotions && (term, label.order()) > base
+            let is_rival =
+                (term.promotions, term.moves) == (self.promotions, 0) && term.home != self.home;
+            is_rival || (term.promotions < self.promotions && (term, label.order()) > base)
         })
     }
 }
@@ -128,14 +131,20 @@ impl Flock {
         self.forks.iter().find(|fork| fork.leaves_out(label))
     }
 
+    /// The snapshot that was [taken to have crossed](Self::crossed), if a promotion has left it out after all.
+    pub fn left_out(&self) -> Option<&Entry> {
+        self.entry_by_id(self.crossed.as_ref()?).filter(|it| self.fork_before(&it.label).is_some())
+    }
+
     /// Records that the term which has just begun goes on from `base`.
     pub fn fork_from(&mut self, base: &Label, at: Timestamp) {
         // Going back to before an earlier fork undoes that one.
         let promotions = base.term.as_ref().map_or(0, |term| term.promotions);
-        self.forks.retain(|fork| fork.promotions <= promotions);
+        self.forks.retain(|fork| fork.promotions <= promotions && !fork.leaves_out(base));
         self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX - 1));
         self.forks.push(Fork {
             promotions: self.standing.term.promotions,
+            home: self.standing.term.home.clone(),
             at,
             term: base.term.clone(),
             order: base.order(),

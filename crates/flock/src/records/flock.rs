@@ -72,9 +72,14 @@ pub struct Flock {
     /// The promotions that led to the present state, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forks: Vec<Fork>,
-    /// While the disks are being fenced: the id of the last snapshot, if the new home had got that.
+    /// The id of this site's last snapshot when it gave way, if the new home had got that and no `fenced-…`
+    /// has been made.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crossed: Option<String>,
+    /// The highest [`Label::order`] and the size of the disks when the flock last left this site. Its
+    /// snapshots until then count for no more against a quota, so that leaving never adds to that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_with: Option<(Timestamp, u64)>,
     /// The snapshot that a clone was made from.
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
@@ -182,7 +187,7 @@ pub struct Entry {
     /// The move that made it on its way, and deletes it once a later one has arrived. Or the copy
     /// that made it, while it is [private](Self::is_private).
     pub interim_of: Option<String>,
-    /// A schedule made it, but may not prune it: a copy has brought it back to the flock's home, or
+    /// No schedule may prune it: a copy has brought it back to the flock's home, or
     /// another site may need it to fill holes.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recalled: bool,
@@ -341,6 +346,7 @@ impl Flock {
             backed_up: None,
             forks: Vec::new(),
             crossed: None,
+            left_with: None,
             origin: None,
             isolated: false,
             was_disks_only: false,
@@ -522,6 +528,8 @@ impl Flock {
         self.unconfirmed = false;
         if let Some(disks) = self.disks.take() {
             self.knows_home = true;
+            let size = Description::blank(&disks.vms).usage().disk_bytes;
+            self.left_with = self.last_order().filter(|_| !self.standing.live).zip(Some(size));
             let ids: Vec<_> = disks.vms.iter().flat_map(|vm| disks.ids(vm)).collect();
             try_join_all(ids.iter().map(|id| disk::remove(tx, id))).await?;
             tx.delete::<Pin>(&disks.pin_key());
@@ -591,7 +599,11 @@ impl Flock {
                 self.key
             ))
         };
-        let whole = self.history().next_back().or_else(|| self.committed().next_back());
+        let last = self.history().next_back();
+        let overruled = last.filter(|entry| self.fork_before(&entry.label).is_some());
+        let instead = overruled.and_then(|_| self.promotable(&Damage::default()));
+        let whole =
+            instead.map(|choice| choice.entry).or(last).or_else(|| self.committed().next_back());
         whole.or(self.snapshots.last()).ok_or_else(none)
     }
 
@@ -762,6 +774,16 @@ impl Flock {
         let label = Label { term: entry.label.term.clone(), ..self.label(None, why.purpose()) };
         self.put_snapshot(tx, &label, &self.contents(tx, entry).await?, None);
         Ok(label.name)
+    }
+
+    /// Word of a fork may come after the fence has ended. Returns whether the flock needs saving.
+    pub async fn save_left_out(&mut self, tx: &Txn) -> Result<bool> {
+        let is_being_fenced = self.disks.is_some() && !self.standing.live;
+        let Some(entry) = self.left_out().filter(|_| !is_being_fenced).cloned() else {
+            return Ok(false);
+        };
+        self.crossed = None;
+        self.save_snapshot(tx, &entry, Rescue::Fenced).await.map(|_| true)
     }
 
     /// The flock as site `me` handed it over, if it has had no later state or promotion since.

@@ -56,6 +56,7 @@ pub fn ages(labels: &[&Label], gap_max: SignedDuration) -> impl Iterator<Item = 
 pub fn last_of_periods(labels: &[&Label], period_of: Period, count: usize) -> Vec<usize> {
     let Some(newest) = labels.last().map(|label| period_of(label.created)) else { return vec![] };
     let (mut seen, mut in_order, mut periods) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    let first_of_run: HashMap<_, _> = labels.iter().rev().map(|it| (run(it), *it)).collect();
     let (mut next_of_run, mut kept) = (HashMap::new(), Vec::new());
     for (at, label) in labels.iter().enumerate().rev() {
         let (period, newer) = (period_of(label.created), &labels[at + 1..]);
@@ -74,7 +75,10 @@ pub fn last_of_periods(labels: &[&Label], period_of: Period, count: usize) -> Ve
         let successors = || newer.first().copied().into_iter().chain(by_same_clock);
         let by_dates = periods.contains(&period)
             && !successors().any(|it| period_of(it.created) == period && follows(label, it));
-        let unstepped = |it: &Label| period_of(unstepped(label, it));
+        let unstepped = |it: &Label| {
+            let since = if run(it) == run(label) { label } else { first_of_run[&run(it)] };
+            period_of(unstepped(since, it))
+        };
         let by_own_clock = successors().all(|it| unstepped(it) > period)
             && are_fewer(newer.iter().map(|it| unstepped(it)), count);
         if by_dates || by_own_clock {
@@ -110,22 +114,34 @@ impl Clocks {
         Self { now: stamps[stamps.len() / 2].date, stamps }
     }
 
-    /// Whether a snapshot, which was made after the `earlier` ones, surely has no write from after `time`.
-    pub fn is_before(&self, earlier: &[&Label], label: &Label, time: Timestamp) -> bool {
+    /// Whether the snapshot `at` surely has no write from after `time`.
+    pub fn is_before(&self, labels: &[&Label], at: usize, time: Timestamp) -> bool {
+        let (earlier, label) = (&labels[..at], labels[at]);
         let is_past = |date: Timestamp| !unblurred(date.duration_since(self.now)).is_positive();
         let ended = label.stamp.map_or(label.created, |it| it.date.max(label.created));
         let clock = self.stamps.iter().find(|now| Some(now.run) == run(label));
         let lag = clock.map(|it| unblurred(self.now.duration_since(it.date))).unwrap_or_default();
-        if shifted(ended, lag).max(ended) >= time {
+        let last_stamp = labels.iter().rfind(|it| run(it) == run(label)).and_then(|it| it.stamp);
+        let later = clock.copied().or(last_stamp).zip(label.stamp);
+        let set_by = later.and_then(|(later, then)| later.step_since(&then)).unwrap_or_default();
+        // No earlier stamp shows a clock that came up behind after a restart, but its correction does.
+        let has_restarted = earlier.iter().any(|older| run(older) != run(label));
+        let behind = lag + if has_restarted { set_by } else { SignedDuration::ZERO };
+        if shifted(ended, behind).max(ended) >= time {
             return false;
         }
         // An operator who names a time that the site has not reached knows better than its clocks.
         let is_trusted = is_past(time);
-        let set_by = clock.zip(label.stamp).and_then(|(now, then)| now.step_since(&then));
+        let is_set_alike =
+            |older: &&Label| run(older) == run(label) && step(older, label).is_zero();
+        let has_come_back = clock.is_some() && set_by.is_zero() && {
+            let last_other = earlier.iter().rposition(|older| !is_set_alike(older));
+            earlier[..last_other.unwrap_or(0)].iter().any(is_set_alike)
+        };
         let objects = |older: &&Label| {
             (is_past(older.created) || !is_trusted)
                 && (older.created > label.created || shifted(ended, -step(older, label)) >= time)
         };
-        (is_trusted && set_by.is_some_and(|it| it.is_zero())) || !earlier.iter().any(objects)
+        (is_trusted && has_come_back) || !earlier.iter().any(objects)
     }
 }

@@ -191,8 +191,8 @@ fn once_the_clock_is_right_again_no_later_snapshot_passes_for_one_before_a_time(
         let (labels, clocks) = (Vec::from_iter(&labels), Clocks::new(history.read(0, 0), vec![]));
         let last = history.rng.random_range(0..19);
         let moment = history.made[last].1 + SignedDuration::from_millis(1);
-        for (turn, label) in labels.iter().enumerate() {
-            let is_before = clocks.is_before(&labels[..turn], label, moment);
+        for turn in 0..labels.len() {
+            let is_before = clocks.is_before(&labels, turn, moment);
             let may_doubt = wrong.contains(&turn) && !is_before;
             assert!(is_before == (turn <= last) || may_doubt, "seed {seed}, turn {turn}");
         }

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use catalog::Txn;
 use format::Name;
-use site::Reprieve;
+use site::{Damage, Reprieve};
 
-use super::Keep;
-use crate::records::{Entry, Flock, Schedule};
+use super::{Keep, moves};
+use crate::records::{Entry, Fitness, Flock, Label, Schedule};
 use crate::{Result, lock};
 
 #[derive(Default)]
@@ -26,7 +26,9 @@ impl Pruning {
         let schedule = Schedule::find(tx, flock).await?;
         let has_rule = schedule.as_ref().is_some_and(|it| it.rule_at(flock, me).is_some());
         let covers = |entry: &Entry| !(has_rule && entry.is_schedules());
-        Self::of(tx, flock, schedule.as_ref(), me, keep, covers, |_| false).await
+        let damage = &flock.damage(tx).await?;
+        let doomed = keep.unkept(&among(&flock.graded(damage), covers));
+        Self::guarded(tx, flock, damage, schedule.as_ref(), me, doomed).await
     }
 
     /// Of the schedule's own snapshots at site `me`.
@@ -44,33 +46,44 @@ impl Pruning {
                 || schedule.plan.spares(label)
                 || (is_reprieved && Some(label.order()) <= flock.backed_up)
         };
-        Self::of(tx, flock, Some(schedule), me, rule.keep, Entry::is_schedules, spares).await
-    }
-
-    async fn of(
-        tx: &Txn,
-        flock: &Flock,
-        schedule: Option<&Schedule>,
-        me: &Name,
-        keep: Keep,
-        covers: impl Fn(&Entry) -> bool,
-        spares: impl Fn(&Entry) -> bool,
-    ) -> Result<Self> {
-        let damage = flock.damage(tx).await?;
-        let mut covered = flock.graded(&damage);
-        covered.retain(|(entry, _)| entry.arriving.is_none() && covers(entry));
-        let graded = Vec::from_iter(covered.iter().map(|(entry, it)| (&entry.label, *it)));
-        let mut doomed = keep.unkept(&graded);
-        for (entry, _) in covered.iter().filter(|(entry, _)| spares(entry)) {
+        let damage = &flock.damage(tx).await?;
+        let graded = &flock.graded(damage);
+        let own = among(graded, Entry::is_schedules);
+        let mut doomed = rule.keep.unkept(&own);
+        doomed.extend(moves::in_the_way(tx, flock, graded).await?);
+        for entry in flock.snapshots.iter().filter(|entry| spares(entry)) {
             doomed.remove(&entry.label.id);
         }
-        let counted = keep.count_among(graded.iter().map(|(label, _)| *label));
-        let held_back = ((covered.len() - doomed.len()) as u64).saturating_sub(counted);
-        for id in schedule.iter().flat_map(|it| it.vital(flock, &damage, me)) {
+        let staying = own.iter().filter(|(label, _)| !doomed.contains(&label.id)).count() as u64;
+        let held_back = staying.saturating_sub(rule.keep.count_among(own.iter().map(|it| it.0)));
+        Ok(Self {
+            held_back,
+            ..Self::guarded(tx, flock, damage, Some(schedule), me, doomed).await?
+        })
+    }
+
+    async fn guarded(
+        tx: &Txn,
+        flock: &Flock,
+        damage: &Damage,
+        schedule: Option<&Schedule>,
+        me: &Name,
+        mut doomed: BTreeSet<String>,
+    ) -> Result<Self> {
+        for id in schedule.iter().flat_map(|it| it.vital(flock, damage, me)) {
             doomed.remove(id);
         }
+        flock.left_out().inspect(|entry| _ = doomed.remove(&entry.label.id));
         let surplus = doomed.len();
         lock::spare(tx, flock, &mut doomed).await?;
-        Ok(Self { awaits_locks: doomed.len() < surplus, doomed, held_back })
+        Ok(Self { awaits_locks: doomed.len() < surplus, doomed, held_back: 0 })
     }
+}
+
+fn among<'a>(
+    graded: &[(&'a Entry, Fitness)],
+    covers: impl Fn(&Entry) -> bool,
+) -> Vec<(&'a Label, Fitness)> {
+    let covered = graded.iter().filter(|(entry, _)| entry.arriving.is_none() && covers(entry));
+    covered.map(|(entry, fitness)| (&entry.label, *fitness)).collect()
 }
