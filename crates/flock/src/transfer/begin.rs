@@ -156,6 +156,7 @@ pub async fn load_present(
     } else {
         let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
         flock.put_snapshot(tx, &label, &description, None).interim_of = Some(job.id.clone());
+        flock.drop_old_rounds(tx, &job.id);
         flock.save(tx);
         label
     };

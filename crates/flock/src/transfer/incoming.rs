@@ -209,6 +209,7 @@ async fn unload(
             entry.is_recalled = is_recalled && !is_scheduled(&job.id);
             entry.shared.insert(task.from.clone());
             entry.interim_of = task.arrival.map(|_| job.id.clone());
+            flock.drop_old_rounds(tx, &job.id);
         }
     }
     Ok(())
@@ -235,10 +236,8 @@ async fn close(
 ) -> Result<()> {
     if let Some(flock) = flock {
         pass_on(tx, job, flock).await?;
-        let is_spent = |entry: &Entry| {
-            job.part() == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
-        };
-        flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id) || is_spent(entry));
+        flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id));
+        flock.drop_rounds(tx, &job.id, job.part() == Some(Outcome::Done));
     }
     dependents::forget(tx, job).await?;
     hold::close(tx, transfer);

@@ -188,7 +188,8 @@ impl Flocks {
             )));
         }
         // A flock may leave whatever its quota, but moves that fail must not pile snapshots up.
-        if flock.snapshots.iter().any(|entry| entry.interim_of.is_some() && !entry.is_private()) {
+        let mut labels = flock.snapshots.iter().map(|entry| &entry.label);
+        if labels.any(|it| it.is_of_move() && it.term.as_ref() == Some(&flock.standing.term)) {
             self.require_room(tx, &flock.key.project, Usage::SNAPSHOT).await?;
         }
         Ok(())

@@ -267,15 +267,16 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
                     flock.put_snapshot(tx, &label, &description, None);
                 }
                 if let Some(entry) = flock.entry_mut(&label.id) {
-                    (entry.interim_of, entry.is_recalled) = (None, label.is_scheduled());
+                    (entry.interim_of, entry.is_recalled) = (None, true);
                 }
             }
         }
         (Effect::DropRounds, Some(flock)) => {
             let is_done = job.outcome == Some(Outcome::Done);
-            flock.remove_snapshots(tx, |entry| {
-                entry.interim_of.as_ref() == Some(id) && (is_done || entry.is_private())
-            });
+            flock.drop_rounds(tx, id, is_done);
+            if is_done && job.task.moving.is_some() {
+                flock.drop_unadmitted(tx, job.snapshot.as_ref(), &job.task.to).await?;
+            }
         }
     }
     Ok(())
