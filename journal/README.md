@@ -9,6 +9,19 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
+| [One path for writes](one-path-for-writes.md) | Large writes are journalled whole. It undoes the entry on large writes |
+| [A summary of the flush log](flush-log-summary.md) | Damage to the log costs only the segments that it can hide |
+| [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
+| [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
+| [Open cuts](open-cuts.md) | An arriving flock's cut is recorded before its last blocks come |
+| [Sound snapshots](sound-snapshots.md) | One function says what a snapshot is good for |
+| [Doubtful dates](doubtful-dates.md) | A date that a wrong clock may have given deletes nothing |
+| [What a failover may take](failover-evidence.md) | Each promotion rests on a recent, unbroken silence, and on third sites' answers |
+| [Comparing terms](comparing-terms.md) | Each pairing finds overruled homes |
+| [What nodes remember](what-nodes-remember.md) | A restore gathers locks and revocations before it serves |
+| [A lease on the roster](roster-lease.md) | No host confirms writes by a roster that a restore may have passed |
+| [No guesses about guests](no-guesses-about-guests.md) | Silence leaves a guest's state unknown |
+| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes are two fifths slower, and flushes a quarter |
 | [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
 | [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
 | [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |

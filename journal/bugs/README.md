@@ -89,11 +89,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
 - [A leader that was half cut off blocked the election](hang-half-cut-off-leader-blocks-election.md)
 - [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
+- [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
 - [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
 - [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [With one of three storage nodes dead, a new disk on another stops imports and arrivals](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
 - [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
 - [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
@@ -171,6 +173,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
+- [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
@@ -178,6 +181,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
 - [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
+- [Short folded journals kept an empty site full](hang-short-folded-journals-keep-empty-site-full.md)
 - [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
 - [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
@@ -223,6 +227,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
+- [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
+- [A removal died with the catalog that confirmed it](leak-removal-dies-with-the-catalog-that-confirmed-it.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
@@ -265,6 +271,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
+- [A fence trusted a copy that the new home had lost](loss-fence-saves-nothing-if-new-home-had-lost-the-copy.md)
 - [A tool's QEMU that dialled during a start hook passed for the guest at a fence](loss-fence-takes-start-hooks-appliance-for-the-guest.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
@@ -277,6 +284,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
+- [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
@@ -339,6 +347,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
+- [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
 - [A refused failover acted later](loss-refused-failover-acts-later.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
 - [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
@@ -408,9 +417,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
 - [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
 - [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
+- [An upgraded source dropped the need of an older salvage](loss-upgraded-source-drops-need-of-older-salvage.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
+- [An evacuation ended protection at the advised quota](promise-advised-quota-ends-protection-after-evacuation.md)
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
 - [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
@@ -424,6 +435,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
 - [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
+- [Cancelled moves passed the snapshot quota without bound](promise-cancelled-moves-pass-snapshot-quota-without-bound.md)
 - [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
@@ -458,6 +470,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
 - [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
 - [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
+- [A failed move left all its rounds](promise-failed-bounded-move-passes-quota-at-both-sites.md)
 - [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
@@ -531,6 +544,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
 - [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
+- [A move took a flock that had been restored to a damaged snapshot](promise-move-takes-flock-restored-to-damaged-snapshot.md)
+- [Moving away passed the disk quota](promise-move-takes-source-past-its-disk-quota.md)
+- [Moves left their source over its snapshot quota](promise-moves-take-source-past-snapshot-quota.md)
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
@@ -565,6 +581,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
 - [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
+- [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
@@ -631,6 +648,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
+- [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
 - [The web page's faults, W2 to W9](web-page.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
@@ -638,6 +656,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
 - [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
+- [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
 - [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
@@ -646,6 +665,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
 - [Among many transfers, a copy did not say that a clone depended on its source](wrong-clone-among-many-copies-seems-not-to-need-its-source.md)
+- [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
@@ -672,6 +692,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
+- [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
@@ -712,6 +733,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
+- [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
 - [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
@@ -755,18 +777,22 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
 - [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
+- [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [`restore --before` gave a write from after its time](wrong-restore-before-holds-later-writes.md)
+- [`restore --before` ignored the order while a clock stayed behind](wrong-restore-before-ignores-order-while-clock-stays-behind.md)
 - [`restore --before` chose a damaged snapshot](wrong-restore-before-picks-damaged-snapshot.md)
 - [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [`restore --before` believed a wrong date](wrong-restore-before-takes-snapshot-made-after-the-time.md)
+- [`restore --before` trusted a clock that was later put right](wrong-restore-before-trusts-clock-that-was-put-right.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
 - [A restore did not name a dropped snapshot whose name was reused](wrong-restore-omits-dropped-snapshot-of-reused-name.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
+- [`restore --vm` said nothing of holes](wrong-restore-vm-says-nothing-of-holes.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
