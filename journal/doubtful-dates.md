@@ -18,3 +18,6 @@ Two stamps of one process give the time that really passed, and how far the cloc
 | Monotonic time alone for periods | A clock that is put right looks like one that is set wrong |
 
 **Left.** A clock that is wrong from the start of a process, and puts no dates out of order, cannot be told from a pause or a short one. It costs a window nothing, but a periodic rule can lose a period.
+
+**A bound that rose.** With two clocks two hours apart, `--keep-daily 3` kept 3 snapshots, and its test now allows 7. The 3 came from excusing two hours of disorder, which was the bug: each clock's last snapshot of a day now stays.
+Labels of earlier releases do not say whose clock dated them, so each that is out of order stays as long as its day does: 29 of 100 in that test. No more of them are made, so their test bounds the days that stay, and no longer the snapshots.

@@ -163,3 +163,20 @@ fn a_clock_that_was_ahead_costs_no_later_day() {
     }
     assert_eq!(kept(&labels, 0, 3), [true; 6]);
 }
+
+#[test]
+fn what_differing_clocks_dated_without_stamps_stays_for_a_bounded_number_of_days() {
+    for skew_h in [2, 9, 24, 50] {
+        let hours = (0..200).map(|hour| hour + hour % 2 * skew_h);
+        let hours = hours.chain((11..17).map(|day| day * 24));
+        let times =
+            Vec::from_iter(hours.map(|hour| format!("06-{:02}T{:02}", 1 + hour / 24, hour % 24)));
+        let labels = made(&Vec::from_iter(times.iter().map(|time| (&**time, "snap"))));
+        for end in 100..200 {
+            let staying = times.iter().zip(kept(&labels[..end], 0, 3)).filter(|it| it.1);
+            let days = BTreeSet::from_iter(staying.map(|(time, _)| &time[..5])).len();
+            assert!((3..=7 + skew_h / 24).contains(&days), "{days} days, {skew_h} h apart");
+        }
+        assert_eq!(kept(&labels, 0, 3).into_iter().filter(|kept| *kept).count(), 3);
+    }
+}
