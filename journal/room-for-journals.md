@@ -16,9 +16,9 @@ Only the last was built.
 | Let only folds use the slack | Every put would have to say whose it is, and folds could take the room of collection |
 | **Count journals as part of the slack, and shorten them as room runs out** | An import can use the room that this leaves, until it is deleted |
 
-Journals stop at half of the slack, and chunks may then go down to a quarter. Once journals have half of their room, a node closes segments at 16 MiB, the size of a fold.
+Journals stop at half of the slack, and chunks may then go down to a quarter. Once journals have a third of their room, a node closes each segment at its share of the rest, from 512 KiB to 16 MiB.
 A node that is full all the same, as 0.8.0 may have left it, punches the folded parts out of its segments.
 
 ## Cost
 
-A `statvfs` for each 64 KiB appended. While room is short, a writer pauses for a new segment every 16 MiB, and a catalog backup finds its journal gone sooner.
+A `statvfs` for each 64 KiB appended. While room is short, a writer pauses for a new segment that often, and a catalog backup finds its journal gone sooner.

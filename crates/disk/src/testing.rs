@@ -64,8 +64,8 @@ pub async fn finish_upkeep(disk: &LiveDisk) {
 }
 
 /// Leaves what a host of release 0.8.0 did if it died after writing all of `image` in large requests:
-/// a journal that names the chunks, and their hold.
-pub async fn journal_by_name(site: &Site, id: &str, image: &[u8]) {
+/// a journal that names the chunks, and their hold. With `is_folded`, it had folded and overwritten them all.
+pub async fn journal_by_name(site: &Site, id: &str, image: &[u8], is_folded: bool) {
     const CHUNK_BYTES: usize = 8 * format::BLOCK_BYTES;
     let floor = |tx| async move { crate::named::fresh_floor(&tx).await };
     let floor = site.catalog().transact(floor).await.unwrap();
@@ -91,6 +91,9 @@ pub async fn journal_by_name(site: &Site, id: &str, image: &[u8]) {
         entries.push(Arc::new(entry));
     }
     Nodes::new(site.clone()).extend(id, &mut record.journal, &entries).await;
+    if is_folded {
+        record.journal.fold_to(position);
+    }
     let save = |tx| {
         let mut record = record.clone();
         record.set_floor(&tx, id, Some(floor));

@@ -17,7 +17,10 @@ use super::wire::Doubt;
 /// Returns the `segments` that may still lack something that was flushed. With none, the log is spent.
 /// It can be done again, and gives the same doubts unless an error has passed.
 pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
-    let Some((bytes, fault)) = read(log) else { return HashMap::new() };
+    let unspent = unspent(log);
+    // A log that was kept for some segments, and is gone, is as good as damaged throughout.
+    let gone = || unspent.iter().flatten().next().map(|_| (vec![0; RING_BYTES], None));
+    let Some((bytes, fault)) = read(log).or_else(gone) else { return HashMap::new() };
     let (ring, summary) = bytes.split_at(RING_BYTES);
     let mut contents = scan(ring, Summary::decode(summary));
     let mut records = HashMap::<u64, Vec<Record>>::new();
@@ -40,7 +43,6 @@ pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Do
         tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
         Some((*id, Doubt { flushed_to, may_reach, fault }))
     };
-    let unspent = unspent(log);
     let due = segments.iter().filter(|(id, _)| unspent.as_ref().is_none_or(|it| it.contains(id)));
     due.filter_map(replay_one).collect()
 }

@@ -23,7 +23,7 @@ use super::file::{SegmentFile, sync_parent};
 use super::flush_log::{FlushLog, draft_path};
 use super::janitor;
 use super::replay::{note_spent, replay, unspent};
-use super::room::{STEP_BYTES, admit_growth, spare_bytes};
+use super::room::{STEP_BYTES, has_inode, segment_bytes_max, spare_bytes};
 use super::wire::{
     Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, RequireRoom, Salvage, Sync,
     SyncedTo,
@@ -277,8 +277,13 @@ impl Shelf {
 
     fn drop_log_unless(&self, doubts: &HashMap<u64, Doubt>) {
         // One that stays, or comes back after a power cut, is replayed again to no effect.
-        if doubts.is_empty() {
-            _ = fs::remove_file(log_path(&self.dir));
+        let log = log_path(&self.dir);
+        let is_released = || {
+            unspent(&log).is_none_or(|it| it.is_empty())
+                || note_spent(&log, std::iter::empty()).is_ok()
+        };
+        if doubts.is_empty() && is_released() {
+            _ = fs::remove_file(&log);
         }
     }
 
@@ -326,15 +331,21 @@ impl Shelf {
     }
 
     pub fn require_room(&self) -> Result<(), Refusal> {
-        admit_growth(spare_bytes(&self.dir)?, self.bytes(), 0)
+        let has_room = spare_bytes(&self.dir)?.is_some() && has_inode(&self.dir)?;
+        if has_room { Ok(()) } else { Err(Refusal::Full) }
+    }
+
+    fn admit_growth(&self, file: &SegmentFile) -> Result<(), Refusal> {
+        let spare = spare_bytes(&self.dir)?.ok_or(Refusal::Full)?;
+        let bytes_max = segment_bytes_max(spare, self.bytes(), self.segments.lock().len());
+        // Before its first sync a segment is being given a backlog, which no other would hold in less.
+        let is_too_long = file.unsynced().is_some() && file.bytes() >= bytes_max;
+        if is_too_long { Err(Refusal::Closed) } else { Ok(()) }
     }
 
     fn append(&self, file: &SegmentFile, position: u64, bytes: &[u8]) -> Result<(), Refusal> {
         if file.bytes() % STEP_BYTES + bytes.len() as u64 >= STEP_BYTES {
-            // Before its first sync a segment is being given a backlog, which no other would hold in less.
-            let own_bytes = file.unsynced().map_or(0, |_| file.bytes());
-            admit_growth(spare_bytes(&self.dir)?, self.bytes(), own_bytes)
-                .inspect_err(|_| file.fence())?;
+            self.admit_growth(file).inspect_err(|_| file.fence())?;
         }
         file.append(position, bytes)?;
         self.bytes.fetch_add(bytes.len() as i64, Relaxed);

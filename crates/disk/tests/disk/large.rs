@@ -13,8 +13,8 @@ async fn floor(site: &Site) -> Option<u64> {
     site.catalog().get::<HoldRecord>("journal/d").await.unwrap().map(|hold| hold.floor)
 }
 
-/// A disk that was written by names, and not yet folded.
-async fn streamed() -> (Cluster, Bytes) {
+/// A disk that was written by names.
+async fn streamed(is_folded: bool) -> (Cluster, Bytes) {
     let cluster = Cluster::start_with(3, |node: &site::testing::Node| {
         testing::serve_journal(node);
         let (storage, stop) = (node.storage.clone(), node.stop.clone());
@@ -25,7 +25,7 @@ async fn streamed() -> (Cluster, Bytes) {
     testing::create(&site, "d", vec![0; SIZE]).await;
     let mut image = noise(1, SIZE).to_vec();
     image[6 * MIB..6 * MIB + 70_000].fill(0);
-    testing::journal_by_name(&site, "d", &image).await;
+    testing::journal_by_name(&site, "d", &image, is_folded).await;
     (cluster, image.into())
 }
 
@@ -37,7 +37,7 @@ async fn collect(site: &Site) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn they_fold_to_the_chunks_of_an_import_and_leave_no_hold() {
-    let (cluster, image) = streamed().await;
+    let (cluster, image) = streamed(false).await;
     let site = cluster.site();
     assert!(floor(&site).await.is_some());
     let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
@@ -55,7 +55,7 @@ async fn they_fold_to_the_chunks_of_an_import_and_leave_no_hold() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn they_outlive_two_hosts_collection_and_a_node() {
-    let (mut cluster, image) = streamed().await;
+    let (mut cluster, image) = streamed(false).await;
     let site = cluster.site();
     collect(&site).await;
     cluster.wipe(1).await;
@@ -74,7 +74,7 @@ async fn they_outlive_two_hosts_collection_and_a_node() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_renewed_hold_lets_collection_past_and_loses_no_write() {
     for is_folded_by_host in [false, true] {
-        let (cluster, image) = streamed().await;
+        let (cluster, image) = streamed(false).await;
         let site = cluster.site();
         let (before, garbage) = (floor(&site).await, format::Chunk::data(noise(2, 4096)));
         site.put(vec![garbage.clone()], before.unwrap()).await.unwrap();
@@ -93,7 +93,7 @@ async fn a_renewed_hold_lets_collection_past_and_loses_no_write() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_hold_ends_once_the_next_host_has_journalled_the_bytes() {
-    let (cluster, image) = streamed().await;
+    let (cluster, image) = streamed(false).await;
     let site = cluster.site();
     let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
     disk.flush().await.unwrap();
@@ -110,12 +110,25 @@ async fn a_stream_is_on_three_nodes_when_it_is_answered_and_opens_no_hold() {
     testing::create(&site, "d", vec![0; SIZE]).await;
     let disk = testing::host(&cluster, "first").attach("d").await.unwrap();
     for at in (0..SIZE).step_by(2 * MIB) {
-        disk.write(at as u64, noise(at as u64, 2 * MIB), false).await.unwrap();
-    }
-    for node in 0..3 {
-        let lengths = segments(&cluster, node).into_iter().map(|it| it.metadata().unwrap().len());
-        // A node that lags makes the host fold early.
-        assert!(lengths.sum::<u64>() + MIB as u64 >= disk.unfolded_bytes());
+        let data = noise(at as u64, 2 * MIB);
+        disk.write(at as u64, data.clone(), false).await.unwrap();
+        for node in 0..3 {
+            let files = segments(&cluster, node).into_iter().flat_map(std::fs::read);
+            let kept = Vec::from_iter(files).concat();
+            assert!(data.chunks(MIB).all(|entry| kept.windows(MIB).rev().any(|it| it == entry)));
+        }
     }
     assert_eq!(floor(&site).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_keeps_the_folded_names_of_a_listed_segment() {
+    let (cluster, image) = streamed(true).await;
+    let (site, named) = (cluster.site(), format::Chunk::data(image.slice(32 << 10..64 << 10)).id());
+    let before = floor(&site).await;
+    collect(&site).await;
+    testing::renew_hold(&site, "d").await;
+    assert!(floor(&site).await > before);
+    collect(&site).await;
+    assert_eq!(site.holds(&[named]).await.unwrap(), [true]);
 }

@@ -101,3 +101,16 @@ async fn a_damaged_log_that_is_kept_costs_no_later_segment() {
     assert_eq!(node.start(ALL).0, [QUIET, BUSY]);
     assert_eq!(node.start(0..0), (vec![], true));
 }
+
+#[tokio::test]
+async fn a_log_is_missed_only_if_it_is_deleted_while_it_is_kept() {
+    for is_deleted in [false, true] {
+        let node = Stopped::new(false).await;
+        node.start(2..4);
+        match is_deleted {
+            true => fs::remove_file(log_path(&node.dir)).unwrap(),
+            false => drop(node.start(0..0)),
+        }
+        assert_eq!(Shelf::open(&node.dir).unwrap().doubts.lock().contains_key(&BUSY), is_deleted);
+    }
+}
