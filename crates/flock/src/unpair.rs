@@ -108,7 +108,8 @@ impl Flocks {
         let mut unpaired = Box::pin(self.end_pairing(other, force)).await?;
         let waits = unpaired.jobs.iter().map(|id| self.job_wait(None, id, Until::Ended, PATIENCE));
         _ = timeout_at(Instant::now() + PATIENCE, join_all(Vec::from_iter(waits))).await;
-        Box::pin(needs::settle(self, other)).await?;
+        // So that the next `gc` frees them. If this fails, they end a little later.
+        _ = Box::pin(needs::settle(self, other)).await;
         for (all, earlier) in
             [(&mut unpaired.jobs, cancelled), (&mut unpaired.unprotected, unprotected)]
         {

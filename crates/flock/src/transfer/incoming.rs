@@ -13,7 +13,7 @@ use site::Pin;
 pub use super::dependents::depend;
 use super::destination::{Effect, Event, Stage};
 use super::prepare::prepare;
-use super::{dependents, fetch, hold, room, word};
+use super::{dependents, fetch, hold, room, wants, word};
 use crate::commands::launch::choose_mode;
 use crate::handover::Arrival;
 use crate::records::{
@@ -65,6 +65,8 @@ async fn receive(runner: &Runner) -> Result<()> {
         }
         if (cargo.snapshot.is_some() || cargo.head_start) && job.task.reached < Reached::Committed {
             runner.take_turn().await;
+            Box::pin(wants::take_on_debts(&runner.flocks, &job.task.from, &cargo.description))
+                .await?;
             // Guests that depend on it are better off with whatever does fit.
             if !is_depended_on {
                 Box::pin(room::admit(runner, transfer, cargo, Reached::Recorded)).await?;

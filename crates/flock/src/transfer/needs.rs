@@ -241,10 +241,18 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         Some(_) => wants::ask(flocks, site).await.ok(),
         None => None,
     };
+    // That site may have passed its holes on, and then have forgotten them or been lost.
+    let mut heirs = Vec::new();
+    if needs.iter().any(|(_, need)| need.holes().is_none()) {
+        heirs = wants::ask_others(flocks, site).await?;
+    }
     let may_fill_own = !needs.is_empty() && wants::has_foreign_holes(flocks, site).await?;
     for (key, seen) in &needs {
         let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
-        let served = Vec::from_iter(wants.iter().flatten().filter(|want| seen.serves(want)));
+        let mut served =
+            Vec::from_iter(heirs.iter().filter(|it| it.job.as_ref() == Some(&seen.job)));
+        let has_heir = !served.is_empty();
+        served.extend(wants.iter().flatten().filter(|want| seen.serves(want)));
         let mut lack = served.iter().map(|want| want.lack).reduce(Lack::and);
         let is_exhausted = lack.is_some() && served.iter().all(|want| want.is_exhausted());
         let is_short = lack.is_some_and(|lack| lack.bytes > seen.missing_bytes);
@@ -265,7 +273,7 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             let sent = flock?.zip(seen.snapshot.as_ref());
             let facts = Facts {
                 is_wanted: answer.map(|lack| lack.is_some()),
-                is_given_up: gone?.is_some(),
+                is_given_up: gone?.is_some() && !has_heir,
                 has_use_here: may_fill_own
                     || sent.is_some_and(|(flock, id)| flock.entry_by_id(id).is_some()),
             };

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use catalog::{Record, Txn};
 use format::{Fingerprint, Name, Root};
+use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use super::needs::{self, Need};
 use crate::holes::MayHaveHoles;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run, Task};
-use crate::{Flocks, Result};
+use crate::{Description, Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -88,7 +89,46 @@ pub async fn ask(flocks: &Flocks, site: &Name) -> Result<Vec<Want>> {
     flocks.ask(site, &ListWants, TIMEOUT).await
 }
 
+/// The wants of those paired sites that answer, other than `site`.
+pub async fn ask_others(flocks: &Flocks, site: &Name) -> Result<Vec<Want>> {
+    let mut wants = Vec::new();
+    for (_, PairedSite { name, .. }) in flocks.catalog().list("").await? {
+        if name != *site && flocks.is_answered_by(&name).await {
+            wants.extend(ask(flocks, &name).await?);
+        }
+    }
+    Ok(wants)
+}
+
+/// Asks for the debts of the origin with this top page.
+#[derive(Serialize, Deserialize)]
+struct ListDebts(Fingerprint);
+
+rpc::method!(ListDebts, "flock.debts.v1" -> Result<Vec<Debt>>);
+
+/// Learns whose jobs left the holes that `source` is sending, so that this site can speak for itself.
+pub async fn take_on_debts(flocks: &Flocks, source: &Name, sent: &Description) -> Result<()> {
+    for (_, root) in sent.with_holes() {
+        if let Some(holes) = root.holes
+            && Debt::of(flocks, holes.origin.page).await?.is_empty()
+        {
+            for debt in &flocks.ask(source, &ListDebts(holes.origin.page), TIMEOUT).await? {
+                let note = |tx| async move {
+                    debt.note(&tx, root);
+                    Ok(())
+                };
+                flocks.transact(note).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
 pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, ListDebts(origin)| async move {
+        flocks.caller(&call).await?;
+        Debt::of(&flocks, origin).await
+    });
     wan.handle_with(flocks, |flocks, call: Call, ListWants| async move {
         let source = &flocks.caller(&call).await?;
         // A transfer turns into holes, and holes are passed on. Looking in that order misses nothing.
@@ -205,11 +245,12 @@ fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: boo
     }
 }
 
-/// Whether any holes here were first made at another site. What belongs in them may be what this site
-/// keeps for `site`, since a flock can come back.
+/// Whether what belongs in any holes here may be what this site keeps for `site`, since a flock can
+/// come back.
 pub async fn has_foreign_holes(flocks: &Flocks, site: &Name) -> Result<bool> {
     for origin in own_holes(flocks, site).await?.into_keys() {
-        if Debt::of(flocks, origin).await?.iter().all(|debt| debt.sent.holes.is_some()) {
+        let may_lead_here = |debt: &Debt| debt.site == flocks.name || debt.sent.holes.is_some();
+        if Debt::of(flocks, origin).await?.iter().all(may_lead_here) {
             return Ok(true);
         }
     }
