@@ -4,7 +4,7 @@ Found by a tester (a model) of the [needs](../needs.md). The middle site had pas
 
 **Cause.** The source asked only the site that it had sent to, and only that site knew which job had left the holes.
 
-**Fix.** A site that is sent holes copies the record of their job, and a source asks each paired site that answers.
+**Fix.** A site that is sent holes copies the record of their job, and a source asks each paired site that answers. That alone failed the case, because a job whose destination had been restored left no need at all. It now does.
 
 **Test.** `cases/loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.py`.
 

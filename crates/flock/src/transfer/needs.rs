@@ -132,7 +132,7 @@ fn pin_key(key: &str) -> String {
 /// Whether a job that ends leaves a need. `was_salvaged` is from the destination's report that it has
 /// closed the transfer, if there was one. A destination that has forgotten the job cannot tell.
 pub fn outlasts_job(was_salvaged: Option<bool>, severed: Option<&Severed>) -> bool {
-    was_salvaged != Some(false) || matches!(severed, Some(Severed::Forgotten | Severed::Unpaired))
+    was_salvaged != Some(false) || severed.is_some()
 }
 
 /// What decides whether a need ends.

@@ -20,7 +20,9 @@ use super::forecast::{Meter, Next, Pass};
 use super::needs;
 use super::wire::{Report, Want};
 use crate::handover::{Arrival, Departure};
-use crate::records::{Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Slowed, Step};
+use crate::records::{
+    Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Severed, Slowed, Step,
+};
 use crate::{Error, Result, VmView, memory};
 
 const OVERRUN: &str = "what the guests wrote as they stopped twice failed to cross within --max-pause, so they \
@@ -407,7 +409,11 @@ impl Source<'_> {
 
     fn release(&mut self, was_salvaged: Option<bool>) {
         use Effect::*;
-        let may_be_needed = needs::outlasts_job(was_salvaged, self.job.severed.as_ref());
+        // This site's own restore casts no doubt on the report.
+        let is_own =
+            |why: &Severed| matches!(why, Severed::Restored(site) if *site != self.job.task.to);
+        let doubt = self.job.severed.as_ref().filter(|why| !is_own(why));
+        let may_be_needed = needs::outlasts_job(was_salvaged, doubt);
         self.effects.extend(may_be_needed.then_some(OpenNeed));
         self.effects.extend([FreeHosts, Unpin, DropCargo, LeaveQueue]);
     }

@@ -142,6 +142,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
                 add(&mut holes, origin, &need.flock.path(), Lack { bytes, ..need.lack }, true);
             }
         }
+        add_earlier_origins(&flocks, &mut holes).await?;
         for (origin, want) in holes {
             let debts = Debt::of(&flocks, origin).await?;
             if debts.is_empty() {
@@ -228,6 +229,20 @@ async fn own_holes(flocks: &Flocks, source: &Name) -> Result<Holes> {
         }
         seen.extend(notes);
     }
+}
+
+/// A root that was salvaged again needs what fills the holes that it was sent with, too.
+async fn add_earlier_origins(flocks: &Flocks, holes: &mut Holes) -> Result<()> {
+    let mut due = Vec::from_iter(holes.keys().copied());
+    while let Some(origin) = due.pop() {
+        let Want { flock, lack, is_refused, .. } = holes[&origin].clone();
+        for earlier in Debt::of(flocks, origin).await?.iter().filter_map(|debt| debt.sent.origin())
+        {
+            due.extend(tops([earlier]).into_iter().filter(|top| !holes.contains_key(top)));
+            add(holes, earlier, &flock, lack, is_refused);
+        }
+    }
+    Ok(())
 }
 
 fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: bool) {
