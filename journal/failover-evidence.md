@@ -1,7 +1,7 @@
 # What a failover may take
 
 Three bugs had one shape: a failover acted on a silence that was old, was its own node's, or was another site's than the operator had given up.
-The options below were reasoned through, and only the chosen ones were built.
+The options below were reasoned through, and built only where that is said, or chosen.
 
 ## Is the named site down?
 
@@ -29,7 +29,8 @@ that east could reach.
 | A move to a third site first tells the standby | An evacuation must work while the standby is down, and then the standby has heard nothing |
 | Every paired site must answer | Safe, but a site that the lost one was never paired with would hold up a disaster's recovery |
 | Store each partner's pairings in the catalog | A standby that was down while the other two were paired would trust the old list |
-| **Each link node follows its partners' pairings in memory** | Chosen. A node that has heard nothing suspects every site |
+| Each link node keeps a call open to each partner, which answers at a change | Built, and taken out. An open call is probed, so an idle link never fell quiet, and the tests that count its bytes timed out |
+| **Partners tell of each pairing, and a link node trusts the record once it has asked for itself** | Chosen. A node that has heard nothing suspects every site |
 
 What remains is a pairing that is made, and used for a move, while a running standby can reach neither site. The standby then knows no more than it does of
 a site that it was never paired with. [That bug is open](bugs/loss-failover-trusts-pairings-heard-before-a-cut.md).

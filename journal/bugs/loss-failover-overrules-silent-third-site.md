@@ -12,4 +12,4 @@ need not answer. [What a failover may take](../failover-evidence.md) says why no
 
 **Tests.** The case of this name, `failover-passes-over-unrelated-silent-site`, and the unit test in `third_sites.rs`.
 
-**Cost.** Where three sites are all paired, a failover with two of them silent needs one more command. Each link node keeps one call open to each partner.
+**Cost.** Where three sites are all paired, a failover with two of them silent needs one more command.

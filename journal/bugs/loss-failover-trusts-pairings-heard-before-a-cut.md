@@ -8,7 +8,7 @@ took north for a site that could not have the flock.
 **Cause.** Two rules conflict. A flock that a silent site may have must fail, and one that it cannot have must not wait. West sees the same thing whether
 an unrelated north is down or has just been paired: nothing.
 
-**Tried.** Keeping the pairings in memory alone covers a standby that was down, but not one that was cut off. An age limit was rejected: a real failover
+**Tried.** Trusting only what a node has asked since it started covers a standby that was down, but not one that was cut off. An age limit was rejected: a real failover
 comes minutes after the loss, so it would end the exception in practice, and keep it only for tests.
 
 **Left to try.**
