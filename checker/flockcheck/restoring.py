@@ -230,7 +230,7 @@ class Disaster:
                 for saved in self.history.all(Saved):
                     if saved.site == site and saved.at > self.backed_up[0]:
                         self.history.add(Dropped(saved.key, site, now()))
-                standby = await self.protected.show(other(site))
+                earlier = await self.protected.show(other(site))
                 # The others take the restored catalog whatever their folders hold.
                 for node in voters[: client.random.randint(1, 3)]:
                     (node.data / "catalog/catalog.redb").unlink()
@@ -239,6 +239,10 @@ class Disaster:
             reply = await client.succeed("site", "restore", str(self.backup), *folder)
             named = int(self.kept_key in reply.get("credentials", ()))
             self.history.add(Spared("names of the credentials brought back", site, 1, named))
+            # The other voters may have served, and sent later copies, until the restore fenced them.
+            standby = await self.protected.show(other(site))
+            then, since = (it["snapshots"][-1]["name"] for it in (earlier, standby))
+            self.history.add(Spared("newest copies at the standby", site, 1, int(since >= then)))
         return standby
 
     async def _launch_what_has_left(self) -> None:
