@@ -13,6 +13,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
@@ -62,6 +63,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
+- [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
 - [`site unpair --force` failed beside many schedules](hang-forced-unpair-fails-beside-many-schedules.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
 - [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
@@ -118,6 +120,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
 - [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
 - [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
 - [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
@@ -275,6 +278,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A tool's QEMU that dialled during a start hook passed for the guest at a fence](loss-fence-takes-start-hooks-appliance-for-the-guest.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
+- [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
 - [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
 - [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
@@ -416,6 +420,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
 - [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
+- [Giving up a second source let the first free its data](loss-unpairing-second-source-lets-first-source-free-its-data.md)
 - [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
 - [An upgraded source dropped the need of an older salvage](loss-upgraded-source-drops-need-of-older-salvage.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
@@ -748,6 +753,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`ok-to-stop` counted a voter with a stalled disk](wrong-ok-to-stop-counts-voter-with-stalled-disk.md)
 - [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
 - [`ok-to-stop` ignored a node that refused journals](wrong-ok-to-stop-ignores-node-that-refuses-journals.md)
+- [`ok-to-stop` ignored a node without inodes](wrong-ok-to-stop-ignores-node-without-inodes.md)
 - [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
 - [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
 - [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
