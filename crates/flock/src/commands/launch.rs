@@ -129,6 +129,7 @@ async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Res
             flock.key
         )))
     };
+    open_cuts::require_closed(tx, flock.entry(name)?).await?;
     if !flock.contents(tx, flock.entry(name)?).await?.same_content(&disks.describe(tx).await?) {
         return changed("has");
     }
