@@ -108,16 +108,16 @@ async fn sources(flocks: &Flocks) -> Sources {
 async fn fill_need(flocks: &Flocks, sources: &Sources, key: &str) -> Result<()> {
     let Some(need) = flocks.catalog().get::<Need>(key).await? else { return Ok(()) };
     let Some(root) = stand_in(flocks, key, &need).await? else { return Ok(()) };
-    let has_gained = fill_root(flocks, sources, Place::StandIn(key.into()), root).await?;
-    let sites = &asked_in_vain(flocks, sources, has_gained).await;
+    let may_gain = fill_root(flocks, sources, Place::StandIn(key.into()), root).await?;
+    let sites = &asked_in_vain(flocks, sources, may_gain).await;
     flocks.transact(|tx| async move { needs::note_asked_in_vain(&tx, key, sites).await }).await
 }
 
 /// The sites that a pass has shown to have no more. One that has fallen silent may only have failed.
-async fn asked_in_vain(flocks: &Flocks, sources: &Sources, has_gained: bool) -> Vec<Name> {
+async fn asked_in_vain(flocks: &Flocks, sources: &Sources, may_gain: bool) -> Vec<Name> {
     let mut sites = Vec::new();
     for site in &sources.sites {
-        if !has_gained && flocks.is_answered_by(site).await {
+        if !may_gain && flocks.is_answered_by(site).await {
             sites.push(site.clone());
         }
     }
@@ -153,8 +153,8 @@ async fn fill_flock(
         let filled: Vec<_> =
             stream::iter(Vec::from_iter(fills)).buffer_unordered(ROOTS_AT_ONCE).collect().await;
         if !flocks.shortfalls(&flock).await?.is_empty() {
-            let has_gained = filled.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
-            let asked_in_vain = asked_in_vain(flocks, sources, has_gained).await;
+            let may_gain = filled.into_iter().collect::<Result<Vec<_>>>()?.contains(&true);
+            let asked_in_vain = asked_in_vain(flocks, sources, may_gain).await;
             next = Some(MayHaveHoles { asked_in_vain, ..note.clone() });
         }
     }
@@ -190,14 +190,14 @@ async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Part, Root)>
     Ok(roots)
 }
 
-/// Returns false if the root is still as it was.
+/// Returns false if the root is still as it was, and every source has denied what it lacks.
 async fn fill_root(
     flocks: &Flocks,
     sources: &Sources,
     place: Place,
     mut root: Root,
 ) -> Result<bool> {
-    let before = root;
+    let (before, mut has_missed) = (root, false);
     let (spans, origin) = (tree::holes::spans(&flocks.site, root).await?, root.origin());
     for spans in spans.chunks(SPANS_AT_ONCE) {
         let stock = Stock::open(flocks, IfAbsent::FetchFrom(&sources.sites)).await?;
@@ -216,8 +216,9 @@ async fn fill_root(
         }
         let Some(now) = now else { return Ok(true) };
         root = now;
+        has_missed |= batch.stock.has_missed();
     }
-    Ok(root != before)
+    Ok(root != before || has_missed)
 }
 
 /// Some spans that are filled together, under one hold.

@@ -1,6 +1,7 @@
 //! The site's chunks, as a salvage and a filling see them.
 
 use std::collections::HashSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,6 +34,7 @@ pub struct Stock<'a> {
     site: Site,
     hold: Hold,
     if_absent: IfAbsent<'a>,
+    has_missed: AtomicBool,
     _renewals: AbortOnDropHandle<()>,
 }
 
@@ -41,7 +43,19 @@ impl<'a> Stock<'a> {
         let id = &format!("{HOLD_PREFIX}{}", random_id());
         let hold = flocks.site.open_hold(id, "salvage").await?;
         let _renewals = AbortOnDropHandle::new(tokio::spawn(renew(flocks.clone(), id.clone())));
-        Ok(Self { flocks, site: flocks.site.bulk(), hold, if_absent, _renewals })
+        Ok(Self {
+            flocks,
+            site: flocks.site.bulk(),
+            hold,
+            if_absent,
+            has_missed: false.into(),
+            _renewals,
+        })
+    }
+
+    /// Whether some chunk did not come, though a site has not denied having it.
+    pub fn has_missed(&self) -> bool {
+        self.has_missed.load(Relaxed)
     }
 
     pub fn hold(&self) -> &Hold {
@@ -134,7 +148,15 @@ impl tree::holes::Stock for Stock<'_> {
         let absent = match self.if_absent {
             IfAbsent::Prove => self.prove_absent(unconfirmed).await?,
             IfAbsent::FetchFrom(sites) => {
-                mend::fetch(self.flocks, sites, unconfirmed, floor).await?
+                let left = mend::fetch(self.flocks, sites, unconfirmed, floor).await?;
+                for site in sites {
+                    if !left.is_empty() && !self.has_missed() {
+                        let lacked = mend::stuck::lacked_at(self.flocks, site, &left).await;
+                        let is_denied = lacked.is_ok_and(|lacked| lacked.len() == left.len());
+                        self.has_missed.fetch_or(!is_denied, Relaxed);
+                    }
+                }
+                left
             }
         };
         let absent = HashSet::<_>::from_iter(absent);

@@ -48,7 +48,7 @@ pub struct Need {
     is_exhausted: bool,
     /// The sites from which the last pass over the stand-in gained nothing.
     #[serde(default)]
-    asked_in_vain: Vec<Name>,
+    pub asked_in_vain: Vec<Name>,
 }
 
 impl Record for Need {

@@ -138,8 +138,15 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
             if let Some((origin, stand_in)) = need.unfilled()
                 && !needs::is_given_up(&flocks, &need.site).await?
             {
+                let is_refused = need.asked_in_vain.contains(source);
                 let bytes = stand_in.map_or(0, Root::missing_bytes);
-                add(&mut holes, origin, &need.flock.path(), Lack { bytes, ..need.lack }, true);
+                add(
+                    &mut holes,
+                    origin,
+                    &need.flock.path(),
+                    Lack { bytes, ..need.lack },
+                    is_refused,
+                );
             }
         }
         add_earlier_origins(&flocks, &mut holes).await?;
