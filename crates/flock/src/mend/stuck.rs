@@ -224,7 +224,7 @@ pub async fn answers(flocks: &Flocks, source: &Name) -> bool {
 }
 
 /// Those of the chunks that site `source` is certain to lack.
-pub(super) async fn lacked_at(
+pub async fn lacked_at(
     flocks: &Flocks,
     source: &Name,
     ids: &[Fingerprint],
