@@ -6,7 +6,7 @@
 
 **Cause.** The agent saved `Life::Unbegun` when the status hook gave no answer, so as to run the start hook. That state means only that a start is owed, and the drain took it for proof that there was no guest.
 
-**Fix.** Silence leaves the state as it is, and the agent asks until it has an answer. It also asks after a start hook has failed, which may have left a guest. Someone else's VM now counts as unbegun only if it was proven off or its socket was never open. Drains, failed launches and full hosts all go by that one field. See [the design](../no-guesses-about-guests.md).
+**Fix.** Silence leaves the state as it is, and the agent asks until it has an answer. It also asks after a start hook has failed, and starts again if the hypervisor was away. Someone else's VM now counts as unbegun only if it was proven off or its socket was never open. Drains, failed launches and full hosts all go by that one field. See [the design](../no-guesses-about-guests.md).
 
 **Test.** `cases/loss-drain-fences-running-guest-taken-for-unbegun.py`, and `a_launch_that_meets_silence_leaves_the_guest_begun_and_goes_on_at_the_answer`.
 

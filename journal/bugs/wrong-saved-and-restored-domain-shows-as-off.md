@@ -6,7 +6,7 @@
 
 **Cause.** Saving ends QEMU, which looks like a power-off, and nothing took the next QEMU on.
 
-**Fix.** While a guest of the QEMU hook is off, the agent tries its monitor every second and before each stop or launch, and adopts a QEMU that answers. Any guest that is seen on counts as begun.
+**Fix.** While a guest of the QEMU hook is off, the agent tries its monitor every second and before each stop or launch, and adopts a QEMU that answers. A guest that had ended and is seen on counts as begun.
 
 **Test.** `cases/wrong-saved-and-restored-domain-shows-as-off.py`.
 

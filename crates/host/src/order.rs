@@ -147,15 +147,26 @@ impl Hosts {
         let left = self.reports(&begun).await.into_values().filter_map(|it| it.time_left).min();
         let end = Instant::now() + left.unwrap_or(timeout);
         let members = self.site.catalog().members_loaded().await;
-        for (later, wave) in (0..).zip(start_order(vms)).collect::<Vec<_>>().into_iter().rev() {
+        let down = BTreeSet::from_iter(vms.iter().map(|vm| &vm.host).filter(|it| !self.is_up(it)));
+        let (mut waves, mut absent) = (start_order(vms), Vec::new());
+        while let Some(wave) = waves.pop() {
+            let later = waves.len() as u32;
             let mut asked = want_off(wants, &wave, by, end, true).await?;
             let limit = asked.iter().find_map(|vm| limit_by(vm, by)).unwrap_or_default();
             let step_end =
                 if later == 0 { end + ASKING_SLACK } else { end - limit * later / (later + 1) };
             // A host that shows as down is waited for, since a restart or a short cut does that too.
+            match later {
+                0 => asked.append(&mut absent),
+                _ => absent.extend(asked.iter().filter(|vm| down.contains(&vm.host)).cloned()),
+            }
             asked.retain(|vm| members.borrow().get(&vm.host).is_some());
             let answered = async {
                 while !asked.is_empty() {
+                    // But it may be dead, so no guest that could be asked gives it time.
+                    if waves.iter().flatten().any(|vm| self.is_up(&vm.host)) {
+                        asked.retain(|vm| !down.contains(&vm.host) || self.is_up(&vm.host));
+                    }
                     let heard = self.follow(&Vec::from_iter(&asked), Duration::MAX).await;
                     let is_unheard =
                         |it: &Report| matches!(&it.outcome, Some(Err(e)) if e.is_transient());

@@ -105,7 +105,7 @@ struct Attempt {
 /// Why someone else's hypervisor is asked about the guest though the attempt has failed.
 #[derive(Clone, Copy, PartialEq)]
 enum Inquiry {
-    /// It may have left a guest all the same.
+    /// That may be because the hypervisor is away.
     FailedStart,
     /// The attempt goes on once the hypervisor answers.
     Silence,
@@ -264,7 +264,8 @@ impl Machine {
                 self.attempt.outcome = Some(Ok(Stage::Off));
             }
             (Action::Look | Action::Glance(_), _) => self.seen = None,
-            (Action::Ask { .. } | Action::Adopt | Action::Kill, _) => self.seen = None,
+            (Action::Adopt, _) => (self.seen, self.has_started) = (None, false),
+            (Action::Ask { .. } | Action::Kill, _) => self.seen = None,
         }
     }
 
@@ -287,6 +288,8 @@ impl Machine {
             (Seen::Off, Life::Begun) if may_obey && !self.want.power.is_off() => {
                 self.note_power_off(now);
             }
+            // A status hook may mean an earlier launch's guest, which only the start hook can tell.
+            (Seen::On, Life::Unbegun) if !self.abilities.steers => {}
             (Seen::On, Life::Unbegun | Life::Ended) => self.state.life = Life::Begun,
             (
                 Seen::Unknown(doubt @ Doubt::LostMonitor(_)),
