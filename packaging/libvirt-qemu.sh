@@ -9,11 +9,12 @@ export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
 name=$(echo "$1/$2" | tr / :)
 
 # Prints nothing if there is no such domain. Sits out a restart of libvirt, and fails if it stays away.
+# A kill does not wait, since it might then meet a domain that is being restored. The agent repeats it.
 domain() {
   patience=$(($(date +%s) + 20))
   until virsh dumpxml "$name" 2>/dev/null; do
     if running=$(virsh list --name) && ! printf '%s\n' "$running" | grep -qxF -- "$name"; then break; fi
-    [ "$(date +%s)" -lt $patience ] || return 1
+    if [ "$FLOCKSHIFT_ACTION" = kill ] || [ "$(date +%s)" -ge $patience ]; then return 1; fi
     sleep 0.2
   done
 }
