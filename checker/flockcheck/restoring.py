@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import re
 from collections.abc import Iterator
+from datetime import datetime
 
 from . import spoil
 from .client import Client
@@ -239,9 +240,11 @@ class Disaster:
             reply = await client.succeed("site", "restore", str(self.backup), *folder)
             named = int(self.kept_key in reply.get("credentials", ()))
             self.history.add(Spared("names of the credentials brought back", site, 1, named))
-            # The other voters may have served, and sent later copies, until the restore fenced them.
+            # The other voters may have sent later copies, until the restore fenced them.
             standby = await self.protected.show(other(site))
-            then, since = (it["snapshots"][-1]["name"] for it in (earlier, standby))
+            then, since = (
+                datetime.fromisoformat(it["snapshots"][-1]["created"]) for it in (earlier, standby)
+            )
             self.history.add(Spared("newest copies at the standby", site, 1, int(since >= then)))
         return standby
 

@@ -124,8 +124,6 @@ async fn try_failover(
     Json(request): Json<FailoverRequest>,
 ) -> Reply<PlanTrial> {
     let project = site_scope(&caller, Role::Operator)?;
-    // It is tried while the other site is well.
-    let request = FailoverRequest { force: true, even_if_up: true, ..request };
     trial(&api, &caller, project, PlanCommand::Failover(request)).await
 }
 

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 
 use super::intake::{self, Applicant};
 use super::record::{Action, End, Item, PlanTask, Purpose};
+use super::vigil::Vigil;
 use super::{Draft, PlanCommand, send, third_sites};
 use crate::records::Outcome;
 use crate::{Error, EstimateRequest, Estimated, Flocks, Priority, Result};
@@ -51,7 +52,17 @@ impl Flocks {
         command: &PlanCommand,
         shows_costs: bool,
     ) -> Result<PlanTrial> {
-        let Draft { ref task, mut items, refusal } = Box::pin(self.draft(project, command)).await?;
+        let (mut command, mut unasked) = (command.clone(), None);
+        if let PlanCommand::Failover(request) = &mut command {
+            if !request.even_if_up {
+                unasked = Vigil::require_possible(self, &Name::new(&request.from)?).await.err();
+            }
+            // It is tried while the other site is well.
+            (request.force, request.even_if_up) = (true, true);
+        }
+        let Draft { ref task, mut items, refusal } =
+            Box::pin(self.draft(project, &command)).await?;
+        let refusal = refusal.or(unasked);
         let mut problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         let is_refused = refusal.is_some();
         items.sort_by_key(Item::rank);

@@ -61,7 +61,7 @@ pub struct Vigil {
 
 impl Vigil {
     /// Fails for a site that cannot be asked, unless the operator has given it up.
-    pub async fn over(flocks: &Flocks, site: &Name) -> Result<Self> {
+    pub async fn require_possible(flocks: &Flocks, site: &Name) -> Result<()> {
         let (catalog, me) = (flocks.catalog(), &flocks.name);
         if let (None, None) =
             tokio::try_join!(catalog.get::<PairedSite>(site), catalog.get::<GoneSite>(site))?
@@ -71,6 +71,11 @@ impl Vigil {
                  `site unpair {me} {site} --force` if it is lost"
             )));
         }
+        Ok(())
+    }
+
+    pub async fn over(flocks: &Flocks, site: &Name) -> Result<Self> {
+        Self::require_possible(flocks, site).await?;
         let mut all = flocks.vigils.0.lock();
         let seen = all.entry(site.clone()).or_insert_with(|| {
             let seen = watch::Sender::new(Seen::new(Instant::now()));
