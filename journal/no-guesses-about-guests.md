@@ -33,3 +33,10 @@ process. So there is no proof, and the question is which processes to doubt.
 | Only a connection that writes speaks for one that wrote | A tool that writes passes for the guest |
 | Doubt every program that is not known by name | Any script on libnbd would need `--force` after each restart of the agent |
 | Doubt a process by which others could come in | Chosen: one with a socket on the network, or a named one. A relay that carries several clients over a pipe or a dialled Unix socket is missed |
+
+## Two older cases that these changes broke
+
+| Case | Cause | Fix |
+|---|---|---|
+| `loss-qemu-hook-overlaps-its-next-run` | The search for a QEMU that has lost its monitor found the running hook, whose name began with `qemu` | Only a program that uses a disk itself counts |
+| `promise-launch-fails-on-host-that-is-out-of-descriptors` | With no descriptor, a folder of tickets that did not exist read as unknown clients, so a new VM was not provably unbegun | Whether the folder exists is asked without one |

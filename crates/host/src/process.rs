@@ -101,7 +101,9 @@ pub fn qemus_by_launch() -> HashMap<String, Process> {
     let with_launch = |process: procfs::process::Process| {
         let words = process.cmdline().ok()?;
         let (folder, _) = words.iter().find_map(|word| word.split_once("/disk.sock"))?;
-        let qemu = Process::numbered(process.pid).filter(|it| it.counts_sectors)?;
+        // A hook gets the same disks, and may have a name that starts like QEMU's.
+        let qemu =
+            Process::numbered(process.pid).filter(|it| it.counts_sectors && it.is_end_user)?;
         Some((folder.rsplit_once("/launches/")?.1.to_owned(), qemu))
     };
     procfs::process::all_processes()

@@ -89,7 +89,9 @@ impl Tickets {
                 Ok(())
             };
             let may_be_missing = is_cut_off || !dir.has(Mark::Writable);
-            if read().is_err_and(|it| it.kind() != io::ErrorKind::NotFound || !may_be_missing) {
+            // Looking needs no descriptor, as reading does.
+            let is_missing = || matches!(dir.tickets(is_cut_off).try_exists(), Ok(false));
+            if read().is_err() && !(may_be_missing && is_missing()) {
                 held.insert(STRANGERS.into(), Ticket::default());
             }
         }

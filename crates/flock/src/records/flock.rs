@@ -764,9 +764,17 @@ impl Flock {
     pub async fn save_later_writes(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = &self.disks else { return Ok(None) };
         if self.holding(tx, &disks.describe(tx).await?).await?.is_some() {
+            self.rely_on_newest();
             return Ok(None);
         }
         self.save_disks(tx, why).await
+    }
+
+    /// The newest snapshot stands in for one that is not made, so no quota may clear it as a move's.
+    pub fn rely_on_newest(&mut self) {
+        if let Some(entry) = self.snapshots.last_mut().filter(|it| it.label.is_of_move()) {
+            entry.is_recalled = true;
+        }
     }
 
     /// Lists what a committed snapshot holds once more, as saved writes, and returns the new name.

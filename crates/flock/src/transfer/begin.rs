@@ -151,8 +151,12 @@ pub async fn load_present(
     let is_move = job.task.moving.is_some();
     // A move's snapshot always has a name of its own, which the destination cannot have in use.
     let held = if is_move { None } else { flock.holding(tx, &description).await? };
-    let label = if let Some(label) = held.filter(|label| flock.is_last_anywhere(label)) {
-        label.clone()
+    let label = if let Some(label) = held.filter(|label| flock.is_last_anywhere(label)).cloned() {
+        if label.is_of_move() {
+            flock.rely_on_newest();
+            flock.save(tx);
+        }
+        label
     } else {
         let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
         flock.put_snapshot(tx, &label, &description, None).interim_of = Some(job.id.clone());
