@@ -252,7 +252,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cycle that was under way ended a restore's reprieve](loss-cycle-under-way-ends-restores-reprieve.md)
 - [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
+- [A damaged source freed what a full site had yet to fetch](loss-damaged-source-frees-what-full-site-has-yet-to-fetch.md)
+- [A damaged source freed what a third site was fetching](loss-damaged-source-frees-what-third-site-is-fetching.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
+- [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A drain ends if its node restarts with a stretch of its log unread](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
 - [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
@@ -382,6 +385,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
+- [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
@@ -430,6 +434,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
 - [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
+- [The QEMU hook destroyed a domain that was being restored](promise-agent-destroys-domain-being-restored.md)
 - [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
@@ -495,6 +500,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop --force` left the guests of a stalled live move](promise-forced-stop-leaves-qemu-of-stalled-live-move.md)
 - [A forced stop left QEMU running when the agent had no descriptors](promise-forced-stop-leaves-qemu-without-descriptors.md)
 - [`--force --timeout` asked no guest whose host its runner could not reach](promise-forced-stop-on-cut-off-runner-asks-no-guest.md)
+- [A forced stop waited for a libvirt that was down](promise-forced-stop-waits-for-absent-libvirt.md)
 - [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
 - [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
@@ -536,6 +542,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [`move --live --when complete` paused guests on an old forecast, and failed](promise-live-move-pauses-on-stale-disk-forecast.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
+- [A live move resumed a restored domain that was suspended](promise-live-move-resumes-suspended-restored-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
@@ -707,6 +714,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
+- [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
@@ -734,6 +742,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A launch of a waiting snapshot lacked its writes](wrong-launch-of-waiting-snapshot-lacks-its-writes.md)
 - [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
 - [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
@@ -804,6 +813,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
+- [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [A second snapshot of an arriving flock was cut late](wrong-second-snapshot-of-arriving-flock-is-cut-late.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
