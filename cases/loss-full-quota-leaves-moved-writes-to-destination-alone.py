@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A quota never deletes data: a flock whose new home goes back to a backup from before its move can be
 promoted at its old home, with all that was flushed there. In the control the quota has one more place."""
 

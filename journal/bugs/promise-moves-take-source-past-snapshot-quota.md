@@ -6,8 +6,8 @@
 
 **Cause.** A flock may leave whatever its quota, and its last snapshot stayed.
 
-**Fix.** A source that is over its quota deletes that snapshot once the move is done.
+**Still open.** A source that was over its quota deleted that snapshot once the move was done. That passed the case, but
+[lost flushed writes](loss-full-quota-leaves-moved-writes-to-destination-alone.md), which is worse, so it was undone.
+Not counting that snapshot against the quota has not been tried.
 
-**Test.** `cases/promise-moves-take-source-past-snapshot-quota.py`.
-
-**Cost.** That site's newest copy of the flock is then older. A flock with a schedule keeps it, and can still be one over.
+**Test.** `cases/promise-moves-take-source-past-snapshot-quota.py`, which is expected to fail.

@@ -188,7 +188,7 @@ pub struct Entry {
     /// that made it, while it is [private](Self::is_private).
     pub interim_of: Option<String>,
     /// No schedule may prune it: a copy has brought it back to the flock's home, or
-    /// another site may need it to fill holes.
+    /// another site may need it to fill holes, or it [stands in](Flock::rely_on_newest) for another.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_recalled: bool,
     /// When it was finished here by the lock clock, or 0 if its project had never had a lock.

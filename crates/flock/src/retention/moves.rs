@@ -3,10 +3,9 @@
 use std::collections::BTreeSet;
 
 use catalog::Txn;
-use format::Name;
 
 use crate::records::{Entry, Fitness, Flock, Schedule};
-use crate::{Result, lock, project};
+use crate::{Result, project};
 
 /// More than a move that is going well makes.
 const OPEN_ROUNDS: usize = 8;
@@ -36,27 +35,6 @@ impl Flock {
                 && Some(&entry.label.id) != left.as_ref()
                 && (is_done || entry.arriving.is_none())
         });
-    }
-
-    /// A flock may leave a project that has no room for its last snapshot. That goes once site `to` has
-    /// all of it, unless a schedule counts on it.
-    pub async fn drop_unadmitted(
-        &mut self,
-        tx: &Txn,
-        name: Option<&Name>,
-        to: &Name,
-    ) -> Result<()> {
-        let is_spent = |it: &&Entry| is_moves_own(it) && it.shared.contains(to);
-        if let Some(last) = name.and_then(|name| self.entry(name).ok()).filter(is_spent)
-            && self.standing.term.home == *to
-            && project::lacks_places(tx, &self.key.project, 0).await?
-            && Schedule::find(tx, self).await?.is_none_or(|it| it.plan.rule.is_none())
-        {
-            let mut doomed = BTreeSet::from([last.label.id.clone()]);
-            lock::spare(tx, self, &mut doomed).await?;
-            self.remove_snapshots(tx, |entry| doomed.contains(&entry.label.id));
-        }
-        Ok(())
     }
 }
 

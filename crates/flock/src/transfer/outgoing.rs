@@ -274,9 +274,6 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
         (Effect::DropRounds, Some(flock)) => {
             let is_done = job.outcome == Some(Outcome::Done);
             flock.drop_rounds(tx, id, is_done);
-            if is_done && job.task.moving.is_some() {
-                flock.drop_unadmitted(tx, job.snapshot.as_ref(), &job.task.to).await?;
-            }
         }
     }
     Ok(())
