@@ -287,11 +287,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
 - [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
 - [A full disk forgot that a chunk was unreadable](loss-full-disk-forgets-unreadable-chunk.md)
+- [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
 - [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
 - [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
+- [A `gc` from before a restore passes if a clock is behind](loss-gc-given-before-restore-passes-if-clock-is-behind.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
