@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use catalog::Txn;
 
-use crate::records::{Entry, Fitness, Flock, Schedule};
+use crate::records::{Entry, Fitness, Flock};
 use crate::{Result, project};
 
 /// More than a move that is going well makes.
