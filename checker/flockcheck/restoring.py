@@ -242,6 +242,7 @@ class Disaster:
             self.history.add(Spared("names of the credentials brought back", site, 1, named))
             # The other voters may have sent later copies, until the restore fenced them.
             standby = await self.protected.show(other(site))
+        if not self.hasty:  # Otherwise there is no standby.
             then, since = (
                 datetime.fromisoformat(it["snapshots"][-1]["created"]) for it in (earlier, standby)
             )
