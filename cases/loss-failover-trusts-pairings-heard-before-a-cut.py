@@ -1,15 +1,16 @@
-# Expected to fail: see the README's known issues.
 """A failover of east does not take a flock from a silent north, which east was paired with while west was cut off.
 
-In the control they are paired before the cut."""
+West cannot tell that from an unrelated north that is down, so north may refuse the flock until west has heard. It
+must then run on at east, and move once the cut has healed. In the control they are paired before the cut."""
 
 import time
 
 from chained_sites import chain
-from failed_over import FAILOVER, copied, run_plan
+from failed_over import FAILOVER, copied, run_plan, served
 from partitioned_sites import PartitionedSites, get, jobs_end, main, put
 from verdict import until
 
+EVACUATE = ("site", "evacuate", "east", "north")
 WORK = "written at north"
 
 
@@ -23,7 +24,17 @@ def trial(sites: PartitionedSites, control: bool) -> tuple[bool, str]:
     sites.cut(["west1"], ["east1", "north1"])
     time.sleep(15)  # The connections that were open have ended by now.
     sites.run("site", "pair", "east", "north")
-    sites.run("site", "evacuate", "east", "north")
+    is_ready, _ = sites.attempt(*EVACUATE, "--dry-run")
+    (first,) = run_plan(sites, *EVACUATE)["flocks"]
+    if first["state"] != "done":
+        has_step = "site unpair north west --force" in first["error"]
+        if control or is_ready or not has_step or not served(sites, "east:shop"):
+            return False, f"the dry run passed: {is_ready}; the evacuation did: {first}"
+        sites.heal()
+        sites.settle("north")
+        sites.cut(["west1"], ["east1"])
+        sites.run(*EVACUATE)
+        sites.cut(["west1"], ["north1"])
     put(sites, "north:shop", WORK)
     sites.stop("east1")
     report = run_plan(sites, *FAILOVER)

@@ -27,31 +27,54 @@ rpc::method!(CanEvacuate, "flock.can-evacuate.v1" -> Result<bool>);
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, _: Call, CanEvacuate| async move {
         let commits = matches!(timeout(CHECK_TIMEOUT, flocks.catalog().tick()).await, Ok(Ok(_)));
-        // A write is confirmed by two storage nodes, so with two down some may be out of reach.
         let members = flocks.members();
         let (up, down): (Vec<_>, Vec<_>) =
             members.with_role(Role::Storage).partition(|node| members.is_running(&node.name));
-        Ok(commits && !up.is_empty() && down.len() < 2)
+        Ok(commits && moves_go_on(up.len(), &Vec::from_iter(down.iter().map(|it| &*it.rack))))
     });
 }
 
-/// Whether any attempt comes to say yes. None waits for the one before.
-pub(super) async fn insist<F: Future<Output = bool>>(attempt: impl Fn() -> F) -> bool {
+/// With so many storage nodes `up`, and those of these racks `down`: at most two, or a rack and one more.
+fn moves_go_on(up: usize, down: &[&str]) -> bool {
+    let mates = |rack: &&str| down.iter().filter(|it| *it == rack && !rack.is_empty()).count();
+    let in_one_rack = down.iter().map(mates).fold(1, usize::max);
+    up >= down.len().clamp(1, 2) && down.len() <= in_one_rack + 1
+}
+
+/// The first answer that any attempt gets. None waits for the one before.
+pub(super) async fn insist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Option<T> {
     let attempt = &attempt;
     let attempts = (0..ASKS).map(|number| {
         Box::pin(async move {
             sleep(ASK_PAUSE * number).await;
-            attempt().await.then_some(()).ok_or(())
+            attempt().await
         })
     });
-    matches!(timeout(PATIENCE, select_ok(Vec::from_iter(attempts))).await, Ok(Ok(_)))
+    Some(timeout(PATIENCE, select_ok(Vec::from_iter(attempts))).await.ok()?.ok()?.0)
 }
 
 pub(super) async fn answers(flocks: &Flocks, site: &Name) -> bool {
-    insist(|| async { flocks.ask(site, &CanEvacuate, PATIENCE).await.is_ok() }).await
+    insist(|| flocks.ask(site, &CanEvacuate, PATIENCE)).await.is_some()
 }
 
 /// Asks once.
 pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> bool {
     flocks.link.call_by_every_route(site, &CanEvacuate, PATIENCE).await == Some(Ok(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_can_evacuate_after_any_failure_that_it_is_promised_to_work_through() {
+        for (up, down) in [(1, &[][..]), (1, &[""]), (2, &["", ""]), (4, &["a", "a", "a", "b"])] {
+            assert!(moves_go_on(up, down), "{down:?}");
+        }
+        for (up, down) in
+            [(0, &[""][..]), (1, &["", ""]), (9, &["", "", ""]), (2, &["a", "a", "b", "b"])]
+        {
+            assert!(!moves_go_on(up, down), "{down:?}");
+        }
+    }
 }

@@ -192,8 +192,12 @@ impl Item {
         }
     }
 
+    pub fn key(plan: &str, flock: &Key) -> String {
+        format!("{plan}/{}", flock.path())
+    }
+
     pub fn save(&self, tx: &Txn, plan: &str) {
-        tx.put(&format!("{plan}/{}", self.flock.path()), self);
+        tx.put(&Self::key(plan, &self.flock), self);
     }
 
     /// In the order in which they begin.

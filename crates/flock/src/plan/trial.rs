@@ -140,7 +140,7 @@ impl Flocks {
             let paths = open.iter().map(|item| item.flock.path()).collect();
             let unready = self.readiness(&task.from, Some(&paths)).await?;
             let mut found = Vec::from_iter(unready.into_iter().map(|it| (it.flock, it.cause)));
-            let circles = &third_sites::known(self).await?;
+            let circles = &third_sites::circles::known(self).await?;
             for site in &third_sites::silent(self, &task.from).await? {
                 for Item { flock: key, .. } in &open {
                     let doubt = third_sites::rule_out(

@@ -67,7 +67,7 @@ impl Turn {
         F: Future<Output = Result<(Item, T)>>,
     {
         let (body, id, known) = (&body, &self.plan.job.id, &self.item());
-        let key = &format!("{id}/{}", known.flock.path());
+        let key = &Item::key(id, &known.flock);
         let fenced = |tx: Txn| async move {
             let (run, stored) = tokio::try_join!(tx.get::<Run>(id), tx.get::<Item>(key))?;
             if run.is_none_or(|run| run.fence != self.plan.fence) {

@@ -272,6 +272,9 @@ pub struct Cargo {
     /// The VMs that stay stopped at the destination of a move, as they were at its source.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub off: BTreeSet<Name>,
+    /// A site other than these two may hold a copy of the flock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_held_elsewhere: bool,
     /// Filled in by the destination.
     pub wanted: Vec<Wanted>,
 }

@@ -40,6 +40,7 @@ impl Cargo {
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
         roots.dedup();
         let (origin, isolated) = (flock.origin.clone(), flock.isolated);
+        let holders = flock.snapshots.iter().flat_map(|entry| &entry.shared);
         Ok((
             Self {
                 round,
@@ -52,6 +53,9 @@ impl Cargo {
                 isolated,
                 disks_only: flock.is_disks_only(),
                 off: flock.off(),
+                is_held_elsewhere: holders
+                    .chain(&flock.readers)
+                    .any(|site| site != to && *site != flock.standing.term.home),
                 wanted: Vec::new(),
             },
             roots,

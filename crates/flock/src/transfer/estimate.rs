@@ -10,6 +10,7 @@ use super::wire::{Answer, Body, Letter, TrialMove};
 use super::{begin, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
+use crate::plan::third_sites::circles;
 use crate::records::{Cargo, Flock, Key, Lane, Run};
 use crate::{Error, EstimateRequest, Estimated, Flocks, MoveRequest, Result, Usage, vms};
 
@@ -181,6 +182,9 @@ async fn try_offer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Ve
 
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
     let wanted = try_offer(flocks, letter, cargo).await?;
+    if letter.trial.is_some() {
+        circles::require_told(flocks, &letter.from, cargo).await?;
+    }
     let estimate = flocks.link.estimate(&letter.from, &wanted).await?;
     room::require(flocks, estimate.stored_bytes).await?;
     Ok(Estimated {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::destination::Event;
 use super::incoming;
 use super::wire::{Body, Letter};
+use crate::plan::third_sites::circles;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
@@ -117,6 +118,12 @@ pub async fn admit(
     reached: Reached,
 ) -> Result<()> {
     let flocks = &runner.flocks;
+    let is_new_move = |tx: Txn, job: Job<Incoming>| async move {
+        Ok(job.task.arrival.is_some() && !is_admitted(&tx, &job.id).await?)
+    };
+    if cargo.is_held_elsewhere && runner.update(is_new_move).await? {
+        circles::require_told(flocks, &transfer.from, cargo).await?;
+    }
     // Says how much is left if that is too little.
     let reserve = |room: Option<u64>, bytes| {
         runner.update(move |tx, mut job: Job<Incoming>| async move {
