@@ -30,7 +30,20 @@ that east could reach.
 | Every paired site must answer | Safe, but a site that the lost one was never paired with would hold up a disaster's recovery |
 | Store each partner's pairings in the catalog | A standby that was down while the other two were paired would trust the old list |
 | Each link node keeps a call open to each partner, which answers at a change | Built, and taken out. An open call is probed, so an idle link never fell quiet, and the tests that count its bytes timed out |
-| **Partners tell of each pairing, and a link node trusts the record once it has asked for itself** | Chosen. A node that has heard nothing suspects every site |
+| Partners tell of each pairing, and a link node trusts the record once it has asked for itself | Built first. It missed a pairing that was made, and used, while a running standby was cut off |
+| An age limit on that record | A failover comes minutes after the loss, so the exception would hold only in tests. Renewing it would keep an idle link busy |
+| A promotion does not fence a site that it never named | Both sites write until they meet, and then the standby's writes are the ones to go |
+| The source refuses a pairing that its flock's holders have not heard of | It also refuses a move to a new site that the lost standby was never paired with, where hearing would have changed nothing |
+| **The destination refuses a pairing that its partners have not heard of** | Chosen. What a site has told becomes a promise, which holds through any cut |
 
-What remains is a pairing that is made, and used for a move, while a running standby can reach neither site. The standby then knows no more than it does of
-a site that it was never paired with. [That bug is open](bugs/loss-failover-trusts-pairings-heard-before-a-cut.md).
+A standby sees the same silence whether an unrelated north is down, or has been paired with east and taken the flock. So one of three things must give: the
+failover beside an unrelated outage, the single writer, or that move. The move is the only one whose refusal leaves the flock running. The standby now
+rules a site out only if every site that is joined to it has made the promise. The record counts within one pairing and one epoch, and so outlasts a restart.
+
+A copy needs no such guard, since a failover from it must hear from the standby. A site that has been given up with `site unpair --force` is promised nothing more.
+
+## Two failovers at once
+
+Each site asked the other, saw a copy, and promoted. A claim stored with the flock would need clearing after every way in which a plan can end. The plan's
+item is such a claim already: it is stored before the site asks, and ends after any promotion. So each site asks for the other's open item, and trades terms afterwards.
+If both see a rival, the one whose name sorts later gives up. The other must still wait for that, since its rival may have asked before it began.

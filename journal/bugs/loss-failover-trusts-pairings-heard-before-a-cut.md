@@ -1,20 +1,15 @@
-# A failover trusts pairings that it heard before a cut
+# A failover trusted pairings that it heard before a cut
 
-Open. A tester (a model) showed it while trying to break [the failover's rules](../failover-evidence.md), which had foreseen it.
+A tester (a model) showed it while trying to break [the failover's rules](../failover-evidence.md), which had foreseen it.
 
 **How it showed.** West was cut off from east and north. The operator paired those two, evacuated east to north, and then failed east over at west. West
 took north for a site that could not have the flock.
 
-**Cause.** Two rules conflict. A flock that a silent site may have must fail, and one that it cannot have must not wait. West sees the same thing whether
-an unrelated north is down or has just been paired: nothing.
+**Cause.** West sees the same thing whether an unrelated north is down or has just been paired: nothing.
 
-**Tried.** Trusting only what a node has asked since it started covers a standby that was down, but not one that was cut off. An age limit was rejected: a real failover
-comes minutes after the loss, so it would end the exception in practice, and keep it only for tests.
+**Fix.** North refuses a move along a pairing that one of its partners has not heard of, if a third site may hold the flock. The design entry has the options that lost.
 
-**Left to try.**
+**Test.** The case of this name. It had required the evacuation to succeed during the cut, which no design can allow beside `failover-passes-over-unrelated-silent-site`
+and a single writer. It now also accepts a refusal that names the next step, and then goes on to the same failover once north has reached west.
 
-- Make every paired site answer. That closes it, and deletes half of `third_sites.rs`. Any unrelated outage would then block a failover until that site is given up.
-- Have the source refuse to hand a flock over along a pairing of which its copies' holders have not heard. That keeps both rules, but blocks an evacuation
-  to a new site while the standby is down, and needs the operator's way round that.
-
-**Test.** The case of this name, which is expected to fail.
+**Cost.** Such a move fails after 8 s, until that partner is back or is given up. A silent site that has a partner unknown to the standby must now answer.

@@ -91,6 +91,15 @@ impl Flocks {
         Ok(self.enqueue(tx, &job, None))
     }
 
+    /// Records the launch that is [owed](Flock::unstarted), if any, and returns its job.
+    pub(crate) async fn launch_unstarted(&self, tx: &Txn, flock: Flock) -> Result<Option<String>> {
+        let (vms, disks_only) = (flock.unstarted(), flock.is_disks_only());
+        if vms.is_empty() {
+            return Ok(None);
+        }
+        self.begin_launch(tx, flock, disks_only, false, &vms).await.map(Some)
+    }
+
     /// What a clone starts from if no snapshot is named. `None` leaves it to [`Flock::state`].
     async fn snapshot_to_clone(&self, key: &Key, once: &Once) -> Result<Option<Name>> {
         let flock = self.flock(key).await?;
@@ -235,7 +244,9 @@ pub async fn run(runner: &Runner, disks_only: bool, network: bool, vms: &[Name])
     let placed = &Placed(vms::launch(runner, vms).await??);
     let finish = |tx: Txn, mut job: Job| async move {
         tx.put(&job.id, placed);
-        let flock = Flock { keeps_mode: false, ..job.locked_flock(&tx).await? };
+        let mut flock = job.locked_flock(&tx).await?;
+        flock.settle_launch(vms);
+        flock.keeps_mode = false;
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())
     };

@@ -12,6 +12,7 @@ pub mod probe;
 pub mod record;
 pub mod report;
 mod request;
+pub mod resume;
 mod send;
 pub mod site;
 mod take_over;

@@ -6,8 +6,9 @@ use catalog::Txn;
 use jiff::Timestamp;
 
 use super::record::{End, Item, Purpose};
+use super::resume;
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
+use crate::records::{Displacement, Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
 use crate::transfer::{self, live};
 use crate::{CopyRequest, Error, Flocks, MoveRequest, Result, When};
 
@@ -42,7 +43,7 @@ pub async fn move_flock(turn: &Turn, request: &MoveRequest) -> Result<End> {
             let home = &flock.standing.term.home;
             return Ok(nothing_to_move(turn, format!("it lives at site {home}")));
         } else if !adopt(turn, &flock).await? {
-            return Ok(End::Skipped(format!("it already lives at site {}", request.to)));
+            return resume::finish(turn, &flock, &flock.standing.term.home).await;
         }
     }
 }
@@ -107,6 +108,7 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         let within_s = task.by.map(half_left).filter(|seconds| *seconds > 0.);
         request.within_s = within_s.filter(|_| request.when == When::Ready);
     }
+    request.keep_stopped &= seen.unstarted().is_empty();
     let request = &MoveRequest { priority: Some(turn.item().priority), ..request };
     turn.begin(|tx, mut item| async move {
         let is_as_seen = |flock: &Flock| {
@@ -117,11 +119,11 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         item.was_running = flock.mode().is_some();
         item.note = (asked.live && !request.live && item.was_running)
             .then(|| "its guests could not be moved live, so they boot".into());
-        let goes_back =
-            flock.displaced_from.as_ref().is_some_and(|site| site.as_str() == request.to);
-        let displaces = task.purpose == Purpose::Evacuate && !goes_back;
         flocks.put_off_if_busy(&tx, &item.flock.project).await?;
-        let from = displaces.then(|| flocks.name.clone());
+        let from = match (task.purpose, &task.to) {
+            (Purpose::List, _) | (_, None) => Displacement::default(),
+            (_, Some(to)) => flock.displacement().after(&flocks.name, to),
+        };
         let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
         claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
     })

@@ -61,9 +61,11 @@ pub(super) async fn residents(flocks: &Flocks, task: &PlanTask) -> Result<Vec<It
     let leaving = std::collections::BTreeSet::from_iter(leaving.map(|job| &job.lineage));
     found.retain(|(flock, _)| {
         let is_here = flock.standing.live || flock.moving.is_some();
-        let is_meant = task.purpose == Purpose::Evacuate || flock.displaced_from == task.to;
+        let is_meant = task.purpose == Purpose::Evacuate
+            || task.to.iter().any(|to| flock.displaced_from.includes(to));
         let has_gone_there = task.to.as_ref() == Some(&flock.standing.term.home);
-        (is_here && is_meant) || (has_gone_there && leaving.contains(&flock.lineage))
+        let is_unfinished = leaving.contains(&flock.lineage) || flock.unfinished_move().is_some();
+        (is_here && is_meant) || (has_gone_there && is_unfinished)
     });
     let item = |(place, (flock, _)): (usize, &(Flock, Option<Schedule>))| Item {
         place,

@@ -87,8 +87,9 @@ fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> O
                  new writes, or `promote --force` its last complete copy"
             ))))));
         }
-        let is_owed = flock.failed_over_from.as_ref() == Some(lost) && !unstarted(flock).is_empty();
-        return is_owed.then_some(Need::Launch);
+        let is_from_there =
+            flock.failed_over_from.as_ref() == Some(lost) || flock.displacement().includes(lost);
+        return (is_from_there && !flock.unstarted().is_empty()).then_some(Need::Launch);
     }
     let plan = schedule.map(|schedule| &schedule.plan);
     let rule = plan.and_then(|plan| plan.rule.as_ref()).filter(|rule| !rule.is_local());
@@ -101,13 +102,6 @@ fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> O
         Some(other) if other != me && other != lost => skip(format!("its standby is site {other}")),
         _ => Some(Need::Promotion),
     }
-}
-
-/// The VMs that ran before the flock was promoted, if it has not been launched since.
-fn unstarted(flock: &Flock) -> Vec<Name> {
-    let manner = flock.before_promotion.as_ref().filter(|_| flock.keeps_mode);
-    let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
-    vms.filter(|vm| manner.is_some_and(|manner| manner.runs(vm))).collect()
 }
 
 pub async fn run(turn: &Turn) -> Result<End> {
@@ -206,7 +200,7 @@ async fn act(
         return Err(Error::Unavailable("it has just changed".into()));
     };
     if *need == Need::Promotion {
-        let is_back = flock.displaced_from.as_ref() == Some(&flocks.name);
+        let displaced_from = flock.displacement().after(&turn.plan.task.from, &flocks.name);
         let term = flock.standing.term.clone();
         let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
         let name = Name::new(taken.snapshot)?;
@@ -227,15 +221,13 @@ async fn act(
             item.note = Some("its copy does not say whether it ran; `launch` it if it did".into());
         }
         flock.failed_over_from = Some(turn.plan.task.from.clone());
-        flock.displaced_from = flock.failed_over_from.clone().filter(|_| !is_back);
+        flock.displaced_from = displaced_from;
+        let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
+        let ran = |vm: &Name| flock.before_promotion.as_ref().is_some_and(|it| it.runs(vm));
+        flock.owed_vms = Some(vms.filter(ran).collect());
         flock.save(tx);
     }
-    let mut job = None;
-    let vms = unstarted(&flock);
-    if !vms.is_empty() {
-        let disks_only = flock.is_disks_only();
-        job = Some(flocks.begin_launch(tx, flock, disks_only, false, &vms).await?);
-        item.was_running = true;
-    }
+    let job = flocks.launch_unstarted(tx, flock).await?;
+    item.was_running |= job.is_some();
     Ok((item, job))
 }

@@ -173,7 +173,11 @@ impl Flocks {
             Action::Move(asked) => {
                 let flock = self.flock(&item.flock).await?;
                 if flock.standing.term.home.as_str() == asked.to {
-                    item.end = Some(End::Skipped(format!("it already lives at site {}", asked.to)));
+                    let rest = flock
+                        .unfinished_move()
+                        .map_or("", |_| ", and is started there if it never was");
+                    item.end =
+                        Some(End::Skipped(format!("it already lives at site {}{rest}", asked.to)));
                     return Ok(None);
                 }
                 match task.purpose {

@@ -5,6 +5,7 @@ mod flock;
 mod job;
 mod label;
 mod manner;
+mod owed;
 mod schedule;
 mod stamp;
 #[cfg(test)]
@@ -16,6 +17,7 @@ pub use flock::*;
 pub use job::*;
 pub use label::*;
 pub use manner::*;
+pub use owed::*;
 pub use schedule::*;
 pub use stamp::*;
 pub use transfer::*;

@@ -10,7 +10,7 @@ use jiff::Timestamp;
 use link::{Transfer, Wanted};
 use serde::{Deserialize, Serialize};
 
-use super::{Flock, Halt, Label, Outcome, SnapshotRef};
+use super::{Displacement, Flock, Halt, Label, Outcome, SnapshotRef};
 use crate::handover::{Arrival, Departure, Term};
 use crate::{Description, Result, When};
 
@@ -114,8 +114,8 @@ pub struct Landing {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub stays_stopped: bool,
     /// See [`Flock::displaced_from`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub displaced_from: Option<Name>,
+    #[serde(default, skip_serializing_if = "Displacement::is_empty")]
+    pub displaced_from: Displacement,
 }
 
 /// What a round has shown of the link and of the guests. Before 0.8.0, only its time was stored.

@@ -3,6 +3,8 @@
 //! The source names a few snapshots that it thinks the destination holds, and the destination takes
 //! for each disk the first that it does hold. Both pin them until the job ends.
 
+use std::collections::BTreeSet;
+
 use catalog::Txn;
 use format::{Name, Root};
 use link::Wanted;
@@ -52,7 +54,7 @@ impl Cargo {
                 origin,
                 isolated,
                 disks_only: flock.is_disks_only(),
-                off: flock.off(),
+                off: left_off(flock),
                 is_held_elsewhere: holders
                     .chain(&flock.readers)
                     .any(|site| site != to && *site != flock.standing.term.home),
@@ -92,6 +94,17 @@ impl Cargo {
         }
         Ok(wanted)
     }
+}
+
+/// A flock that never started here goes on as it ran before.
+fn left_off(flock: &Flock) -> BTreeSet<Name> {
+    let owed = flock.unstarted();
+    let mut off = flock.off();
+    if flock.mode().is_none() && !owed.is_empty() {
+        off.extend(flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone()));
+    }
+    off.retain(|vm| !owed.contains(vm));
+    off
 }
 
 /// The flock's two newest snapshots that `to` has held, then the one it was cloned from, then the

@@ -63,7 +63,9 @@ use self::wire::Want;
 use crate::commands::jobs::cannot_cancel;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
-use crate::records::{Flock, Halt, Job, Key, Landing, Live, Move, Outcome, Outgoing, Step};
+use crate::records::{
+    Displacement, Flock, Halt, Job, Key, Landing, Leaving, Live, Move, Outcome, Outgoing, Step,
+};
 use crate::runner::interrupt;
 use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, Usage, When};
 
@@ -136,7 +138,9 @@ impl Flocks {
     ) -> Result<JobView> {
         let (key, request) = (&Key::new(project, flock), &request);
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
-        let begin = |tx: Txn| async move { self.begin_move(&tx, key, request, None).await };
+        let begin = |tx: Txn| async move {
+            self.begin_move(&tx, key, request, Displacement::default()).await
+        };
         self.job(Some(project), &self.once(&once, begin).await?).await
     }
 
@@ -146,7 +150,7 @@ impl Flocks {
         tx: &Txn,
         key: &Key,
         request: &MoveRequest,
-        displaced_from: Option<Name>,
+        displaced_from: Displacement,
     ) -> Result<String> {
         let (to, detach, plan) = (&Name::new(&request.to)?, request.detach, &plan(request)?);
         let (mut flock, (), ()) = tokio::try_join!(
@@ -160,11 +164,13 @@ impl Flocks {
         }
         let disks_only = plan.disks_only || flock.is_disks_only();
         let shutdown = shutdown_time(tx, key, plan).await?;
-        let landing = Landing { displaced_from, ..plan.landing };
+        let landing = Landing { displaced_from: displaced_from.clone(), ..plan.landing };
         let moving = Move { disks_only, shutdown, landing, ..plan.clone() };
         let mut job = self.outgoing(&flock, to, detach, Some(moving));
         job.priority = request.priority.unwrap_or(job.priority);
         flock.moving = Some(job.id.clone());
+        let term = flock.standing.term.moved_to(to);
+        flock.leaving = Some(Leaving { job: job.id.clone(), term, displaced_from });
         flock.save(tx);
         Ok(self.enqueue(tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))
     }
@@ -243,7 +249,7 @@ pub fn plan(request: &MoveRequest) -> Result<Move> {
         within: request.within_s.map(|time| duration("--within", time)).transpose()?,
         halt: Halt::new(request.force, request.timeout_s)?,
         disks_only: request.disks_only,
-        landing: Landing { stays_stopped: request.keep_stopped, displaced_from: None },
+        landing: Landing { stays_stopped: request.keep_stopped, ..Landing::default() },
         was: None,
         round_began: None,
         cut: None,
