@@ -72,6 +72,7 @@ pub fn start(
     transfer::map::serve(&flocks, wan);
     crate::unpair::serve(&flocks, wan);
     plan::probe::serve(&flocks, wan);
+    plan::resume::serve(&flocks, wan);
     plan::third_sites::serve(&flocks, wan);
     terms::serve(&flocks, wan);
     plan::intake::serve(&flocks, wan);

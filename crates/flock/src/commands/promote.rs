@@ -103,8 +103,8 @@ impl Flocks {
         let mut flock = Flock::load(tx, key).await?;
         let deleted_at_home = deletion::is_deleted(tx, &flock).await?;
         flock.keeps_mode = true;
-        (flock.displaced_from, flock.failed_over_from) = (None, None);
         flock.follow_bulletin();
+        (flock.displaced_from, flock.failed_over_from, flock.owed_vms) = Default::default();
         flock.before_promotion = flock.manner();
         // A hand-over from here that has had no answer is overruled by the new term.
         flock.moving = None;

@@ -53,6 +53,8 @@ impl Flocks {
             let mut job = Job::new(&self.name, &flock, task);
             if overrides || flock.busy.is_none() {
                 job.seize(&mut flock);
+            }
+            if flock.settle_launch(vms) || job.locked {
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))

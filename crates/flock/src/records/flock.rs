@@ -15,6 +15,7 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use site::{Damage, Pin, Reprieve};
 
+use super::owed::{Displacement, Leaving};
 use super::{Bulletin, Fork, Label, Manner, Priority, Rescue, Schedule, Stamp, random_id};
 use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
@@ -101,9 +102,14 @@ pub struct Flock {
     /// How it ran at its old home, when it was last promoted here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before_promotion: Option<Manner>,
-    /// The site that an evacuation or a failover last took it from, and that a failback returns it to.
+    /// See [`Self::displacement`].
+    #[serde(default, skip_serializing_if = "Displacement::is_empty")]
+    pub displaced_from: Displacement,
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub displaced_from: Option<Name>,
+    pub leaving: Option<Leaving>,
+    /// See [`Self::unstarted`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owed_vms: Option<BTreeSet<Name>>,
     /// Its old home, if a failover made its last promotion and so answers for its launch.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_over_from: Option<Name>,
@@ -355,7 +361,9 @@ impl Flock {
             bulletin: None,
             readers: BTreeSet::new(),
             before_promotion: None,
-            displaced_from: None,
+            displaced_from: Displacement::default(),
+            leaving: None,
+            owed_vms: None,
             failed_over_from: None,
             hosts: BTreeMap::new(),
             busy: None,

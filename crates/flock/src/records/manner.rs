@@ -75,7 +75,7 @@ pub struct Bulletin {
     pub priority: Priority,
     /// See [`Flock::displaced_from`]. Never left out, since calls encode fields by position.
     #[serde(default)]
-    pub displaced_from: Option<Name>,
+    pub displaced_from: super::Displacement,
     #[serde(default)]
     pub forks: Vec<Fork>,
 }

@@ -268,6 +268,7 @@ impl<'a> Destination<'_, 'a> {
                 {
                     flock.set_mode(None);
                 }
+                self.flock.as_mut().map(|flock| flock.settle_launch(&[]));
                 self.job.downtime_s = downtime_s.filter(|_| !self.job.task.stays_stopped);
                 self.effects.push(Effect::Placed(vms));
             }

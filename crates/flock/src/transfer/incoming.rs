@@ -226,7 +226,10 @@ async fn make_disks(tx: &Txn, job: &mut Received, flock: &mut Flock) -> Result<(
     cargo.snapshot.iter().for_each(|label| flock.retain(&label.id));
     flock.set_disks(tx, &cargo.description, arriving).await?;
     flock.set_off(job.task.off(&cargo));
-    choose_mode(flock, job.task.disks_only, false).map(drop)
+    choose_mode(flock, job.task.disks_only, false)?;
+    let launched = flock.disks.iter().flat_map(|disks| disks.launched());
+    flock.owed_vms = Some(launched.map(|vm| vm.name.clone()).collect());
+    Ok(())
 }
 
 /// Closes the hold, and drops an unfinished snapshot that no other job brings.

@@ -241,6 +241,7 @@ impl Source<'_> {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
             (moving.launched, moving.whole) = (true, report.reached == Reached::Committed);
             self.job.downtime_s = report.downtime_s;
+            self.flock.iter_mut().for_each(|flock| flock.finish_move(&self.job.id));
             self.effects.extend([
                 Effect::Placed(vms.clone()),
                 Effect::FreeHosts,
@@ -251,12 +252,6 @@ impl Source<'_> {
         if let (Some(Outcome::Failed(_)), None) = (&self.job.task.ending, &self.job.outcome) {
             self.job.decide();
             self.effects.push(Effect::LeaveQueue);
-        }
-        let displaced_from = self.moving().landing.displaced_from.clone();
-        if let Some(flock) = &mut self.flock
-            && flock.moving.as_ref() == Some(&self.job.id)
-        {
-            flock.displaced_from = displaced_from;
         }
         self.end_move();
     }
