@@ -38,11 +38,15 @@ def trial(sites: Sites, control: bool) -> tuple[bool, str]:
     back = run_plan(sites, "site", "failback", "west", "east", "--match", "shop")["state"]
     at_east = served(sites, "east:shop")
     second, third = run_plan(sites, *EVACUATE), run_plan(sites, *EVACUATE)
-    running = [served(sites, "west:db"), served(sites, "west:mail"), at_east]
+    running = [
+        sorted(it.stem for it in sites.home.glob("*.on")),
+        served(sites, "west:mail"),
+        at_east,
+    ]
     states = [back, second["state"], third["state"]]
-    return running == [["db"], [], ["shop"]] and set(states) == {"done"} and not third["flocks"], (
-        f"the plans are {states}, these run: {running}, and the third run did {third['flocks']}"
-    )
+    return running == [["db", "shop"], [], ["shop"]] and set(states) == {"done"} and not third[
+        "flocks"
+    ], (f"the plans are {states}, these run: {running}, and the third run did {third['flocks']}")
 
 
 main(trial)
