@@ -2,7 +2,6 @@
 "use strict";
 
 const CLASSES = ["demand", "boot", "bulk"];
-const DAY_S = 86400;
 const STALE_MS = 10000;
 const SVG_TAGS = new Set(["svg", "rect", "line", "text", "title"]);
 const CELL_CLASSES = { "#": "arrived", "+": "begun", ".": "awaited" };
@@ -151,52 +150,60 @@ let mappedShares = new Map();
 // A move that has failed still brings the data of a flock that it handed over.
 const isOpen = (job) => !job.ended || job.depends_on_source;
 const isUnderWay = (job) => isOpen(job) && job.state !== "queued";
+const isTransfer = (job) => job.kind === "copy" || job.kind === "move";
 const isStalled = (job) => job.state === "stalled" || job.stalled;
 
 function arrived(job) {
-  const [most, share] = [job.logical_bytes - job.bytes_remaining, mappedShares.get(job.job)];
-  if (!job.bytes_remaining) return most;
-  return Math.min(most, share === undefined ? job.link_bytes : job.logical_bytes * share);
+  const share = mappedShares.get(job.job);
+  if (!job.bytes_remaining || share === undefined) return job.arrived_bytes;
+  return Math.min(job.logical_bytes - job.bytes_remaining, job.logical_bytes * share);
 }
-const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
+const saved = (job, here = arrived(job)) => Math.max(0, here - job.link_bytes);
 
 const toCome = (job) => (isOpen(job) ? job.bytes_remaining : 0);
 
-// The last minute's sightings of each unfinished job, as [seconds, bytes left].
+// The last minute's sightings of each unfinished job and of all together, as [seconds, bytes settled].
 let sightings = new Map();
-function sight(jobs) {
+const ALL_JOBS = "";
+function sight(jobs, totals) {
   const now = performance.now() / 1000;
-  const recent = (job) => (sightings.get(job.job) ?? []).filter(([at, count]) => now - at < 60 && count >= toCome(job));
-  sightings = new Map(jobs.filter((job) => isUnderWay(job) && !isStalled(job)).map((job) => [job.job, [...recent(job), [now, toCome(job)]]]));
+  const moving = jobs.filter((job) => isTransfer(job) && isUnderWay(job) && !isStalled(job));
+  const settled = moving.map((job) => [job.job, job.logical_bytes - job.bytes_remaining]);
+  if (totals.bytes_remaining && totals.under_way > totals.stalled) settled.push([ALL_JOBS, totals.settled_bytes]);
+  const recent = (id) => (sightings.get(id) ?? []).filter(([at]) => now - at < 60);
+  sightings = new Map(settled.map(([id, count]) => [id, [...recent(id), [now, count]]]));
 }
 
-// Bytes a second, or 0 until the job has been seen to move. The steepest fall is left out, since
-// the bytes left drop at once when the destination turns out to hold them.
-function pace(job) {
-  const seen = sightings.get(job.job) ?? [];
-  const steps = seen.slice(1).map(([at, count], n) => ({ seconds: at - seen[n][0], fall: seen[n][1] - count }));
-  const steady = steps.sort((a, b) => b.fall - a.fall).slice(1);
-  return steady.length < 2 ? 0 : sum(steady.map((step) => step.fall)) / sum(steady.map((step) => step.seconds));
+// Bytes a second, or 0 until some have been seen to move. This leaves out the wait for the link, the steps
+// in which a new round or an expired job lowered the count, and the largest gain, since bytes are settled
+// at once when the destination turns out to hold them.
+function pace(id) {
+  const seen = sightings.get(id) ?? [];
+  const steps = seen.slice(1).map(([at, count], n) => ({ seconds: at - seen[n][0], gain: count - seen[n][1] }));
+  const begun = steps.slice(steps.findIndex((step) => step.gain > 0)).filter((step) => step.gain >= 0);
+  const steady = begun.sort((a, b) => b.gain - a.gain).slice(1);
+  return steady.length < 2 ? 0 : sum(steady.map((step) => step.gain)) / sum(steady.map((step) => step.seconds));
 }
 const timeLeft = (count, perSecond) => (!count ? "" : perSecond ? span(count / perSecond) : "unknown");
 
 let isAnySilent = false;
-// The sums of the jobs that the site had too many of to list.
-let unlisted;
+// The site's sums of all jobs, and of those that it had too many of to list.
+let sums, unlisted;
 function drawTotals(jobs) {
-  const count = (state) => jobs.filter((job) => job.state === state).length + unlisted[state];
-  const left = sum(jobs.map(toCome)) + unlisted.bytes_remaining;
+  // The site's sums go without the maps, which are costly.
+  const byMaps = (figure) => sum(jobs.map((job) => figure(job, arrived(job)) - figure(job, job.arrived_bytes)));
   const totals = {
-    "done": count("done"),
-    "under way": jobs.filter(isUnderWay).length + unlisted.under_way,
-    "queued": isAnySilent ? "unknown" : count("queued"),
-    "failed": count("failed"),
-    "depend on their source": jobs.filter((job) => job.depends_on_source).length + unlisted.depend_on_source,
-    "left": bytes(left),
-    "time left": timeLeft(left, sum(jobs.map(pace))) || "none",
-    "arrived": bytes(sum(jobs.map(arrived)) + unlisted.arrived_bytes),
-    "over the link": bytes(sum(jobs.map((job) => job.link_bytes)) + unlisted.link_bytes),
-    "saved": bytes(sum(jobs.map(saved)) + unlisted.saved_bytes),
+    "done": sums.done,
+    "under way": sums.under_way,
+    "queued": isAnySilent ? "unknown" : sums.queued,
+    "stalled": sums.stalled,
+    "failed": sums.failed,
+    "depend on their source": sums.depend_on_source,
+    "left": bytes(sums.bytes_remaining),
+    "time left": timeLeft(sums.bytes_remaining, pace(ALL_JOBS)) || "none",
+    "arrived": bytes(sums.arrived_bytes + byMaps((_, here) => here)),
+    "over the link": bytes(sums.link_bytes),
+    "saved": bytes(sums.saved_bytes + byMaps(saved)),
     ...(unlisted.jobs ? { "not listed; search for them": unlisted.jobs } : {}),
   };
   fill("totals", Object.entries(totals).map(([name, value]) => make("div", { class: "dim", "data-total": name },
@@ -216,22 +223,25 @@ function drawJobs() {
     const live = job.depends_on_source ? "launched, reads from its source" : job.step;
     const still = job.ended && isOpen(job) ? `. It still reads from its source${job.stalled ? ", and is stalled" : ""}` : "";
     const detail = (job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live)) + still;
-    const route = `${job.kind} ${job.from} → ${job.to}`;
+    const route = `${job.kind} ${job.from}${job.to ? ` → ${job.to}` : ""}`;
+    // A plan's moves and copies have rows of their own.
+    const ofTransfer = (shown) => (isTransfer(job) ? shown : "");
     const figures = {
-      "Data": job.logical_bytes || job.state === "done" ? bytes(job.logical_bytes) : "unknown",
+      "Data": ofTransfer(job.logical_bytes || job.state === "done" ? bytes(job.logical_bytes) : "unknown"),
       "Left": toCome(job) ? bytes(toCome(job)) : "",
-      "Time left": timeLeft(toCome(job), pace(job)),
-      "Over the link": bytes(job.link_bytes),
-      "Saved": bytes(saved(job)),
+      "Time left": ofTransfer(timeLeft(toCome(job), pace(job.job))),
+      "Over the link": ofTransfer(bytes(job.link_bytes)),
+      "Saved": ofTransfer(bytes(saved(job))),
       "Outage": outage(job),
     };
-    const text = `${job.from}:${job.flock} ${job.to}:${job.flock} ${flockName(job)} ${job.job} ${route} ${job.state}`.toLowerCase();
-    const matches = words.every((word) => text.includes(word)) && (!stateMenu.value || stateMenu.value.includes(job.state));
+    const text = `${job.from}:${job.flock} ${job.to ?? ""}:${job.flock} ${job.project}/${job.flock} ${job.job} ${route} ${job.state}`.toLowerCase();
+    const states = isStalled(job) ? [job.state, "stalled"] : [job.state];
+    const matches = words.every((word) => text.includes(word)) && (!stateMenu.value || states.some((state) => stateMenu.value.includes(state)));
     return make("tr", { "data-job": job.job, ...(matches ? {} : { hidden: "" }) },
       make("td", {}, make("b", {}, flockName(job)), make("button", { title: "Copy the job's id" }, job.job)),
       make("td", { class: "dim" }, route),
       make("td", {}, make("span", { class: job.state }, job.state), make("small", {}, detail)),
-      make("td", { class: "number" }, `${Math.floor(share * 100)}% `, make("progress", { value: share })),
+      make("td", { class: "number" }, ...(isTransfer(job) ? [`${Math.floor(share * 100)}% `, make("progress", { value: share })] : [])),
       ...Object.entries(figures).map(([name, text]) => make("td", { class: "number", "data-name": name }, ...(text ? [text] : []))));
   }));
 }
@@ -305,17 +315,16 @@ async function refreshSite() {
   const night = await get(unlisted?.jobs ? `/v1/night?${wanted}` : "/v1/night");
   const { status } = night;
   answered = { at_ms: performance.now(), time: new Date(siteNow()).toTimeString().slice(0, 8) };
-  const isRecent = (job) => isOpen(job) || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "unknown", "running", "queued", "done", "cancelled"].indexOf(job.state);
-  const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
-  sight(shownJobs = jobs);
+  const jobs = night.jobs.reverse().sort((a, b) => urgency(a) - urgency(b));
+  sight(shownJobs = jobs, sums = night.totals);
   unlisted = night.unlisted;
   isAnySilent = night.silent_sites.length > 0;
   drawProblems(night);
   drawNodes(status);
   drawFigures();
   if (!arrivingJobs) setTimeout(() => repeat(3000, refreshMaps));
-  arrivingJobs = jobs.filter((job) => job.offered && isUnderWay(job));
+  arrivingJobs = jobs.filter((job) => isTransfer(job) && job.offered && isUnderWay(job));
 }
 searchBox.addEventListener("input", drawJobs);
 stateMenu.addEventListener("change", drawJobs);

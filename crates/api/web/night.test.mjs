@@ -73,7 +73,7 @@ test("the destination shows what is queued for it, what is left, and the outage"
 test("jobs can be searched and filtered, and their ids copied", async () => {
   await page.select("#filter", "queued");
   assert.deepEqual(await listed(), ["wiki", "mail"]);
-  await page.type("#search", "east:MAI");
+  await page.type("#search", "east:MAI default/mail");
   assert.deepEqual(await listed(), ["mail"]);
   await page.browserContext().overridePermissions(url, ["clipboard-read", "clipboard-sanitized-write"]);
   await page.click(`${row("mail")} button`);

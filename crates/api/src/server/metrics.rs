@@ -19,6 +19,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
+use super::totals::{Totals, is_open};
 use crate::{LinkStatus, Problem, Role};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -44,12 +45,13 @@ async fn site_metrics(
         api.flocks.exposures(),
         holds
     );
-    let (status, now) = (status?, Timestamp::now());
+    let (status, mut jobs, now) = (status?, jobs?, Timestamp::now());
+    api.flocks.apportion(&mut jobs).await?;
     let mut gauges = Gauges(Registry::with_prefix("flockshift_status"));
     gauges.health(&status.health);
     gauges.link(&status.link);
     gauges.setbacks(&status.setbacks, &status.link);
-    gauges.jobs(&jobs?);
+    gauges.jobs(&jobs);
     gauges.protection(&protected?);
     gauges.collection(&status.collection, &holds?, now);
     let mut text = String::new();
@@ -156,20 +158,15 @@ impl Gauges {
     }
 
     fn jobs(&mut self, jobs: &[JobView]) {
-        let all =
-            Vec::from_iter(jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source));
-        let count = |is: fn(&JobView) -> bool| all.iter().filter(|job| is(job)).count() as u64;
-        self.one("jobs_open", "Jobs that have not ended, or still bring data", count(|_| true));
-        self.one(
-            "jobs_queued",
-            "Jobs that wait their turn",
-            count(|it| it.state == JobState::Queued),
-        );
-        self.one("jobs_stalled", "Jobs that are stalled", count(|it| it.stalled));
+        let (all, totals) =
+            (Vec::from_iter(jobs.iter().filter(|job| is_open(job))), Totals::of(jobs));
+        self.one("jobs_open", "Jobs that have not ended, or still bring data", all.len() as u64);
+        self.one("jobs_queued", "Jobs that wait their turn", totals.queued);
+        self.one("jobs_stalled", "Jobs that are stalled", totals.stalled);
         let help = "Jobs from whose source a flock still reads";
-        self.one("jobs_depending_on_source", help, count(|it| it.depends_on_source));
-        let bytes = all.iter().filter_map(|job| job.bytes_remaining).sum();
-        self.one("jobs_remaining_bytes", "Logical bytes that all jobs have yet to bring", bytes);
+        self.one("jobs_depending_on_source", help, totals.depend_on_source);
+        let help = "Logical bytes that all jobs have yet to bring";
+        self.one("jobs_remaining_bytes", help, totals.bytes_remaining);
         let open = |value: fn(&JobView) -> u64| {
             let mut named = all.clone();
             named.sort_by_key(|job| value(job) == 0);
@@ -188,11 +185,10 @@ impl Gauges {
         self.each("job_depends_on_source", "A flock still reads from the job's source", depends);
         let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
         self.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
-        let failed = || jobs.iter().filter(|job| job.state == JobState::Failed);
-        self.one("jobs_failed", "Failed jobs on record", failed().count() as u64);
+        self.one("jobs_failed", "Failed jobs on record", totals.failed);
         let lately = Timestamp::now() - jiff::SignedDuration::from_mins(30);
-        let count = failed().filter(|job| job.ended > Some(lately)).count();
-        self.one("jobs_failed_lately", "Jobs that failed in the last 30 minutes", count as u64);
+        let count = Totals::of(jobs.iter().filter(|job| job.ended > Some(lately))).failed;
+        self.one("jobs_failed_lately", "Jobs that failed in the last 30 minutes", count);
     }
 
     fn protection(&mut self, protected: &BTreeMap<String, Exposure>) {

@@ -29,6 +29,7 @@ mod signer;
 mod spans;
 mod status;
 mod strangers;
+mod totals;
 mod turns;
 mod withdrawn;
 

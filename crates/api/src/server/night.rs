@@ -17,7 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::problems::StandingProblem;
-use self::rows::{Unlisted, Wanted};
+use self::rows::{JobTable, Wanted};
 use super::auth::Caller;
 use super::extract::{Path, Query, Reply, reply};
 use super::history::{self, LinkHistory};
@@ -62,9 +62,8 @@ struct Night {
     status: Status,
     /// What `status` says is wrong, and since when.
     problems: Vec<StandingProblem>,
-    /// This site's jobs, and then those that are queued for it at other sites. At most 150.
-    jobs: Vec<flock::JobView>,
-    unlisted: Unlisted,
+    #[serde(flatten)]
+    table: JobTable,
     /// The paired sites that did not say what they have queued.
     silent_sites: Vec<String>,
 }
@@ -80,7 +79,7 @@ async fn night(
     let (status, queues) = tokio::join!(status::status(&api), api.flocks.queued_elsewhere());
     // After the queues, so that a job that is offered meanwhile is in one list at least.
     let (status, mut jobs) = (status?, api.flocks.jobs(None).await?.jobs);
-    api.flocks.guess_sizes(&mut jobs).await?;
+    api.flocks.apportion(&mut jobs).await?;
     let mut silent_sites = Vec::new();
     for (site, queued) in queues? {
         silent_sites.extend(queued.is_none().then(|| site.to_string()));
@@ -92,8 +91,8 @@ async fn night(
         jobs.extend(queued);
     }
     let problems = problems::date(&api, &status).await?;
-    let (jobs, unlisted) = rows::choose(jobs, &wanted, jiff::Timestamp::now());
-    Ok(Night { status, problems, jobs, unlisted, silent_sites }.into())
+    let table = rows::choose(jobs, &wanted, jiff::Timestamp::now())?;
+    Ok(Night { status, problems, table, silent_sites }.into())
 }
 
 /// Gives the last day's bytes on the link, by class, in steps of ten seconds.

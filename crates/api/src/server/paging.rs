@@ -29,6 +29,15 @@ pub struct Listed<'a, State> {
     pub state: State,
 }
 
+/// Reads a `state` parameter.
+pub fn states<State: serde::de::DeserializeOwned>(
+    listed: Option<&str>,
+) -> Result<Vec<State>, crate::Problem> {
+    let words = listed.into_iter().flat_map(|states| states.split(','));
+    let states: Result<_, _> = words.map(|word| serde_json::from_value(word.into())).collect();
+    states.map_err(|error| crate::Code::Invalid.because(format!("state: {error}")))
+}
+
 impl Listing {
     /// The page, and where the next begins if there is one.
     pub fn page<T, State: PartialEq + serde::de::DeserializeOwned>(
@@ -50,11 +59,7 @@ impl Listing {
         all: impl Iterator<Item = T>,
         listed: impl Fn(&T) -> Listed<State>,
     ) -> Result<(Vec<T>, Option<String>), crate::Problem> {
-        let words = self.state.iter().flat_map(|states| states.split(','));
-        let states: Result<Vec<State>, _> =
-            words.map(|word| serde_json::from_value(word.into())).collect();
-        let states =
-            states.map_err(|error| crate::Code::Invalid.because(format!("state: {error}")))?;
+        let states = states::<State>(self.state.as_deref())?;
         let all = all.filter(|one| {
             let Listed { key, name, state } = listed(one);
             self.name.as_ref().is_none_or(|part| name.contains(part))

@@ -1,5 +1,9 @@
 //! `job ls`, `job show`, `job wait` and `job cancel`, and the queue's limits.
 
+mod shares;
+
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Txn;
@@ -45,9 +49,8 @@ impl Flocks {
             .all
             .values()
             .filter(|job| job.created >= since && belongs(job, project) && is_listed(job));
-        let mut listed = Vec::from_iter(listed.map(|job| (job.created, job.clone())));
-        listed.sort_by_key(|(created, _)| *created);
-        Ok(listed.into_iter().map(move |(_, job)| self.view_among(&jobs, &job)))
+        let listed = Vec::from_iter(listed.cloned());
+        self.views(jobs, listed).await
     }
 
     /// Those of [`Self::jobs`] that have work left or have failed.
@@ -56,10 +59,33 @@ impl Flocks {
         let failed = jobs.all.values().filter(|job| {
             matches!(job.outcome, Some(Outcome::Failed(_))) && !jobs.runs.contains_key(&job.id)
         });
-        let listed = jobs.running().chain(failed).filter(|job| is_listed(job));
-        let mut views = Vec::from_iter(listed.map(|job| self.view_among(&jobs, job)));
-        views.sort_by_key(|job| job.created);
-        Ok(views)
+        let listed =
+            Vec::from_iter(jobs.running().chain(failed).filter(|job| is_listed(job)).cloned());
+        Ok(self.views(jobs, listed).await?.collect())
+    }
+
+    /// Oldest first. A plan that is under way has the state and figures that [`Self::job`] gives it.
+    async fn views(
+        &self,
+        jobs: Jobs,
+        mut listed: Vec<Arc<Job>>,
+    ) -> Result<impl Iterator<Item = JobView>> {
+        listed.sort_by_key(|job| job.created);
+        let mut plans = HashMap::new();
+        for job in &listed {
+            if let Some(task) = PlanTask::of(job)
+                && is_open_plan(job)
+                && jobs.progress(job).waiting.is_none()
+            {
+                let mut view = self.view_among(&jobs, job);
+                Box::pin(self.add_report(&mut view, job, task)).await?;
+                plans.insert(job.id.clone(), JobView { plan: None, flocks: None, ..view });
+            }
+        }
+        let view = move |job: Arc<Job>| {
+            plans.remove(&job.id).unwrap_or_else(|| self.view_among(&jobs, &job))
+        };
+        Ok(listed.into_iter().map(view))
     }
 
     pub(crate) fn view_among(&self, jobs: &Jobs, job: &Job) -> JobView {
@@ -401,6 +427,10 @@ fn summarise(task: &Task) -> Summary {
 
 pub fn cannot_cancel(id: &str, reason: &str) -> Error {
     Error::Conflict(format!("job {id} cannot be cancelled: {reason}"))
+}
+
+fn is_open_plan(job: &Job) -> bool {
+    PlanTask::of(job).is_some() && job.outcome.is_none()
 }
 
 fn is_listed(job: &Job) -> bool {
