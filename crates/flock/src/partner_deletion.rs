@@ -20,8 +20,11 @@ const RECORDS_MAX: usize = 20_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartnerDeletion {
-    /// Of the first snapshot.
+    /// Of the latest deletion. Before 0.9.0, of the first.
     pub at: Timestamp,
+    /// Of the first, if there have been several.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<Timestamp>,
     pub site: Name,
     pub flock: Key,
     pub keep: Keep,
@@ -55,6 +58,7 @@ pub async fn note(
     let key = format!("{}/{}/{version:016x}", flock.key.path(), at.as_second() / DAY_S);
     let mut record = PartnerDeletion {
         at,
+        began: None,
         site: site.clone(),
         flock: flock.key.clone(),
         keep: rule.keep,
@@ -63,7 +67,10 @@ pub async fn note(
         last: last.label.name.clone(),
     };
     if let Some(known) = tx.get::<PartnerDeletion>(&key).await? {
-        record = PartnerDeletion { count: known.count + record.count, last: record.last, ..known };
+        record.began = known.began.or(Some(known.at));
+        record.at = at.max(known.at);
+        record.count += known.count;
+        record.first = known.first;
     }
     tx.put(&key, &record);
     Ok(())

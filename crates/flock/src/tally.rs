@@ -132,6 +132,18 @@ impl Tally {
         kept
     }
 
+    /// As [`Self::keep`]. If nothing comes to be pinned, the `carried_bytes` count as stored and deleted.
+    pub async fn keep_upload<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(
+        &self,
+        carried_bytes: u64,
+        store: impl Fn(u64) -> F,
+    ) -> Result<T, E> {
+        self.refusal.get().cloned().map_or(Ok(()), Err)?;
+        let (flocks, project) = (&self.flocks, &self.import.project);
+        let mut uncounted = turnover::Uncounted { flocks, project, bytes: carried_bytes };
+        self.keep(store).await.inspect(|_| uncounted.bytes = 0)
+    }
+
     async fn try_keep<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(
         &self,
         store: impl Fn(u64) -> F,
@@ -213,8 +225,34 @@ mod tests {
     use std::collections::{HashMap, HashSet};
 
     use format::{Fingerprint, Page, SPAN_BLOCKS};
+    use futures::FutureExt;
 
     use super::*;
+    use crate::samples::{West, name};
+    use crate::{Begun, Quota};
+
+    #[tokio::test]
+    async fn an_upload_that_is_dropped_counts_as_turnover() {
+        let flocks = &West::start().await.flocks;
+        let (catalog, acme) = (flocks.catalog(), &name("acme"));
+        catalog.put(acme, &Quota { disk_bytes: Some(1 << 20), ..Quota::default() }).await.unwrap();
+        let begun = flocks.import_begin(acme, &name("shop"), Default::default()).await.unwrap();
+        let Begun::Open(import) = begun else { panic!("nothing was imported before") };
+        let tally = Tally::open(flocks, import).await.unwrap();
+        tally.keep_upload(1, async |_| Ok::<_, Error>(((), Vec::new()))).await.unwrap();
+        let storing = |_| std::future::pending::<Result<((), _)>>();
+        assert!(tally.keep_upload(4096, storing).now_or_never().is_none());
+
+        let counted = async {
+            loop {
+                if let Some((_, it)) = catalog.list::<turnover::Turnover>("").await.unwrap().pop() {
+                    return serde_json::json!(it);
+                }
+            }
+        };
+        let counted = tokio::time::timeout(std::time::Duration::from_secs(30), counted).await;
+        assert_eq!(counted.unwrap()["bytes"], 4096);
+    }
 
     #[test]
     fn a_few_roots_lead_to_every_page() {

@@ -18,8 +18,9 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use catalog::{CatalogError, Record};
+use catalog::Record;
 use flock::PartnerDeletion;
+use format::Name;
 use jiff::Timestamp;
 use serde_json::Value;
 use utoipa_axum::router::OpenApiRouter;
@@ -64,11 +65,10 @@ pub async fn record_refusal(
         && response.extensions().get::<Seen>().is_none()
         && response.status().is_client_error()
     {
-        let mut entry = begin(&api, &caller, address, uri.path()).await?;
+        let mut entry = begin(&api, &caller, address, uri.path(), &Value::Null).await?;
         entry.conclude(false, &read(&mut response).await?);
         retention::append(&api, &new_key(&entry), &entry).await?;
-        tracing::info!(entry = %serde_json::json!(entry), "audit");
-        retention::trim_sometimes(api.site.catalog()).await?;
+        log(&entry);
     }
     Ok(response)
 }
@@ -97,22 +97,35 @@ async fn record_and_run(
     let is_post = request.method() == Method::POST;
     let (head, body) = request.into_parts();
     let body = collect(body).await?;
-    let mut entry = begin(&api, caller, address, head.uri.path()).await?;
-    entry.details = entry::details(&parse(&body));
+    let entry = begin(&api, caller, address, head.uri.path(), &parse(&body)).await?;
     let key = new_key(&entry);
     retention::append(&api, &key, &entry).await?;
+    let mut entry = Logged(entry);
 
     let mut response = next.run(Request::from_parts(head, body.into())).await;
     let is_ok = response.status().is_success();
     let reply = if is_post || !is_ok { read(&mut response).await? } else { Value::Null };
+    entry.0.conclude(is_ok, &reply);
+    let concluded = entry.0.clone();
     tokio::spawn(async move {
-        entry.conclude(is_ok, &reply);
-        tracing::info!(entry = %serde_json::json!(entry), "audit");
-        if let Err(error) = finish(&api, &key, &entry).await {
+        if let Err(error) = api.audit.put(&key, &concluded).await {
             tracing::warn!(%error, "could not complete an entry of the audit log");
         }
     });
     Ok(response)
+}
+
+/// Goes to the node's log when its request ends, also if that is by a hang-up.
+struct Logged(AuditEntry);
+
+impl Drop for Logged {
+    fn drop(&mut self) {
+        log(&self.0);
+    }
+}
+
+fn log(entry: &AuditEntry) {
+    tracing::info!(entry = %serde_json::json!(entry), "audit");
 }
 
 /// The body is in memory already.
@@ -136,6 +149,7 @@ async fn begin(
     caller: &Caller,
     address: SocketAddr,
     path: &str,
+    request: &Value,
 ) -> Result<AuditEntry, Problem> {
     let path = entry::path(path);
     Ok(AuditEntry {
@@ -144,27 +158,38 @@ async fn begin(
         role: caller.credential.role,
         credential_project: caller.credential.project.as_ref().map(ToString::to_string),
         address: address.ip().to_canonical().to_string(),
-        project: project(api, caller, &path).await?,
+        project: project(api, caller, &path, request).await?,
         path,
-        details: String::new(),
+        details: entry::details(request),
         outcome: None,
     })
 }
 
 /// The project that the route acts on. The routes of the site itself ignore the one that a request
 /// names. A limited credential's entries stay in its own project, whatever it asked for.
-async fn project(api: &Api, caller: &Caller, path: &str) -> Result<Option<String>, Problem> {
+async fn project(
+    api: &Api,
+    caller: &Caller,
+    path: &str,
+    request: &Value,
+) -> Result<Option<String>, Problem> {
     let named = caller.named_project().map(ToString::to_string);
     if caller.is_limited() {
         return Ok(named);
     }
+    let valid = |name: &str| Name::new(name).ok().map(|name| name.to_string());
     Ok(match Vec::from_iter(path.split('/'))[..] {
         ["", "v1", "flocks" | "imports" | "exports", ..] => {
             named.or_else(|| Some(flock::DEFAULT_PROJECT.into()))
         }
-        ["", "v1", "credentials", ..] => named,
+        ["", "v1", "credentials" | "plans" | "site", ..] => named,
+        ["", "v1", "projects", name] => valid(name),
+        ["", "v1", "networks", _] => {
+            let whose = |change| request["change"][change]["project"].as_str();
+            whose("grant").or(whose("revoke")).and_then(valid)
+        }
         ["", "v1", "jobs", id, ..] => match api.flocks.job(None, id).await {
-            Ok(job) => Some(job.project),
+            Ok(job) => job.plan.map_or(Some(job.project), |plan| plan.project),
             Err(error @ flock::Error::Unavailable(_)) => return Err(error.into()),
             Err(_) => None,
         },
@@ -178,11 +203,6 @@ fn new_key(entry: &AuditEntry) -> String {
 
 fn time_key(time: Timestamp) -> String {
     format!("{:020}", time.as_nanosecond().max(0))
-}
-
-async fn finish(api: &Api, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
-    api.audit.put(key, entry).await?;
-    retention::trim_sometimes(api.site.catalog()).await
 }
 
 /// Searches the audit log of the request's project, or with none of the whole site.

@@ -3,7 +3,7 @@
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use format::{Name, Page};
+use format::{Fingerprint, Name, Page};
 use tree::ReadError;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -92,7 +92,18 @@ async fn read(
         }
         granted.push(Granted { packed, children });
     }
+    if caller.is_limited() {
+        granted = super::spans::compute(move || repack(&ids, granted)).await?;
+    }
     postcard_reply(&granted)
+}
+
+/// A chunk is stored as its first uploader packed it, which would show that somebody else has it.
+fn repack(ids: &[Fingerprint], mut granted: Vec<Granted>) -> Result<Vec<Granted>, ReadError> {
+    for (&id, Granted { packed, .. }) in ids.iter().zip(&mut granted) {
+        *packed = packed.open(id).map_err(|_| ReadError::Missing(id))?.pack();
+    }
+    Ok(granted)
 }
 
 /// Ends an export.

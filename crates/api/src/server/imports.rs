@@ -118,7 +118,9 @@ async fn spans(
         let spans = request.spans.clone();
         async move { intake.take(spans).await }
     };
-    postcard_reply(&tally.keep(take).await?)
+    let chunks = request.spans.iter().flat_map(|span| &span.chunks);
+    let carried = chunks.map(|(_, packed)| packed.bytes().len() as u64).sum();
+    postcard_reply(&tally.keep_upload(carried, take).await?)
 }
 
 /// Stores branch pages over pages that the import has receipts for.
@@ -157,7 +159,7 @@ async fn branches(
             receipts.iter().map(|receipt| (receipt.level, receipt.page)).collect(),
         ))
     };
-    tally.keep(store).await?;
+    tally.keep_upload(pages.iter().map(|page| page.bytes().len() as u64).sum(), store).await?;
     postcard_reply(&receipts)
 }
 

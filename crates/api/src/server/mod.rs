@@ -183,6 +183,7 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn_with_state(api.clone(), auth::recent))
         .layer(from_fn_with_state(api.clone(), turns::always))
         .layer(from_fn(auth::check_parameters))
+        .layer(from_fn_with_state(api.clone(), audit::record_refusal))
         .layer(from_fn_with_state(api.clone(), auth::recent));
     bulk.merge(control)
         .layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX))

@@ -371,7 +371,7 @@ fn bad_span(number: u64, what: &str) -> Problem {
 }
 
 /// Keeps hashing off the threads that also answer guests' reads and clients' pings.
-async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+pub async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     let (done, result) = tokio::sync::oneshot::channel();
     rayon::spawn(move || drop(done.send(work())));
     result.await.expect("a panic in rayon ends the process")

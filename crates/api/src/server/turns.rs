@@ -25,7 +25,7 @@ use crate::{Code, Problem, Role};
 /// Room for the most spans in a request, even if nothing in them compresses.
 pub const BODY_BYTES_MAX: usize = 20 << 20;
 /// A body this small costs no more than its connection does.
-const SMALL_BODY_BYTES: u64 = 64 << 10;
+const SMALL_BODY_BYTES: usize = 64 << 10;
 const BODY_IDLE_MAX: Duration = Duration::from_secs(30);
 /// Each takes up to about 40 MiB. A project that is alone gets 32.
 const TURNS: usize = 48;
@@ -106,18 +106,25 @@ pub async fn if_large(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    match request.body().size_hint().upper() {
-        Some(..=SMALL_BODY_BYTES) => Ok(next.run(whole(request).await?).await),
-        _ => always(api, caller, request, next).await,
+    let (head, body) = request.into_parts();
+    match read_up_to(SMALL_BODY_BYTES, body).await? {
+        Ok(bytes) => Ok(next.run(Request::from_parts(head, bytes.into())).await),
+        Err(body) => always(api, caller, Request::from_parts(head, body), next).await,
     }
 }
 
 async fn whole(request: Request) -> Result<Request, Problem> {
     let (head, body) = request.into_parts();
+    let too_large = |_| Code::Invalid.because("the request is over 20 MiB; send less at a time");
+    let bytes = read_up_to(BODY_BYTES_MAX, body).await?.map_err(too_large)?;
+    Ok(Request::from_parts(head, bytes.into()))
+}
+
+/// The body's bytes, or else the whole body again as soon as it proves to be longer.
+async fn read_up_to(bytes_max: usize, body: Body) -> Result<Result<Vec<u8>, Body>, Problem> {
     let declared = body.size_hint().lower() as usize;
-    let too_large = || Code::Invalid.because("the request is over 20 MiB; send less at a time");
-    if declared > BODY_BYTES_MAX {
-        return Err(too_large());
+    if declared > bytes_max {
+        return Ok(Err(body));
     }
     let broken = || Code::Unavailable.because("the request did not arrive whole; send it again");
     let (mut frames, mut bytes) = (body.into_data_stream(), Vec::with_capacity(declared));
@@ -125,11 +132,12 @@ async fn whole(request: Request) -> Result<Request, Problem> {
         tokio::time::timeout(BODY_IDLE_MAX, frames.next()).await.map_err(|_| broken())?
     {
         bytes.extend_from_slice(&frame.map_err(|_| broken())?);
-        if bytes.len() > BODY_BYTES_MAX {
-            return Err(too_large());
+        if bytes.len() > bytes_max {
+            let read = futures::stream::iter([Ok(Bytes::from(bytes))]);
+            return Ok(Err(Body::from_stream(read.chain(frames))));
         }
     }
-    Ok(Request::from_parts(head, Body::from(bytes)))
+    Ok(Ok(bytes))
 }
 
 #[cfg(test)]

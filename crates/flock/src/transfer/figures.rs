@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use link::Stats;
 
+use crate::project::turnover;
 use crate::records::{Incoming, Job, Progress};
 use crate::runner::Runner;
 
@@ -40,7 +41,14 @@ impl Drop for Pacer {
     }
 }
 
+/// For the end of a round.
 pub async fn stats(runner: &Runner) -> Stats {
+    let stats = ask(runner).await;
+    turnover::note_transfer(&runner.flocks, &runner.id, stats.landed_bytes, 0);
+    stats
+}
+
+async fn ask(runner: &Runner) -> Stats {
     let stats = runner.flocks.link.stats(&runner.id);
     tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default()
 }
@@ -60,7 +68,9 @@ pub fn count(progress: &mut Progress, stats: Stats, logical_bytes: u64) {
 
 /// Notes what the job has cost so far, along with `change`. If neither is news, nothing is stored.
 pub async fn report(runner: &Runner, job: &Job<Incoming>, change: impl FnOnce(&mut Progress)) {
-    let stats = stats(runner).await;
+    let stats = ask(runner).await;
+    // A transfer that is cancelled has stored its data too. The slack keeps these commits few.
+    turnover::note_transfer(&runner.flocks, &job.id, stats.landed_bytes, stats.landed_bytes / 8);
     let note = |progress: &mut Progress| {
         count(progress, stats, job.logical_bytes);
         change(progress);

@@ -12,6 +12,7 @@ use std::ops::ControlFlow;
 use catalog::{Catalog, CatalogError, Priority, Record, Txn};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::server::Api;
 use crate::{AuditEntry, Code, Problem, Role};
@@ -22,8 +23,12 @@ const KEPT_AT_LEAST: SignedDuration = SignedDuration::from_hours(7 * 24);
 const DAY: SignedDuration = SignedDuration::from_hours(24);
 /// For the credentials of one role in one project.
 const ENTRIES_PER_DAY_MAX: usize = 10_000;
-/// One entry in about this many is followed by a trim, whichever node writes it.
-const TRIM_ODDS: u32 = 500;
+/// A node trims after it has added this many entries.
+const ENTRIES_PER_TRIM: usize = 500;
+/// Of identical deeds, this many of the first are kept, and as many of the last.
+const REPEATS_KEPT: usize = 100;
+/// Ends the details of an entry after which identical ones were dropped, before their number.
+const DROPPED: &str = " repeats_dropped=";
 
 /// The credentials of one role, in one project or of the whole site.
 #[derive(PartialEq, Eq, Hash)]
@@ -56,32 +61,53 @@ impl Author {
     }
 }
 
-/// The first and the last time that each credential has used each route on each thing. Repeats and
-/// refusals add none, so a flood makes these no more numerous than the things that it creates.
+/// The keys of what the site's credentials may have done, by what was done. A refusal is no
+/// deed, and repeats of one are merged, so a flood of either adds few.
 #[derive(Default)]
-struct Deeds(HashMap<(String, Option<String>, String), [String; 2]>);
+struct Deeds(HashMap<blake3::Hash, Vec<String>>);
 
 impl Deeds {
     /// Takes entries oldest first.
-    fn note(&mut self, key: &str, entry: AuditEntry, now: Timestamp) {
+    fn note(&mut self, key: &str, entry: &AuditEntry, now: Timestamp) {
         let may_have_acted = match entry.outcome.as_deref() {
             Some("ok") => true,
-            None | Some("unavailable") => entry.role.covers(Role::Operator),
-            Some(_) => false,
+            Some("invalid" | "unauthorized" | "forbidden" | "not_found") => false,
+            // A job can fail halfway.
+            _ => entry.role.covers(Role::Backup),
         };
-        // These end what another entry began, each under an id of its own.
+        // These only go on with what another entry began, each under an id of its own.
         let is_sequel =
-            ["/v1/imports/", "/v1/exports/"].iter().any(|it| entry.path.starts_with(it));
+            ["/v1/imports/", "/v1/exports/"].iter().any(|it| entry.path.starts_with(it))
+                && !entry.path.ends_with("/commit");
         let is_young = now <= entry.at + KEPT_AT_LEAST;
         if entry.credential_project.is_none() && is_young && may_have_acted && !is_sequel {
-            let deed = self.0.entry((entry.credential, entry.project, entry.path));
-            deed.or_insert_with(|| [key.into(), String::new()])[1] = key.into();
+            let AuditEntry { credential, address, project, path, outcome, .. } = entry;
+            let deed = (credential, address, project, path, split_dropped(entry).0, outcome);
+            self.0.entry(blake3::hash(&crate::to_postcard(&deed))).or_default().push(key.into());
         }
     }
 
-    fn keys(self) -> HashSet<String> {
-        self.0.into_values().flatten().collect()
+    /// Takes the deeds that must stay out of `surplus`. Returns the entries that stand for the rest, and
+    /// for how many.
+    fn spare(self, surplus: &mut HashSet<String>) -> Vec<(String, usize)> {
+        let mut merged = Vec::new();
+        for keys in self.0.into_values() {
+            let (first, rest) = keys.split_at(keys.len().min(REPEATS_KEPT));
+            let (middle, last) = rest.split_at(rest.len().saturating_sub(REPEATS_KEPT));
+            first.iter().chain(last).for_each(|key| _ = surplus.remove(key));
+            let count = middle.iter().filter(|key| surplus.contains(*key)).count();
+            merged.extend(first.last().filter(|_| count > 0).map(|key| (key.clone(), count)));
+        }
+        merged
     }
+}
+
+/// The entry's own details, and the number of dropped repeats that it stands for.
+fn split_dropped(entry: &AuditEntry) -> (&str, usize) {
+    let split = entry.details.rsplit_once(DROPPED);
+    split
+        .and_then(|(own, count)| Some((own, count.parse::<u32>().ok()? as usize)))
+        .unwrap_or((&entry.details, 0))
 }
 
 /// Adds an entry, unless its author has passed its rate.
@@ -97,13 +123,20 @@ pub async fn append(api: &Api, key: &str, entry: &AuditEntry) -> Result<(), Prob
             entry.role
         )));
     }
-    Ok(api.audit.put(key, entry).await?)
+    Ok(api.audit.add(key, entry).await?)
 }
 
-/// Trims by chance, which needs no counter that survives a restart.
-pub async fn trim_sometimes(catalog: &Catalog) -> Result<(), CatalogError> {
+/// Trims as entries are `written`, apart from any request, so that no client can prevent it by hanging up.
+pub async fn keep_trimmed(catalog: Catalog, mut written: watch::Receiver<usize>) {
     let catalog = catalog.with_priority(Priority::Background);
-    if rand::random_ratio(1, TRIM_ODDS) { catalog.transact(trim).await } else { Ok(()) }
+    // By chance, so that a node that restarts often still does its part.
+    let mut due = rand::random_range(1..=ENTRIES_PER_TRIM);
+    while let Ok(count) = written.wait_for(|count| *count >= due).await.map(|count| *count) {
+        due = count + ENTRIES_PER_TRIM;
+        if let Err(error) = catalog.transact(trim).await {
+            tracing::warn!(%error, "could not trim the audit log");
+        }
+    }
 }
 
 async fn trim(tx: Txn) -> Result<(), CatalogError> {
@@ -111,7 +144,7 @@ async fn trim(tx: Txn) -> Result<(), CatalogError> {
     let (mut deeds, now) = (Deeds::default(), Timestamp::now());
     let sort = |key: String, entry: AuditEntry| {
         authors.entry(Author::of(&entry)).or_default().push((key.clone(), entry.at));
-        deeds.note(&key, entry, now);
+        deeds.note(&key, &entry, now);
         ControlFlow::Continue(())
     };
     tx.scan("", sort).await?;
@@ -120,8 +153,15 @@ async fn trim(tx: Txn) -> Result<(), CatalogError> {
             tx.put(&key, &Refused { until });
         }
     }
-    let (surplus, deeds) = (surplus(Vec::from_iter(authors), ENTRIES_MAX, now), deeds.keys());
-    surplus.iter().filter(|key| !deeds.contains(*key)).for_each(|key| tx.delete::<AuditEntry>(key));
+    let mut surplus = HashSet::from_iter(surplus(Vec::from_iter(authors), ENTRIES_MAX, now));
+    for (key, count) in deeds.spare(&mut surplus) {
+        if let Some(entry) = tx.get::<AuditEntry>(&key).await? {
+            let (own, earlier) = split_dropped(&entry);
+            let details = format!("{own}{DROPPED}{}", earlier + count);
+            tx.put(&key, &AuditEntry { details, ..entry });
+        }
+    }
+    surplus.iter().for_each(|key| tx.delete::<AuditEntry>(key));
     Ok(())
 }
 
@@ -183,20 +223,30 @@ mod tests {
 
     #[test]
     fn a_flood_of_repeats_or_refusals_neither_hides_a_deed_nor_adds_any() {
-        let mut deeds = Deeds::default();
-        let mut note = |key: &str, at, flock: &str, outcome: &str| {
+        let (mut deeds, mut all) = (Deeds::default(), HashSet::new());
+        let mut note = |key: String, at, flock: &str, details: &str, outcome: &str| {
             let entry = serde_json::json!({
-                "at": hour(at), "credential": "ops", "role": "operator", "address": "", "details": "",
-                "path": format!("/v1/flocks/{flock}/remove"), "outcome": outcome,
+                "at": hour(at), "credential": "ops", "role": "operator", "address": "",
+                "path": format!("/v1/flocks/{flock}/remove"), "details": details, "outcome": outcome,
             });
-            deeds.note(key, serde_json::from_value(entry).unwrap(), hour(200));
+            deeds.note(&key, &serde_json::from_value(entry).unwrap(), hour(200));
+            all.insert(key);
         };
-        note("old", 1, "shop", "ok");
-        for number in 0..100 {
-            note(&format!("like {number}"), 199, if number == 50 { "shop" } else { "decoy" }, "ok");
-            note("refused", 199, &number.to_string(), "not_found");
+        note("old".into(), 1, "shop", "", "ok");
+        for number in 0..1000 {
+            let (flock, details, outcome) = match number {
+                500 => ("shop", "", "ok"),
+                501 => ("decoy", "snapshot=monday", "ok"),
+                502 => ("decoy", "", "failed"),
+                _ => ("decoy", "", "ok"),
+            };
+            note(number.to_string(), 199, flock, details, outcome);
+            note(format!("refused {number}"), 199, &number.to_string(), "", "not_found");
         }
-        assert_eq!(deeds.keys(), ["like 0", "like 50", "like 99"].map(String::from).into());
+        let mut surplus = all.clone();
+        assert_eq!(deeds.spare(&mut surplus), [("99".into(), 797)]);
+        let kept = (0..100).chain(500..503).chain(900..1000).map(|number| number.to_string());
+        assert_eq!(&all - &surplus, kept.collect());
     }
 
     #[test]

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 
+use super::retention;
 use crate::AuditEntry;
 
 const ENTRIES_PER_COMMIT_MAX: usize = 128;
@@ -17,18 +18,29 @@ struct Write {
     stored: oneshot::Sender<Result<(), CatalogError>>,
 }
 
-pub struct Writer(mpsc::Sender<Write>);
+pub struct Writer {
+    writes: mpsc::Sender<Write>,
+    added: watch::Sender<usize>,
+}
 
 impl Writer {
     pub fn start(catalog: Catalog) -> Self {
         let (sender, writes) = mpsc::channel(ENTRIES_PER_COMMIT_MAX);
+        let (added, written) = watch::channel(0);
+        tokio::spawn(retention::keep_trimmed(catalog.clone(), written));
         tokio::spawn(write(catalog, writes));
-        Self(sender)
+        Self { writes: sender, added }
+    }
+
+    /// As [`Self::put`], for a new entry.
+    pub async fn add(&self, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
+        self.added.send_modify(|count| *count += 1);
+        self.put(key, entry).await
     }
 
     pub async fn put(&self, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
         let (stored, outcome) = oneshot::channel();
-        _ = self.0.send(Write { key: key.into(), entry: entry.clone(), stored }).await;
+        _ = self.writes.send(Write { key: key.into(), entry: entry.clone(), stored }).await;
         outcome.await.unwrap_or(Err(CatalogError::Unknown))
     }
 }
