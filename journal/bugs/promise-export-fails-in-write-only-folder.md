@@ -4,8 +4,8 @@ Found by the tester "edges", a model. The fix for `loss-export-to-full-share-rep
 
 **Cause.** It syncs every folder that gained an entry, and opening one for that needs the right to read it.
 
-**Fix.** Such a folder is left unsynced.
+**Fix.** The whole file system is synced instead. At first such a folder was left unsynced, so a power cut could lose the export's name.
 
 **Test.** `cases/promise-export-fails-in-write-only-folder.py`, which needs another account.
 
-**Cost.** A power cut straight after such an export can lose its folder's name.
+**Cost.** Such an export waits for other programs' writes too.

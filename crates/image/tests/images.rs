@@ -229,3 +229,35 @@ with zipfile.ZipFile("bzip2.zip", "w", zipfile.ZIP_BZIP2) as z: z.write("d.raw")
     bench.is_refused("bzip2.zip", "unpack it yourself").await;
     bench.is_refused("cut.raw.gz", "cut short").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_still_packed_is_not_taken_for_a_disk() {
+    let bench = Bench::new(
+        r#"gzip -c d.raw | gzip >twice.raw.gz; tar cz d.raw >tar.raw.gz
+        tar c --format=v7 d.raw >old.img; xz -0c --format=lzma d.raw >lzma.img; cp d.raw d.raw.gpg
+        python3 -W ignore -c 'import zipfile
+with zipfile.ZipFile("two.zip", "w") as z: z.writestr("d.raw", "a"); z.writestr("d.raw", "b")'"#,
+    );
+    for (name, cause) in [
+        ("twice.raw.gz", "like a gz"),
+        ("tar.raw.gz", "like a tar"),
+        ("old.img", "like a tar"),
+        ("lzma.img", "like a LZMA"),
+        ("d.raw.gpg", "not a kind of image"),
+        ("two.zip", "two files named"),
+    ] {
+        bench.is_refused(name, cause).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_that_is_written_meanwhile_is_refused() {
+    let bench = Bench::new("to qcow2 compat=1.1 d.qcow2; touch -d yesterday d.raw d.qcow2");
+    for name in ["d.raw", "d.qcow2"] {
+        let source = image::open(bench.folder.path(), name, None).await.unwrap();
+        let file = File::options().write(true).open(bench.path(name)).unwrap();
+        file.write_all_at(b"new", 2 * MIB as u64).unwrap();
+        let read = tokio::task::spawn_blocking(move || source.read(0..4096)).await.unwrap();
+        assert!(read.unwrap_err().to_string().contains("written to during"), "{name}");
+    }
+}

@@ -86,8 +86,10 @@ impl Folder {
         // A crash from here to the last rename leaves images, but nothing that imports them.
         images.into_iter().zip(&self.images).try_for_each(|(whole, to)| self.rename(whole, to))?;
         let sync = |changed: &PathBuf| match File::open(changed) {
-            // A folder that may be written but not listed cannot be synced.
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            // A folder that may be written but not listed can be synced only with its whole file system.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                Ok(rustix::fs::syncfs(&folder)?)
+            }
             opened => opened?.sync_all(),
         };
         self.changed.iter().try_for_each(sync).map_err(failed())?;
@@ -95,10 +97,11 @@ impl Folder {
         folder.sync_all().map_err(failed())
     }
 
-    /// Some shares cannot rename without replacing, so this looks first.
+    /// Some shares cannot rename without replacing, so there only the look protects a file.
     fn rename(&self, whole: TempPath, to: &Path) -> Result<(), Error> {
+        let Err(failure) = whole.persist_noclobber(to) else { return Ok(()) };
         self.require_free(to)?;
-        whole.persist(to).map_err(io::Error::from).map_err(Error::writing(to.display()))
+        failure.path.persist(to).map_err(io::Error::from).map_err(Error::writing(to.display()))
     }
 }
 

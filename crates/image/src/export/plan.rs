@@ -74,7 +74,8 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
             name: disk.name.clone(),
             image: Some(path.display().to_string()),
             size: None,
-            format: None,
+            // A raw disk that says so is imported whatever its partition table claims.
+            format: Some(format),
             boot: spec.boot_disk.as_ref() == Some(&disk.name),
             // Always stated, since an import refuses a disk that leaves it in doubt.
             sector_size: Some(if spec.large_sectors.contains(&disk.name) { 4096 } else { 512 }),

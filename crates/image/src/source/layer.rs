@@ -125,6 +125,10 @@ impl Layer {
         Ok(Self { path: path.into(), format, info, files })
     }
 
+    pub fn require_unchanged(&self) -> io::Result<()> {
+        self.files.iter().try_for_each(Raw::require_unchanged)
+    }
+
     /// Whether its data file is named by a path that QEMU takes from its own current folder.
     pub fn needs_own_folder(&self) -> bool {
         self.info.format_specific.data.data_file.as_deref().is_some_and(Path::is_relative)

@@ -6,6 +6,7 @@
 mod gzip;
 mod headers;
 mod layer;
+mod partitions;
 mod qemu;
 mod raw;
 mod remote;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::partitions::needs_large_sectors;
 pub(crate) use self::qemu::qemu_img;
 pub use self::qemu::wind_up;
 use crate::Error;
@@ -47,9 +49,12 @@ pub trait Source: Send + Sync + 'static {
         false
     }
 
-    /// The first bytes, where a partition table would be.
-    fn head(&self) -> io::Result<Bytes> {
-        self.read(0..self.size().min(8192))
+    /// A few bytes, or those of them that the disk has, long before it is read.
+    fn peek(&self, offset: u64, bytes: u64) -> io::Result<Bytes> {
+        match offset < self.size() {
+            true => self.read(offset..self.size().min(offset + bytes)),
+            false => Ok(Bytes::new()),
+        }
     }
 
     /// Exactly the bytes of `range`, which lies within one span.
@@ -107,7 +112,7 @@ impl Format {
 }
 
 /// Bytes, at their offsets, of what must not be mistaken for a raw disk.
-const SIGNATURES: [(usize, &[u8], &str); 26] = [
+const SIGNATURES: [(usize, &[u8], &str); 36] = [
     (0, b"QFI\xfb", "qcow2"),
     (0, b"KDMV", "vmdk"),
     (0, b"COWD", "vmdk"),
@@ -134,12 +139,25 @@ const SIGNATURES: [(usize, &[u8], &str); 26] = [
     (0, b"7z\xbc\xaf\x27\x1c", "7z"),
     (0, b"\x04\x22\x4d\x18", "LZ4"),
     (0, b"\x89LZO\0", "lzop"),
+    // As `pzstd` begins.
+    (0, b"P*M\x18\x04\0\0\0", "zst"),
+    (0, b"\x5d\0\0", "LZMA"),
+    (0, b"LZIP\x01", "lzip"),
+    (0, b"\x1f\x9d\x90", "compress"),
+    (0, b"Rar!\x1a\x07", "RAR"),
+    (0, b"070701", "cpio"),
+    (0, b"070702", "cpio"),
+    (0, b"070707", "cpio"),
+    (0, b"-----BEGIN PGP", "PGP"),
+    (0, b"age-encryption.org/", "age"),
 ];
 /// The same for the last 512 bytes.
 const FOOTERS: [(&[u8], &str); 2] = [(b"conectix", "vhd"), (b"koly\0\0\0\x04", "DMG")];
 /// Extensions of files that describe a disk, or hold it in a way that is not read.
-const NOT_IMAGES: [&str; 11] =
-    ["ovf", "vmx", "vbox", "avhd", "avhdx", "rar", "lz", "lzma", "lz4", "7z", "xva"];
+const NOT_IMAGES: [&str; 16] = [
+    "ovf", "vmx", "vbox", "avhd", "avhdx", "rar", "lz", "lzma", "lz4", "7z", "xva", "z", "cpio",
+    "gpg", "pgp", "age",
+];
 const SECTOR_BYTES: u64 = 512;
 
 /// Opens `image`, an NBD URI or a path relative to `folder`, and keeps QEMU from writing to it.
@@ -211,17 +229,45 @@ async fn open_file(
 ) -> Result<Arc<dyn Source>, Error> {
     let file = raw::Raw::open(path)?;
     match stated.format().or_else(|| Format::named(&extension(path))) {
-        Some(Format::Raw) => Ok(Arc::new(file)),
-        Some(format) => Ok(Arc::new(qemu::Layered::open(path, format, file, within).await?)),
-        None if NOT_IMAGES.contains(&&*extension(path)) => Err(Error::Invalid(format!(
-            "{} is not a kind of image that can be imported; name the disk that it holds or describes",
-            path.display()
-        ))),
-        None => match looks_like(&file).map_err(Error::reading(path.display()))? {
-            None => Ok(Arc::new(file)),
-            Some(looks) => Err(ambiguous(path, looks, stated)),
-        },
+        Some(Format::Raw) if stated.format().is_some() => {}
+        Some(Format::Raw) => {
+            // A download's name does not tell that it was packed twice.
+            let is_packing = |looks: &&str| within.is_some() && Format::named(looks).is_none();
+            require_raw(path, &file, stated, is_packing)?;
+        }
+        Some(format) => {
+            return Ok(Arc::new(qemu::Layered::open(path, format, file, within).await?));
+        }
+        None if NOT_IMAGES.contains(&&*extension(path)) => {
+            return Err(Error::Invalid(format!(
+                "{} is not a kind of image that can be imported; name the disk that it holds or describes",
+                path.display()
+            )));
+        }
+        None => require_raw(path, &file, stated, |_| true)?,
     }
+    Ok(Arc::new(file))
+}
+
+/// Refuses a file that is cut short, or looks like a kind that `is_suspect`.
+fn require_raw(
+    path: &Path,
+    file: &dyn Source,
+    stated: Stated,
+    is_suspect: impl Fn(&&str) -> bool,
+) -> Result<(), Error> {
+    let unread = || Error::reading(path.display());
+    if let Some(looks) = looks_like(file).map_err(unread())?.filter(is_suspect) {
+        return Err(ambiguous(path, looks, stated));
+    }
+    let Some(end) = partitions::missing_end(file).map_err(unread())? else { return Ok(()) };
+    Err(Error::Invalid(format!(
+        "{} seems cut short: it has {} bytes, and its partitions need {end}. Copy it again; if the \
+         disk was shrunk on purpose, {}",
+        path.display(),
+        file.size(),
+        stated.how_to_state("raw")
+    )))
 }
 
 fn extension(path: &Path) -> String {
@@ -230,20 +276,15 @@ fn extension(path: &Path) -> String {
 
 fn looks_like(file: &dyn Source) -> io::Result<Option<&'static str>> {
     let head = file.read(0..file.size().min(SECTOR_BYTES))?;
-    let has = |at: usize, bytes| head.get(at..).is_some_and(|rest| rest.starts_with(bytes));
-    if let Some((.., looks)) = SIGNATURES.iter().find(|(at, bytes, _)| has(*at, bytes)) {
+    let found = SIGNATURES.iter().find(|(at, bytes, _)| partitions::has(&head, (*at, bytes)));
+    if let Some((.., looks)) = found {
         return Ok(Some(looks));
+    }
+    if unpack::is_tar_header(&head) {
+        return Ok(Some("tar"));
     }
     let foot = file.read(file.size().saturating_sub(SECTOR_BYTES)..file.size())?;
     Ok(FOOTERS.iter().find(|(bytes, _)| foot.starts_with(bytes)).map(|(_, looks)| *looks))
-}
-
-/// Whether the disk was partitioned for sectors of 4,096 bytes, and so would show a guest with
-/// smaller ones nothing. It may block.
-pub(crate) fn needs_large_sectors(disk: &dyn Source) -> io::Result<bool> {
-    let head = disk.head()?;
-    let has_table = |at: usize| head.get(at..).is_some_and(|rest| rest.starts_with(b"EFI PART"));
-    Ok(disk.has_large_sectors() || (has_table(4096) && !has_table(512)))
 }
 
 /// Opens a file that is stored as it is, such as a kernel.

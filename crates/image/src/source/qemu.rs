@@ -100,8 +100,8 @@ impl Source for Layered {
     }
 
     /// From a server of its own, which ends at once.
-    fn head(&self) -> io::Result<Bytes> {
-        self.runtime.block_on(self.serve())?.head()
+    fn peek(&self, offset: u64, bytes: u64) -> io::Result<Bytes> {
+        self.runtime.block_on(self.serve())?.peek(offset, bytes)
     }
 
     fn left_behind(&self) -> Option<String> {
@@ -114,7 +114,8 @@ impl Source for Layered {
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.served()?.read(range)
+        let bytes = self.served()?.read(range)?;
+        self.top().require_unchanged().map(|()| bytes)
     }
 }
 

@@ -6,6 +6,7 @@ use std::io::{self, Seek};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use format::SPAN_BYTES;
@@ -30,6 +31,7 @@ pub(super) struct Raw {
     path: PathBuf,
     file: File,
     size: u64,
+    modified: SystemTime,
     is_device: bool,
     /// The latest long runs of data. Finding a run's end takes time in proportion to its length.
     known_data: Mutex<VecDeque<Range<u64>>>,
@@ -50,7 +52,8 @@ impl Raw {
             let in_use = exclude_qemu(&file)?;
             let size = file.seek(io::SeekFrom::End(0))?;
             let (is_device, known_data) = (kind.is_block_device(), Mutex::default());
-            Ok((Self { path: path.into(), file, size, is_device, known_data }, in_use))
+            let modified = file.metadata()?.modified()?;
+            Ok((Self { path: path.into(), file, size, modified, is_device, known_data }, in_use))
         };
         match open().map_err(Error::reading(path.display()))? {
             (raw, false) => Ok(raw),
@@ -59,6 +62,17 @@ impl Raw {
                 path.display()
             ))),
         }
+    }
+
+    /// Other programs than QEMU heed no lock, and what was read before their write may not fit what is read after.
+    pub fn require_unchanged(&self) -> io::Result<()> {
+        // udev touches a device's node whenever it looks at the device.
+        if self.is_device || self.file.metadata()?.modified()? == self.modified {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "it was written to during the import; stop what writes it, and import again",
+        ))
     }
 }
 
@@ -137,6 +151,7 @@ impl Source for Raw {
             }
         }
         bytes.truncate(at(range.end));
+        self.require_unchanged()?;
         Ok(bytes.into())
     }
 }

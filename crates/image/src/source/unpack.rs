@@ -66,6 +66,17 @@ pub(super) fn is_packed(path: &Path) -> bool {
     packing(path).is_some()
 }
 
+/// The oldest form has nothing to show for it but its checksum.
+pub(super) fn is_tar_header(sector: &[u8]) -> bool {
+    if sector.len() != size_of::<tar::Header>() {
+        return false;
+    }
+    let mut header = tar::Header::from_byte_slice(sector).clone();
+    let stated = header.cksum().ok();
+    header.set_cksum();
+    stated == header.cksum().ok()
+}
+
 /// Returns the image's path in `folder`.
 pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
     let _readable_and_unused = Raw::open(path)?;
@@ -120,6 +131,9 @@ fn unpack_once(path: &Path, how: Packing, into: &Path) -> io::Result<PathBuf> {
         }
         Packing::Zip => {
             let mut archive = zip::ZipArchive::new(file)?;
+            if archive.has_duplicate_names() {
+                return Err(io::Error::other("it has two files named alike"));
+            }
             for index in 0..archive.len() {
                 let entry = archive.by_index(index)?;
                 if entry.is_file() {
@@ -223,8 +237,8 @@ impl Source for Unpacked {
         self.source.next_data(offset)
     }
 
-    fn head(&self) -> io::Result<Bytes> {
-        self.source.head()
+    fn peek(&self, offset: u64, bytes: u64) -> io::Result<Bytes> {
+        self.source.peek(offset, bytes)
     }
 
     fn left_behind(&self) -> Option<String> {
