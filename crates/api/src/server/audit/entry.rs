@@ -141,7 +141,8 @@ impl AuditEntry {
         let keys = REPLY_NAMES.iter().filter(|key| **key != "flock" || reply["plan"].is_null());
         let keys = keys.filter(|key| self.path.split('/').all(|part| reply[**key] != part));
         let mut made = Vec::from_iter(keys.flat_map(|key| names(key, &reply[*key])));
-        made.retain(|word| self.details.split(' ').all(|known| known != word));
+        let is_known = |word: &str| self.details.split(' ').any(|known| known == word);
+        made.retain(|word| !is_known(&word.replacen("removed=", "snapshot=", 1)));
         self.details = format!("{} {}", self.details, fitted(made)).trim().into();
     }
 
