@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 4 minutes
 """A `gc` that was given before a restore does not end the restore's reprieve, also if it waited for the catalog.
 

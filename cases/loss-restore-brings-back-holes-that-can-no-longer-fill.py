@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A snapshot that was never deleted reads back after a restore, also if it had holes in the backup and has filled since.
 
 West salvages a flock, snapshots it and is backed up. Its holes fill, both sites collect, and west is restored. In the

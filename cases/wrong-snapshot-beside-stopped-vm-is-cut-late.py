@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A snapshot of an arriving flock captures its state at once, or fails, also if one of its VMs was stopped.
 
 The link is cut, and VM b has written a sector of a block that has not arrived. Its `stop` waits, and is

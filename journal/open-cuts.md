@@ -22,4 +22,3 @@ or a salvage adds them to the root with holes. The transfer does not commit befo
 ## What is left
 
 A cut still waits, with the lock, if the top page of a disk's map has not come, or beyond 65,536 such sectors. If it is interrupted then, it is made again.
-So does a cut beside a stopped VM whose last sectors are unfolded: `cases/wrong-snapshot-beside-stopped-vm-is-cut-late.py` is open.

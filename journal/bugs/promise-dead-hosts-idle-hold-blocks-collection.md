@@ -8,6 +8,6 @@ Found by a tester (a model) of storage and live disks. The host died just after 
 
 **Test.** [The case](../../cases/promise-dead-hosts-idle-hold-blocks-collection.py). In Rust, `the_hold_ends_once_the_next_host_has_journalled_the_bytes`.
 
-**One unexplained failure.** In one of three runs of CI since the fix, no hold blocked collection, but 37 cycles freed 200.3 MB where the case needs 201.3 MB.
-The import may not have stored every third copy before its deletion, or an automatic cycle may have freed the rest. Neither is shown: 24 shorter runs all
-freed 202 MB. The case is unchanged.
+**The case was wrong at first.** It deleted an import at once, and required three copies of it to be freed. But an import is confirmed with two, so it failed
+once in CI, with 200.3 MB of 201.3. Pausing one storage node during the import showed the same in 3 of 3 runs: about 160 MB were freed, and the site was left empty.
+The case now waits for the third copies before it deletes, and takes that wait out of its limit.

@@ -46,7 +46,7 @@ pub struct Urls {
     /// Changes each time that the site's catalog is restored.
     #[serde(default)]
     pub epoch: u64,
-    /// The time since then, if known.
+    /// The least time that has passed since then.
     #[serde(default)]
     pub restored_ms_ago: Option<u64>,
 }

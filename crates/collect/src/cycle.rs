@@ -133,6 +133,7 @@ impl Cycle {
         let stale = holds.iter().filter(|(_, hold)| holds::holds_back(hold, generation));
         self.report.blocked_by = oldest(stale).map(|(id, _)| id.clone());
         // In this order, since a page is walked only once.
+        let (former, whole) = whole.into_iter().partition(|(key, _)| key.starts_with(Pin::FORMER));
         self.walk(&plan, &whole, Reach::Whole).await?;
         let (sent, folded) = arriving.into_iter().partition(|(key, _)| key.starts_with(Pin::SENT));
         let reach = if are_transfers_held { Reach::Held } else { Reach::Sent };
@@ -140,6 +141,7 @@ impl Cycle {
         let reach =
             if sent.pages > 0 && !sent.were_some_absent { Reach::Own } else { Reach::Folded };
         let folded = self.walk(&plan, &folded, reach).await?;
+        self.walk(&plan, &former, Reach::Held).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
         let saved = self.warn_of_faults(saved, "could not keep its marks");
         let faulty = self.nodes.iter().zip(&saved).filter_map(|(peer, saved)| {

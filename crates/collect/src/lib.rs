@@ -10,6 +10,7 @@ mod cycle;
 mod holds;
 mod plan;
 mod records;
+mod restore_age;
 pub mod rules;
 mod wire;
 mod worker;
@@ -25,7 +26,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::coordinator::{run_cycle, run_cycle_in};
 pub use crate::cycle::Cycle;
-pub use crate::records::{Report, Status, after_restore, restored_ms_ago, stamp_ahead_of, status};
+pub use crate::records::{Report, Status, stamp_ahead_of, status};
+pub use crate::restore_age::{after_restore, restored_ms_ago, serve_restore_age};
 
 #[derive(Clone, Debug)]
 pub struct Options {

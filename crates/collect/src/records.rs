@@ -112,23 +112,3 @@ impl Ahead {
         Ok(())
     }
 }
-
-#[derive(Serialize, Deserialize)]
-struct RestoreTime {
-    at: jiff::Timestamp,
-}
-
-impl Record for RestoreTime {
-    const TABLE: &str = "restore_time";
-}
-
-pub fn after_restore(dump: &mut catalog::Dump) {
-    dump.put(KEY, &RestoreTime { at: jiff::Timestamp::now() });
-}
-
-/// An order to collect that has waited for longer than this is from before the last restore. `None` if
-/// there was none, or this node's clock is too far behind to tell.
-pub async fn restored_ms_ago(site: &Site) -> Result<Option<u64>, CatalogError> {
-    let time = site.catalog().get::<RestoreTime>(KEY).await?;
-    Ok(time.and_then(|it| jiff::Timestamp::now().duration_since(it.at).as_millis().try_into().ok()))
-}

@@ -70,6 +70,7 @@ pub enum Reach {
     /// Whatever is here must be kept, but none of it is missed or resealed.
     Sent,
     /// As `Sent`, but holds still keep all that has arrived, so a page may be passed over unproven.
+    /// So may one that [only a backup can name](site::Pin::FORMER).
     Held,
     /// As `Sent`, but a page that the walk of the sources' maps did not meet may be this site's own.
     Folded,

@@ -147,7 +147,7 @@ impl Attached {
 
 impl DiskRecord {
     /// Pins the present roots for as long as the hold is open.
-    fn keep(&mut self, hold: &str) {
+    pub(crate) fn keep(&mut self, hold: &str) {
         let roots = [self.root].into_iter().chain(self.profile).collect();
         self.cuts.push(Kept { hold: hold.to_owned(), roots });
     }

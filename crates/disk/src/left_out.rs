@@ -10,20 +10,20 @@ use futures::FutureExt;
 use link::{Link, Transfer};
 use site::{Hold, Site};
 
-use crate::DiskError;
 use crate::disks::{Need, Shared};
 use crate::draft::Draft;
 use crate::entry::Entry;
 use crate::fold::Fold;
 use crate::live::Attached;
-use crate::record::Arriving;
+use crate::record::{Arriving, DiskRecord};
 use crate::runs::Effort;
+use crate::{CutRoot, DiskError};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const CACHE_BYTES: u64 = 16 << 20;
 
 impl Attached {
-    /// Stores the writes as a journal's stream, once they have kept a cut of an arriving disk waiting.
+    /// Stores the writes, once they have kept a cut of an arriving disk waiting.
     pub(crate) async fn store_when_late(
         &self,
         writes: &[Arc<Entry>],
@@ -36,15 +36,23 @@ impl Attached {
                 break;
             }
         }
-        let (mut stream, sink) = (Vec::new(), self.shared.sink(hold, true));
-        writes.iter().for_each(|write| write.encode(&mut stream));
-        let stored = tree::write_blob(&*sink, stream.into()).await?;
-        sink.finish().await?;
-        Ok(stored)
+        self.shared.store_writes(writes, hold).await
     }
 }
 
 impl Shared {
+    /// Stores the writes as a journal's stream.
+    async fn store_writes(&self, writes: &[Arc<Entry>], hold: &Hold) -> Result<Root, DiskError> {
+        let (mut stream, sink) = (Vec::new(), self.sink(hold, true));
+        for write in writes {
+            let (range, data) = (write.range.clone(), write.slice(&write.range));
+            Entry::new(stream.len() as u64, range, data).encode(&mut stream);
+        }
+        let stored = tree::write_blob(&*sink, stream.into()).await?;
+        sink.finish().await?;
+        Ok(stored)
+    }
+
     /// `root` with these writes. It waits for the link if their blocks have yet to arrive.
     pub(crate) async fn add_to(
         &self,
@@ -62,6 +70,38 @@ impl Shared {
         sink.finish().await?;
         Ok(root)
     }
+}
+
+/// The cut of a disk whose [fence](crate::fence) has taken it from its writer, and has kept the cut
+/// waiting. All of its journal is left out. The result is safe for as long as `hold` is open.
+pub async fn cut_when_late(
+    (site, link): (&Site, &Link),
+    id: &str,
+    hold: &Hold,
+) -> Result<CutRoot, DiskError> {
+    let keep = |tx| async move {
+        let mut record = DiskRecord::require(&tx, id).await?;
+        if record.holder.is_some() || (record.arriving.is_none() && record.state().journal_open) {
+            return Ok(None);
+        }
+        hold.require(&tx).await?;
+        record.keep(&hold.id);
+        record.save(&tx, id);
+        Ok::<_, DiskError>(Some(record))
+    };
+    let record = loop {
+        tokio::time::sleep(PATIENCE).await;
+        if let Some(record) = site.catalog().transact(keep).await? {
+            break record;
+        }
+    };
+    let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
+    let left_out = match &*shared.recover(id, &record).boxed().await? {
+        [] => None,
+        writes => Some(shared.store_writes(writes, hold).await?),
+    };
+    let DiskRecord { root, profile, attachment, .. } = record;
+    Ok(CutRoot { root, profile, attachment, left_out })
 }
 
 /// A cut's `root`, or what a salvage has made of it, with the writes that were

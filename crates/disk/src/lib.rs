@@ -49,7 +49,7 @@ pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut};
 pub use disks::Disks;
 pub use error::DiskError;
 pub use fence::{fence, is_silenced};
-pub use left_out::complete_cut;
+pub use left_out::{complete_cut, cut_when_late};
 pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
 pub use record::{

@@ -585,9 +585,19 @@ async fn cut_once(
     } else {
         unsettled(runner, Some(assigned)).await?
     };
+    let cut_late = async |id: &DiskId| {
+        let disk::CutRoot { root, profile, attachment, left_out } =
+            disk::cut_when_late((site, link), id, hold).await?;
+        Ok::<_, Error>((id.clone(), host::CutDisk { root, profile, attachment, left_out }))
+    };
+    let cut_unfolded = || try_join_all(Vec::from_iter(open.iter().map(|(id, _)| cut_late(id))));
+    // Returns their cuts instead, if their folds keep it waiting.
     let settle_open = async || match disks.arriving {
-        Some(_) => runner.persist(|| settle(runner, open)).await,
-        None => settle(runner, open).await,
+        Some(_) => tokio::select! {
+            settled = runner.persist(|| settle(runner, open)) => settled.map(|()| Vec::new()),
+            cuts = runner.persist(cut_unfolded) => cuts,
+        },
+        None => settle(runner, open).await.map(|()| Vec::new()),
     };
     // Their folds may wait for the link, so they come after the cut if nothing can write any more.
     for (id, _) in open {
@@ -600,7 +610,7 @@ async fn cut_once(
         true => hosts.cut_frozen(assigned, hold).await.map_err(Error::Failed)??,
         false => hosts.cut(assigned, hold).await?,
     };
-    settle_open().await?;
+    let unfolded = settle_open().await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had
     // another writer at the instant of the cut, and attachment numbers never go back.
     let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
@@ -612,6 +622,7 @@ async fn cut_once(
                 .then_some((id, host::CutDisk { root, profile, attachment, left_out: None })),
         );
     }
+    cut.extend(unfolded);
     if !states
         .iter()
         .all(|(id, state)| cut.get(id).is_some_and(|disk| disk.attachment == state.attachment))

@@ -35,8 +35,8 @@ impl Gc {
         let Urls { epoch, restored_ms_ago, .. } = client.get("/v1/urls").await?;
         anyhow::ensure!(
             restored_ms_ago.is_none_or(|age| u128::from(age) >= given.elapsed().as_millis()),
-            "site {} was restored while this command waited; run it again once you are sure that no \
-             newer backup exists",
+            "site {} may have been restored while this command waited; run it again once you are sure \
+             that no newer backup exists",
             self.site
         );
         let request = GcRequest { epoch: Some(epoch), request_id: None };

@@ -100,6 +100,7 @@ async fn serve(
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
     memory::serve(&folder, &router);
+    collect::serve_restore_age(&router);
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
     // The voters may all have moved since the catalog last met, this node among them.
     let known = Vec::from_iter(seeds.iter().cloned().chain(folder.spares()?));

@@ -136,6 +136,7 @@ impl Site {
         for (key, pin) in self.catalog().list::<Pin>("").await.ok()? {
             match key.starts_with(Pin::SENT) {
                 true => seen.extend(pin.tops()),
+                false if key.starts_with(Pin::FORMER) => {}
                 false => waiting.extend(pin.tops().map(|top| (top, pin.covered_by.is_some()))),
             }
         }

@@ -203,6 +203,9 @@ impl Pin {
     /// Starts the keys of snapshots' pins. They grow with time and sort after all others, so a reader
     /// that wants only what is current can stop there.
     pub const HISTORY: &str = "snapshot/";
+    /// Starts the last keys of the history, whose roots a snapshot once had. Only a backup can name
+    /// them, so what is left of them is kept, and nothing waits for the rest.
+    pub const FORMER: &str = "snapshot/~former/";
     /// Starts the keys of transfers' own pins, whose roots are as the source sent them.
     pub const SENT: &str = "arriving/";
 

@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rpc::Router;
@@ -48,6 +49,12 @@ impl Catalog {
     /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0.
     pub fn latest_restore(&self) -> watch::Receiver<u64> {
         self.route.restore.subscribe()
+    }
+
+    /// For how long this client has known of the restore that began `epoch`, if one did.
+    pub fn has_known_for(&self, epoch: Epoch) -> Option<Duration> {
+        self.note_restore(epoch.0);
+        (epoch != Epoch::default()).then(|| self.route.restore_heard_at.lock().elapsed())
     }
 
     /// From now on this client follows no leader from before that restore.

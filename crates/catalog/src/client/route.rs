@@ -36,6 +36,7 @@ pub struct Route {
     pub leader: watch::Sender<Option<Leader>>,
     /// See [`super::Catalog::latest_restore`]. `leader` is never from before it.
     pub restore: watch::Sender<u64>,
+    pub restore_heard_at: parking_lot::Mutex<Instant>,
     /// The term of the last leader that was passed over for that reason, so that it is logged once.
     passed_over: AtomicU64,
     pub voters: watch::Sender<Voters>,
@@ -65,6 +66,7 @@ impl Route {
             seeds,
             leader: watch::Sender::new(None),
             restore: watch::Sender::new(0),
+            restore_heard_at: Instant::now().into(),
             passed_over: AtomicU64::new(0),
             voters: watch::Sender::new(Voters::default()),
             candidates: parking_lot::Mutex::default(),
@@ -293,6 +295,9 @@ impl Route {
             is_news = self.restore.send_if_modified(|latest| {
                 std::mem::replace(latest, restore.max(*latest)) < restore
             });
+            if is_news {
+                *self.restore_heard_at.lock() = Instant::now();
+            }
             known.take_if(|known| known.ballot.term < restore).is_some()
         });
         is_news

@@ -295,6 +295,7 @@ async fn replace(tx: &Txn, key: &Key, part: &Part, old: Root, new: Root) -> Resu
             }
             contents.replace_roots(&change);
             flock.put_snapshot(tx, &entry.label, &contents, None);
+            flock.keep_former_roots(tx, id, vec![old]);
         }
     }
     flock.save(tx);

@@ -7,7 +7,7 @@ use std::fmt;
 
 use catalog::{Record, Txn};
 use disk::{DiskId, DiskState};
-use format::Name;
+use format::{Name, Root};
 use futures::future::try_join_all;
 use host::{Mode, VmSpec};
 use jiff::Timestamp;
@@ -200,6 +200,9 @@ pub struct Entry {
     /// When it was finished here by the lock clock, or 0 if its project had never had a lock.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub came_ms: u64,
+    /// How many pins [keep its former roots](Flock::keep_former_roots).
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub former_pins: u64,
 }
 
 fn is_zero(bytes: &u64) -> bool {
@@ -220,6 +223,7 @@ impl Entry {
             interim_of: None,
             is_recalled: false,
             came_ms: 0,
+            former_pins: 0,
         }
     }
 
@@ -760,6 +764,15 @@ impl Flock {
         &mut self.snapshots[index]
     }
 
+    /// Keeps `roots` that a committed snapshot has had for as long as it is listed, since a backup may name them.
+    pub fn keep_former_roots(&mut self, tx: &Txn, snapshot_id: &str, roots: Vec<Root>) {
+        let key = self.contents_key(snapshot_id);
+        if let Some(entry) = self.snapshots.iter_mut().find(|entry| entry.label.id == snapshot_id) {
+            tx.put(&former_pin_key(&key, entry.former_pins), &Pin { roots, covered_by: None });
+            entry.former_pins += 1;
+        }
+    }
+
     /// Saves the present state of a stopped flock as a snapshot, and returns its name.
     pub async fn save_disks(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = self.disks.clone() else { return Ok(None) };
@@ -825,6 +838,8 @@ impl Flock {
             let key = self.contents_key(&entry.label.id);
             tx.delete::<Contents>(&key);
             tx.delete::<Pin>(&pin_key(&key));
+            (0..entry.former_pins)
+                .for_each(|number| tx.delete::<Pin>(&former_pin_key(&key, number)));
         }
         removed
     }
@@ -849,6 +864,10 @@ fn still_arriving(what: &str, transfer: &Transfer) -> Error {
 
 fn covered_by(arriving: Option<&Transfer>) -> Option<String> {
     arriving.map(|transfer| transfer.hold.id.clone())
+}
+
+fn former_pin_key(contents_key: &str, number: u64) -> String {
+    format!("{}{contents_key}/{number}", Pin::FORMER)
 }
 
 fn pin_key(contents_key: &str) -> String {

@@ -76,8 +76,10 @@ pub async fn list_whole(
         return apply(tx, job, deleted).await.map(|()| None);
     };
     let (label, mut likeness) = (&entry.label, Some(Likeness::Covers));
+    let mut replaced = Vec::new();
     if entry.arriving.is_none() {
-        let held = flock.contents(tx, &entry).await?;
+        let (held, sent) = (flock.contents(tx, &entry).await?, cargo.description.roots());
+        replaced.extend(held.roots().into_iter().filter(|root| !sent.contains(root)));
         match compared {
             _ if held.same_content(&cargo.description) => {}
             Some(compared) if compared.held.same_content(&held) => likeness = compared.likeness,
@@ -87,6 +89,9 @@ pub async fn list_whole(
     match likeness {
         Some(Likeness::Covers) => {
             flock.put_snapshot(tx, label, &cargo.description, None);
+            if !replaced.is_empty() {
+                flock.keep_former_roots(tx, &label.id, replaced);
+            }
             Schedule::note_arrival(tx, &flock, label).await?;
             mend::note(tx, &flock.key, Some(&label.name), &cargo.description, true).await?;
             flock.save(tx);

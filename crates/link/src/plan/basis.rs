@@ -84,6 +84,9 @@ async fn read_pinned(site: &Site) -> (Vec<Root>, usize) {
     let read = |tx: catalog::Txn| async move {
         let (mut pinned, mut history) = (HashMap::<Root, usize>::new(), 0);
         let count = |key: String, pin: Pin| {
+            if key.starts_with(Pin::FORMER) {
+                return ControlFlow::Break(());
+            }
             history += if key.starts_with(Pin::HISTORY) { pin.roots.len() } else { 0 };
             let whole =
                 pin.roots.iter().filter(|root| root.top.is_some() && pin.covered_by.is_none());
