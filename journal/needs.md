@@ -53,7 +53,6 @@ first, and asserts the same.
 ## What is left
 
 - A source that heard of a salvage under 0.8.0 has no need for it. Those holes rely on the sent snapshot, as they did.
-- A restore of the middle site can lose a stand-in. The third site then needs the first source, or a new copy.
+- A restore of the middle site can lose a stand-in that the third never heard of. The third site then needs the first source, or a new copy.
 - If the middle site forgets or is given up while a third is silent, holes that it had passed on rely on the sent snapshot.
-- Filling lets collection take the salvaged maps, which an older backup names: `cases/loss-restore-brings-back-holes-that-can-no-longer-fill.py` is open.
 - The model has one transfer and two sites, with questions answered at once. It leaves out stand-ins and a restore of the destination.

@@ -11,14 +11,15 @@ use catalog::{CatalogError, Dump, Record, Txn};
 use format::Name;
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::{Hold, HoldRecord, Reprieve};
+use site::{Hold, HoldRecord};
 
 use crate::handover::Standing;
+use crate::holes::fill;
 use crate::records::{Flock, Job, Key, Outcome, Run, Task};
 use crate::runner::Runner;
 use crate::transfer::needs;
 use crate::transfer::wants::{self, Want};
-use crate::{DEFAULT_PROJECT, Error, Flocks, Result, partner};
+use crate::{DEFAULT_PROJECT, Error, Flocks, Result, partner, reprieve};
 
 /// What the restored backup shows of transfers.
 #[derive(Default, Serialize, Deserialize)]
@@ -65,7 +66,13 @@ pub fn begin_in(flocks: &Flocks, tx: &Txn, site: &Name) {
 pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     let (flocks, site) = (&runner.flocks, &job.flock.name);
     partner::meet(flocks, site).await?;
-    for want in &wants::ask(flocks, site).await? {
+    let wants = wants::ask(flocks, site).await?.wants;
+    for want in wants.iter().filter(|want| want.job.is_none()) {
+        if let Some(need) = Box::pin(needs::recall(flocks, site, want)).await? {
+            fill::fill_need_from_here(flocks, &need).await?;
+        }
+    }
+    for want in &wants {
         let Some(id) = &want.job else { continue };
         let is_pinned = |tx: Txn| async move {
             let backup = tx.get::<Backup>(Backup::KEY).await?.unwrap_or_default();
@@ -84,10 +91,17 @@ pub async fn run(runner: &Runner, job: &Job) -> Result<()> {
     runner.update(finish).await
 }
 
+/// Whether this site may yet find that it wants more than it knows: a newer backup can still be restored,
+/// or it has not heard from every site to which it may have passed holes on.
+pub async fn may_recall(flocks: &Flocks) -> Result<bool> {
+    Ok(reprieve::holds_at(flocks, &flocks.name).await?
+        || flocks.board.jobs().await?.running().any(|job| job.task == Task::Spare))
+}
+
 /// Whether it has been collected or lost, or never was here, so that no wait would bring it there.
 async fn is_gone(flocks: &Flocks, want: &Want) -> Result<bool> {
     // It may be on nodes that have yet to join the restored site again.
-    if flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await? {
+    if reprieve::holds_at(flocks, &flocks.name).await? {
         return Ok(false);
     }
     if want.maps.is_empty() {

@@ -35,6 +35,9 @@ pub struct Transfer {
     pub from: Name,
     /// The hold at this site that keeps what has arrived from being collected.
     pub hold: Hold,
+    /// Whose data it is. Its pieces are never coded against another project's.
+    #[serde(default)]
+    pub project: Option<Name>,
 }
 
 /// A disk or blob that a transfer brings.

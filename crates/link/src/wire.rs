@@ -97,6 +97,8 @@ pub struct Turn {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InStream {
     pub turn: Turn,
+    /// Whether the piece must be coded against none before it, since those were another project's.
+    pub starts_frame: bool,
     /// Whether it goes ahead of the rest of its class.
     pub leads: bool,
     /// Whether the link is so fast that the source may send [`Piece::forwarded`].

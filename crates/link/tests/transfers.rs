@@ -453,3 +453,25 @@ async fn calls_reach_the_paired_site_only() {
     let refused = west.link().stage(&transfer, &[wanted(root)]).await;
     assert_eq!(refused, Err(LinkError::NotPaired(transfer.from)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_another_project_has_just_sent_makes_no_piece_shorter() {
+    // The second disk has the first one's bytes, but none of its blocks.
+    let cost_after_default = async |project: &str| {
+        let Pair { east, west, wire } = Pair::start().await;
+        cap(&west, &east, 2_000_000, &[]).await;
+        let secret = noise(1, 16 << 10);
+        let roots = [store(&east, &secret).await, store(&east, &secret[1..]).await];
+        let first = west.transfer_from(&east, "first").await;
+        let project = format::Name::new(project).ok();
+        let second = link::Transfer { project, ..west.transfer_from(&east, "second").await };
+        pull(&west, &first, &[wanted(roots[0])]).await;
+        let before = wire.bytes();
+        pull(&west, &second, &[wanted(roots[1])]).await;
+        assert_holds(&west, roots[1], &secret[1..]).await;
+        wire.bytes() - before
+    };
+    let (same, other) = (cost_after_default("default").await, cost_after_default("other").await);
+    assert!(other > 16 << 10, "{other} bytes, against {same} within a project");
+    eprintln!("SAME {same} OTHER {other}");
+}

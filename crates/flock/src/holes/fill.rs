@@ -18,6 +18,7 @@ use super::stock::{self, IfAbsent, Stock};
 use super::{MayHaveHoles, replace_files};
 use crate::records::{Flock, Key};
 use crate::transfer::needs::{self, Need};
+use crate::transfer::wants::Offer;
 use crate::{Flocks, Result, mend};
 
 /// This many spans are fetched together, and cost one write to the catalog.
@@ -44,11 +45,13 @@ enum Part {
 }
 
 /// Where what belongs in holes may be had.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 struct Sources {
+    /// Whether a chunk that is not found here may be passed over only on proof.
+    needs_proof: bool,
     /// The paired sites that answer.
     sites: Vec<Name>,
-    /// Theirs.
+    /// This site's own, and then theirs.
     stand_ins: Vec<(Fingerprint, Root)>,
 }
 
@@ -99,10 +102,22 @@ async fn keep_filling(flocks: &Flocks) {
 
 async fn sources(flocks: &Flocks) -> Sources {
     let paired = flocks.catalog().list::<PairedSite>("").await.unwrap_or_default();
-    let ask = async |site: Name| Some((needs::stand_ins_at(flocks, &site).await?, site));
+    let ask = async |site: Name| {
+        let stand_ins = needs::stand_ins_at(flocks, &site).await?;
+        for &(origin, stand_in) in &stand_ins {
+            Offer::note(flocks, &site, origin, stand_in).await.ok()?;
+        }
+        Some((stand_ins, site))
+    };
     let asks = Vec::from_iter(paired.into_iter().map(|(_, site)| ask(site.name)));
     let (stand_ins, sites): (Vec<_>, _) = join_all(asks).await.into_iter().flatten().unzip();
-    Sources { sites, stand_ins: stand_ins.concat() }
+    let own = needs::stand_ins(flocks).await.unwrap_or_default();
+    Sources { sites, stand_ins: [own, stand_ins.concat()].concat(), needs_proof: false }
+}
+
+/// Gives a need's stand-in, and so pins, all that this site's storage has of it.
+pub async fn fill_need_from_here(flocks: &Flocks, key: &str) -> Result<()> {
+    Box::pin(fill_need(flocks, &Sources { needs_proof: true, ..Sources::default() }, key)).await
 }
 
 async fn fill_need(flocks: &Flocks, sources: &Sources, key: &str) -> Result<()> {
@@ -200,8 +215,9 @@ async fn fill_root(
     let (before, mut has_missed) = (root, false);
     let (spans, origin) = (tree::holes::spans(&flocks.site, root).await?, root.origin());
     for spans in spans.chunks(SPANS_AT_ONCE) {
-        let stock = Stock::open(flocks, IfAbsent::FetchFrom(&sources.sites)).await?;
-        let batch = Batch { flocks, sources, stock, spans };
+        let if_absent =
+            if sources.needs_proof { IfAbsent::Prove } else { IfAbsent::FetchFrom(&sources.sites) };
+        let batch = Batch { flocks, sources, stock: Stock::open(flocks, if_absent).await?, spans };
         let now = batch.fill(&place, root).await?;
         // The pages that have just told what belongs here are pinned by nothing, and their source
         // may not be seen again.
@@ -295,7 +311,7 @@ async fn replace(tx: &Txn, key: &Key, part: &Part, old: Root, new: Root) -> Resu
             }
             contents.replace_roots(&change);
             flock.put_snapshot(tx, &entry.label, &contents, None);
-            flock.keep_former_roots(tx, id, vec![old]);
+            flock.keep_former_roots(tx, id, vec![old], &contents);
         }
     }
     flock.save(tx);

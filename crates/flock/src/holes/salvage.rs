@@ -287,6 +287,8 @@ impl Salvage<'_> {
                 }
                 OpenCut::close(&tx, entry);
                 flock.put_snapshot(&tx, label, whole, None).interim_of = None;
+                let old = open.iter().flat_map(OpenCut::stored_writes).chain(seen.roots());
+                flock.keep_former_roots(&tx, &label.id, old.collect(), whole);
                 flock.save(&tx);
             }
             Ok(())

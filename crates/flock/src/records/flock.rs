@@ -764,10 +764,12 @@ impl Flock {
         &mut self.snapshots[index]
     }
 
-    /// Keeps `roots` that a committed snapshot has had for as long as it is listed, since a backup may name them.
-    pub fn keep_former_roots(&mut self, tx: &Txn, snapshot_id: &str, roots: Vec<Root>) {
-        let key = self.contents_key(snapshot_id);
-        if let Some(entry) = self.snapshots.iter_mut().find(|entry| entry.label.id == snapshot_id) {
+    /// Keeps those of the `old` roots that a snapshot has no more for as long as it is listed, since a
+    /// backup may name them.
+    pub fn keep_former_roots(&mut self, tx: &Txn, id: &str, old: Vec<Root>, now: &Description) {
+        let (key, now) = (self.contents_key(id), BTreeSet::from_iter(now.roots()));
+        let roots = Vec::from_iter(&BTreeSet::from_iter(old) - &now);
+        if let Some(entry) = self.entry_mut(id).filter(|_| !roots.is_empty()) {
             tx.put(&former_pin_key(&key, entry.former_pins), &Pin { roots, covered_by: None });
             entry.former_pins += 1;
         }

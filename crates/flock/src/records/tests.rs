@@ -30,7 +30,8 @@ fn the_first_releases_records_open() {
     let mut golden =
         Golden(serde_json::from_str(include_str!("../../tests/records-v1.json")).unwrap());
     let hold = Hold { id: "east-1".into(), floor: 3 };
-    let transfer = Transfer { id: "east-1".into(), from: name("east"), hold: hold.clone() };
+    let transfer =
+        Transfer { id: "east-1".into(), from: name("east"), hold: hold.clone(), project: None };
     let origin = SnapshotRef { flock: name("golden"), id: "s0".into() };
     let mut shop = Flock { knows_home: false, ..flock("shop") };
     let (mode, arriving) = (Some(Mode::Qemu { network: true }), Some(transfer));

@@ -260,7 +260,8 @@ async fn open(
     if let (Some(cargo), None) = (cargo, &job.task.part) {
         let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
         job.task.dependents = None;
-        job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
+        let (id, project) = (job.id.clone(), Some(job.flock.project.clone()));
+        job.task.transfer = Some(Transfer { id, from: letter.from.clone(), hold, project });
         if asked.is_move {
             flock.moving = Some(job.id.clone());
             // Room is kept from now on, so that no quota has a say in the hand-over.

@@ -78,8 +78,8 @@ pub async fn list_whole(
     let (label, mut likeness) = (&entry.label, Some(Likeness::Covers));
     let mut replaced = Vec::new();
     if entry.arriving.is_none() {
-        let (held, sent) = (flock.contents(tx, &entry).await?, cargo.description.roots());
-        replaced.extend(held.roots().into_iter().filter(|root| !sent.contains(root)));
+        let held = flock.contents(tx, &entry).await?;
+        replaced = held.roots();
         match compared {
             _ if held.same_content(&cargo.description) => {}
             Some(compared) if compared.held.same_content(&held) => likeness = compared.likeness,
@@ -89,9 +89,7 @@ pub async fn list_whole(
     match likeness {
         Some(Likeness::Covers) => {
             flock.put_snapshot(tx, label, &cargo.description, None);
-            if !replaced.is_empty() {
-                flock.keep_former_roots(tx, &label.id, replaced);
-            }
+            flock.keep_former_roots(tx, &label.id, replaced, &cargo.description);
             Schedule::note_arrival(tx, &flock, label).await?;
             mend::note(tx, &flock.key, Some(&label.name), &cargo.description, true).await?;
             flock.save(tx);

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::wants::{self, Debt, Lack, Want};
 use crate::records::{Cargo, Flock, Job, Key, Outgoing, Severed, Task};
 use crate::runner::Runner;
-use crate::{Flocks, GoneSite, Result, mend};
+use crate::{Error, Flocks, GoneSite, Result, mend};
 
 /// Sites that answer for each other's holes in a ring would keep one another's needs for ever. Their
 /// counts of hops rise instead, until they pass this.
@@ -37,6 +37,9 @@ pub struct Need {
     job: String,
     pub flock: Key,
     snapshot: Option<String>,
+    /// Those that earlier jobs sent with the same holes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    earlier_snapshots: Vec<(Key, String)>,
     kept: Kept,
     /// The most that any root had in holes when it was sent.
     #[serde(default)]
@@ -49,6 +52,10 @@ pub struct Need {
     /// The sites from which the last pass over the stand-in gained nothing.
     #[serde(default)]
     pub asked_in_vain: Vec<Name>,
+    /// The site wants none of it, but [may have forgotten](crate::sparing::may_recall) that it does.
+    /// Or holes here have yet to fill from the stand-in.
+    #[serde(default)]
+    is_dormant: bool,
 }
 
 impl Record for Need {
@@ -74,11 +81,13 @@ impl Need {
             job: job.id.clone(),
             flock: job.flock.clone(),
             snapshot: cargo.snapshot.as_ref().map(|label| label.id.clone()),
+            earlier_snapshots: Vec::new(),
             kept,
             missing_bytes: holed.iter().map(|(_, root)| root.missing_bytes()).max().unwrap_or(0),
             lack: Lack::default(),
             is_exhausted: false,
             asked_in_vain: Vec::new(),
+            is_dormant: false,
         }
     }
 
@@ -92,6 +101,11 @@ impl Need {
             Kept::Holes { origin, stand_in } => Some((*origin, stand_in.as_deref().copied())),
             Kept::Sent(_) => None,
         }
+    }
+
+    /// After the top page of its origin.
+    fn stand_in(&self) -> Option<(Fingerprint, Root)> {
+        self.holes().and_then(|(origin, stand_in)| Some((origin.top?.page, stand_in?)))
     }
 
     fn serves(&self, want: &Want) -> bool {
@@ -117,6 +131,22 @@ impl Need {
                 [*origin].into_iter().chain(stand_in.iter().flat_map(|it| it.maps())).collect()
             }
         }
+    }
+
+    /// The snapshots that were sent and are still here.
+    async fn snapshots_left(&self, tx: &Txn) -> Result<Vec<(Key, String)>> {
+        let last = self.snapshot.clone().map(|id| (self.flock.clone(), id));
+        let mut sent = self.earlier_snapshots.clone();
+        sent.extend(last.filter(|last| !self.earlier_snapshots.contains(last)));
+        let mut left = Vec::new();
+        for of_one in sent.chunk_by(|a, b| a.0 == b.0) {
+            if let Some(flock) = Flock::find(tx, &of_one[0].0).await? {
+                left.extend(
+                    of_one.iter().filter(|(_, id)| flock.entry_by_id(id).is_some()).cloned(),
+                );
+            }
+        }
+        Ok(left)
     }
 
     fn save(&self, tx: &Txn, key: &str) {
@@ -166,13 +196,65 @@ pub async fn answer_for_holes(tx: &Txn, job: &Job<Outgoing>, cargo: &Cargo) -> R
     for (_, root) in cargo.description.with_holes() {
         let Some((origin, holes)) = root.origin().zip(root.holes) else { continue };
         let key = format!("{}/{}", job.task.to, holes.origin.page);
-        let known = tx.get::<Need>(&key).await?.map(|need| (need.kept, need.asked_in_vain));
-        let (kept, asked_in_vain) =
-            known.unwrap_or((Kept::Holes { origin, stand_in: None }, Vec::new()));
-        let lack = Lack { hops: 1, bytes: root.missing_bytes() };
-        Need { lack, asked_in_vain, ..Need::new(job, cargo, kept) }.save(tx, &key);
+        let mut need = Need::new(job, cargo, Kept::Holes { origin, stand_in: None });
+        need.lack = Lack { hops: 1, bytes: root.missing_bytes() };
+        if let Some(known) = tx.get::<Need>(&key).await? {
+            need.earlier_snapshots = known.snapshots_left(tx).await?;
+            (need.kept, need.asked_in_vain) = (known.kept, known.asked_in_vain);
+        }
+        need.save(tx, &key);
     }
     Ok(())
+}
+
+/// Opens the need for holes at `site` again, with the stand-in that it has heard of, if this site has
+/// their origin and so may have sent them. Returns its key. Nothing may be swept meanwhile.
+pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<String>> {
+    let (&[origin @ Root { top: Some(top), .. }], Some((project, name))) =
+        (&*want.maps, want.flock.split_once('/'))
+    else {
+        return Ok(None);
+    };
+    let maps = Vec::from_iter(want.stand_in.into_iter().chain([origin]));
+    let survey = Box::pin(flocks.survey_maps(&maps)).await?;
+    if survey.has_lost(&origin) {
+        return Ok(None);
+    }
+    if survey.among(maps).iter().any(|map| !survey.has_lost(map)) {
+        let text = format!("what site {site} lacks of {name} may be on a node that is away");
+        return Err(Error::Unavailable(text));
+    }
+    wants::take_on_debts_of(flocks, site, top.page).await?;
+    let heard_of = want.stand_in.filter(|root| !survey.has_lost(root));
+    let (key, new) = (
+        format!("{site}/{}", top.page),
+        &Need {
+            site: site.clone(),
+            job: String::new(),
+            flock: Key::new(&Name::new(project)?, &Name::new(name)?),
+            snapshot: None,
+            earlier_snapshots: Vec::new(),
+            kept: Kept::Holes { origin, stand_in: None },
+            missing_bytes: want.lack.bytes,
+            lack: Lack { hops: want.lack.hops.saturating_add(1), ..want.lack },
+            is_exhausted: false,
+            asked_in_vain: Vec::new(),
+            is_dormant: false,
+        },
+    );
+    let open = |tx: Txn| {
+        let key = &key;
+        async move {
+            let need = tx.get::<Need>(key).await?.unwrap_or_else(|| new.clone());
+            let own = need.holes().and_then(|(_, stand_in)| stand_in);
+            let fullest = own.into_iter().chain(heard_of).min_by_key(|root| root.missing_bytes());
+            let kept = Kept::Holes { origin, stand_in: fullest.map(Box::new) };
+            Need { kept, ..need }.save(&tx, key);
+            Ok(())
+        }
+    };
+    flocks.transact(open).await?;
+    Ok(Some(key))
 }
 
 /// Puts `new` in the place of `old`. Returns what is there now.
@@ -237,16 +319,19 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         true => on_their_way(flocks, site).await?,
         false => BTreeSet::new(),
     };
-    let wants = match flocks.catalog().get::<PairedSite>(site).await? {
+    let answer = match flocks.catalog().get::<PairedSite>(site).await? {
         Some(_) => wants::ask(flocks, site).await.ok(),
         None => None,
     };
+    let may_recall = answer.as_ref().is_some_and(|answer| answer.may_recall);
+    let wants = answer.map(|answer| answer.wants);
     // That site may have passed its holes on, and then have forgotten them or been lost.
     let mut heirs = Vec::new();
     if needs.iter().any(|(_, need)| need.holes().is_none()) {
         heirs = wants::ask_others(flocks, site).await?;
     }
-    let may_fill_own = !needs.is_empty() && wants::has_foreign_holes(flocks, site).await?;
+    let own_origins = wants::own_origins(flocks).await?;
+    let may_fill_own = wants::are_any_foreign(flocks, &own_origins).await?;
     for (key, seen) in &needs {
         let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
         let mut served =
@@ -264,25 +349,30 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         }
         let lack = lack.filter(|lack| lack.hops < HOPS_MAX);
         let answer = (wants.is_some() && is_known_there).then_some(lack);
+        let fills_own = seen.stand_in().is_some_and(|(origin, _)| own_origins.contains(&origin));
+        let is_dormant = (may_recall || fills_own) && answer.is_some() && served.is_empty();
         let judge = |tx: Txn| async move {
             if tx.get::<Need>(key).await?.as_ref() != Some(seen) {
                 return Ok(());
             }
-            let (flock, gone) =
-                tokio::join!(Flock::find(&tx, &seen.flock), tx.get::<GoneSite>(site));
-            let sent = flock?.zip(seen.snapshot.as_ref());
             let facts = Facts {
                 is_wanted: answer.map(|lack| lack.is_some()),
-                is_given_up: gone?.is_some() && !has_heir,
+                is_given_up: tx.get::<GoneSite>(site).await?.is_some() && !has_heir,
                 has_use_here: may_fill_own
-                    || sent.is_some_and(|(flock, id)| flock.entry_by_id(id).is_some()),
+                    || fills_own
+                    || !seen.snapshots_left(&tx).await?.is_empty(),
             };
             let lack = answer.flatten().map_or(seen.lack, |it| Lack { hops: it.hops + 1, ..it });
-            if facts.end_need() {
+            let wanted = Need { lack, is_exhausted, is_dormant, ..seen.clone() };
+            if is_dormant {
+                if !seen.is_dormant {
+                    tx.put(key, &Need { is_dormant, ..seen.clone() });
+                }
+            } else if facts.end_need() {
                 tx.delete::<Need>(key);
                 tx.delete::<Pin>(&pin_key(key));
-            } else if answer.is_some() && (lack, is_exhausted) != (seen.lack, seen.is_exhausted) {
-                tx.put(key, &Need { lack, is_exhausted, ..seen.clone() });
+            } else if answer.is_some() && wanted != *seen {
+                tx.put(key, &wanted);
             }
             Ok(())
         };
@@ -326,7 +416,7 @@ async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<O
     }
     for (_, need) in flocks.catalog().list::<Need>("").await? {
         let Need { site, flock, .. } = &need;
-        if !covers(flock) || is_given_up(flocks, site).await? {
+        if !covers(flock) || need.is_dormant || is_given_up(flocks, site).await? {
             continue;
         }
         if let Some(source) = awaited_source(flocks, &need).await? {
@@ -369,12 +459,14 @@ pub async fn stand_ins_at(flocks: &Flocks, site: &Name) -> Option<Vec<(Fingerpri
     flocks.link.call(site, &ListStandIns, TIMEOUT).await.ok()?.ok()
 }
 
+pub async fn stand_ins(flocks: &Flocks) -> Result<Vec<(Fingerprint, Root)>> {
+    let needs = flocks.catalog().list::<Need>("").await?;
+    Ok(Vec::from_iter(BTreeSet::from_iter(needs.iter().filter_map(|(_, need)| need.stand_in()))))
+}
+
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, ListStandIns| async move {
         flocks.caller(&call).await?;
-        let needs = flocks.catalog().list::<Need>("").await?;
-        let holes = needs.iter().filter_map(|(_, need)| need.holes());
-        let all = holes.filter_map(|(origin, stand_in)| Some((origin.top?.page, stand_in?)));
-        Ok(Vec::from_iter(BTreeSet::from_iter(all)))
+        stand_ins(&flocks).await
     });
 }

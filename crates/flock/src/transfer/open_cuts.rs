@@ -58,9 +58,9 @@ impl OpenCut {
         }
         let ended = || Error::Unavailable(format!("{flock} ceased to arrive during the cut"));
         let (key, snapshot) = (key(entry).ok_or_else(ended)?, entry.label.id.clone());
-        let roots = left_out.iter().map(|(_, writes)| *writes).collect();
-        tx.put(&pin_key(&key), &Pin { roots, covered_by: None });
-        tx.put(&key, &Self { flock: flock.clone(), snapshot, left_out: left_out.clone() });
+        let cut = Self { flock: flock.clone(), snapshot, left_out: left_out.clone() };
+        tx.put(&pin_key(&key), &Pin { roots: cut.stored_writes(), covered_by: None });
+        tx.put(&key, &cut);
         Ok(())
     }
 
@@ -72,6 +72,10 @@ impl OpenCut {
     /// For the transaction that gives the snapshot the contents from [`Self::add_to`].
     pub fn close(tx: &Txn, entry: &Entry) {
         key(entry).inspect(|key| forget(tx, key));
+    }
+
+    pub fn stored_writes(&self) -> Vec<Root> {
+        self.left_out.iter().map(|(_, writes)| *writes).collect()
     }
 
     pub async fn add_to(
@@ -162,6 +166,8 @@ async fn complete(flocks: &Flocks, key: &str, cut: &OpenCut) -> Result<()> {
             stock.require(&tx).await?;
             OpenCut::close(&tx, &entry);
             flock.put_snapshot(&tx, &entry.label, whole, entry.arriving);
+            let old = [seen.roots(), cut.stored_writes()].concat();
+            flock.keep_former_roots(&tx, &cut.snapshot, old, whole);
             flock.save(&tx);
         }
         Ok(())

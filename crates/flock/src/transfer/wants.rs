@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::needs::{self, Need};
 use crate::holes::MayHaveHoles;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run, Task};
-use crate::{Description, Flocks, Result};
+use crate::{Description, Flocks, Result, sparing};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -29,6 +29,8 @@ pub struct Want {
     /// The asking site has failed to give some of it.
     pub is_refused: bool,
     pub lack: Lack,
+    /// The last that the asking site was heard to keep for holes as such.
+    pub stand_in: Option<Root>,
 }
 
 impl Want {
@@ -74,18 +76,56 @@ impl Debt {
 
     /// For the transaction that records a root which has just been salvaged.
     pub fn note(&self, tx: &Txn, salvaged: Root) {
-        if let Some(holes) = salvaged.holes {
-            tx.put(&format!("{}/{}", holes.origin.page, self.job), self);
+        salvaged.holes.inspect(|holes| self.note_for(tx, holes.origin.page));
+    }
+
+    fn note_for(&self, tx: &Txn, origin: Fingerprint) {
+        tx.put(&format!("{origin}/{}", self.job), self);
+    }
+}
+
+/// A stand-in that another site keeps for holes here. A restore can make that site forget it.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    stand_in: Root,
+}
+
+impl Record for Offer {
+    const TABLE: &str = "hole_offer";
+}
+
+impl Offer {
+    fn key(origin: Fingerprint, site: &Name) -> String {
+        format!("{origin}/{site}")
+    }
+
+    pub async fn note(
+        flocks: &Flocks,
+        site: &Name,
+        origin: Fingerprint,
+        stand_in: Root,
+    ) -> Result<()> {
+        let (key, offer) = (Self::key(origin, site), Self { stand_in });
+        if flocks.catalog().get(&key).await?.as_ref() != Some(&offer) {
+            flocks.catalog().put(&key, &offer).await?;
         }
+        Ok(())
     }
 }
 
 #[derive(Serialize, Deserialize)]
 struct ListWants;
 
-rpc::method!(ListWants, "flock.wants.v1" -> Result<Vec<Want>>);
+rpc::method!(ListWants, "flock.wants.v1" -> Result<Answer>);
 
-pub async fn ask(flocks: &Flocks, site: &Name) -> Result<Vec<Want>> {
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub wants: Vec<Want>,
+    /// See [`sparing::may_recall`].
+    pub may_recall: bool,
+}
+
+pub async fn ask(flocks: &Flocks, site: &Name) -> Result<Answer> {
     flocks.ask(site, &ListWants, TIMEOUT).await
 }
 
@@ -94,7 +134,7 @@ pub async fn ask_others(flocks: &Flocks, site: &Name) -> Result<Vec<Want>> {
     let mut wants = Vec::new();
     for (_, PairedSite { name, .. }) in flocks.catalog().list("").await? {
         if name != *site && flocks.is_answered_by(&name).await {
-            wants.extend(ask(flocks, &name).await?);
+            wants.extend(ask(flocks, &name).await?.wants);
         }
     }
     Ok(wants)
@@ -108,18 +148,20 @@ rpc::method!(ListDebts, "flock.debts.v1" -> Result<Vec<Debt>>);
 
 /// Learns whose jobs left the holes that `source` is sending, so that this site can speak for itself.
 pub async fn take_on_debts(flocks: &Flocks, source: &Name, sent: &Description) -> Result<()> {
-    for (_, root) in sent.with_holes() {
-        if let Some(holes) = root.holes
-            && Debt::of(flocks, holes.origin.page).await?.is_empty()
-        {
-            for debt in &flocks.ask(source, &ListDebts(holes.origin.page), TIMEOUT).await? {
-                let note = |tx| async move {
-                    debt.note(&tx, root);
-                    Ok(())
-                };
-                flocks.transact(note).await?;
-            }
-        }
+    for holes in sent.with_holes().into_iter().filter_map(|(_, root)| root.holes) {
+        take_on_debts_of(flocks, source, holes.origin.page).await?;
+    }
+    Ok(())
+}
+
+pub async fn take_on_debts_of(flocks: &Flocks, site: &Name, origin: Fingerprint) -> Result<()> {
+    if Debt::of(flocks, origin).await?.is_empty() {
+        let debts = &flocks.ask(site, &ListDebts(origin), TIMEOUT).await?;
+        let note = |tx| async move {
+            debts.iter().for_each(|debt| debt.note_for(&tx, origin));
+            Ok(())
+        };
+        flocks.transact(note).await?;
     }
     Ok(())
 }
@@ -131,6 +173,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
     wan.handle_with(flocks, |flocks, call: Call, ListWants| async move {
         let source = &flocks.caller(&call).await?;
+        let may_recall = sparing::may_recall(&flocks).await?;
         // A transfer turns into holes, and holes are passed on. Looking in that order misses nothing.
         let mut wants = of_transfers(&flocks, source).await?;
         let mut holes = own_holes(&flocks, source).await?;
@@ -164,9 +207,10 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
                     wants.push(Want { job, maps, never_had_bytes, ..want.clone() });
                 }
             }
-            wants.push(want);
+            let offer = flocks.catalog().get::<Offer>(&Offer::key(origin, source)).await?;
+            wants.push(Want { stand_in: offer.map(|it| it.stand_in), ..want });
         }
-        Ok(wants)
+        Ok(Answer { wants, may_recall: may_recall || sparing::may_recall(&flocks).await? })
     });
 }
 
@@ -189,6 +233,7 @@ async fn of_transfers(flocks: &Flocks, source: &Name) -> Result<Vec<Want>> {
                 never_had_bytes: 0,
                 is_refused: progress.is_some_and(|it| it.source_lacks),
                 lack: Lack::default(),
+                stand_in: None,
             });
         }
     }
@@ -261,16 +306,23 @@ fn add(holes: &mut Holes, origin: Root, flock: &str, lack: Lack, is_refused: boo
             never_had_bytes: 0,
             is_refused,
             lack,
+            stand_in: None,
         };
         let want = holes.entry(top).or_insert(new);
         (want.lack, want.is_refused) = (want.lack.and(lack), want.is_refused && is_refused);
     }
 }
 
-/// Whether what belongs in any holes here may be what this site keeps for `site`, since a flock can
-/// come back.
-pub async fn has_foreign_holes(flocks: &Flocks, site: &Name) -> Result<bool> {
-    for origin in own_holes(flocks, site).await?.into_keys() {
+/// The top pages of the origins of this site's own holes.
+pub async fn own_origins(flocks: &Flocks) -> Result<Vec<Fingerprint>> {
+    let mut holes = own_holes(flocks, &flocks.name).await?;
+    add_earlier_origins(flocks, &mut holes).await?;
+    Ok(holes.into_keys().collect())
+}
+
+/// Whether what belongs in such holes may be what this site keeps for another, since a flock can come back.
+pub async fn are_any_foreign(flocks: &Flocks, origins: &[Fingerprint]) -> Result<bool> {
+    for &origin in origins {
         let may_lead_here = |debt: &Debt| debt.site == flocks.name || debt.sent.holes.is_some();
         if Debt::of(flocks, origin).await?.iter().all(may_lead_here) {
             return Ok(true);

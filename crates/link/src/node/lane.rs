@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use format::Name;
 use parking_lot::Mutex;
 use rpc::RpcError;
 use tokio::sync::oneshot;
@@ -22,7 +23,7 @@ use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::{Path, Remote};
 use crate::schedule::{Outlook, Want};
 use crate::wire::{Ask, Disk, InStream, Refusal, STREAM_IDLE_MAX, Turn};
-use crate::{Class, LinkError, site_for};
+use crate::{Class, LinkError, Transfer, site_for};
 
 #[derive(Default)]
 pub struct Lane(Mutex<Option<Stream>>);
@@ -31,15 +32,31 @@ struct Stream {
     remote: Arc<Remote>,
     next: Turn,
     disk: Option<Disk>,
+    /// Whose the last piece was.
+    owner: Owner,
     decoder: Option<oneshot::Receiver<Decoder>>,
     used: Instant,
     /// Cancelled when the two ends may no longer agree.
     broken: CancellationToken,
 }
 
+/// Those whose pieces may share a frame. A piece's length tells what the frame has had before it.
+#[derive(Clone, PartialEq)]
+enum Owner {
+    Project(Name),
+    Transfer(String),
+}
+
+impl Owner {
+    fn of(Transfer { id, project, .. }: &Transfer) -> Self {
+        project.clone().map_or_else(|| Self::Transfer(id.clone()), Self::Project)
+    }
+}
+
 /// One piece's place in a stream.
 struct Place {
     turn: Turn,
+    starts_frame: bool,
     /// `None` if it is the same as the last piece's.
     disk: Option<Disk>,
     before: Option<oneshot::Receiver<Decoder>>,
@@ -53,7 +70,8 @@ impl Lane {
         self.0.lock().take_if(|stream| stream.used.elapsed() > STREAM_IDLE_MAX);
     }
 
-    fn place(&self, remote: &Arc<Remote>, prompt: &Path, disk: Option<Disk>) -> Place {
+    fn place(&self, remote: &Arc<Remote>, prompt: &Path, errand: &Errand) -> Place {
+        let (disk, owner) = (errand.disk, Owner::of(&errand.job.transfer));
         self.shed();
         let mut stream = self.0.lock();
         stream
@@ -62,6 +80,7 @@ impl Lane {
             remote: remote.clone(),
             next: Turn { stream: rand::random(), number: 0 },
             disk: None,
+            owner: owner.clone(),
             decoder: None,
             used: Instant::now(),
             // A source that restarts has forgotten the stream.
@@ -72,6 +91,7 @@ impl Lane {
         let disk = disk.filter(|disk| stream.disk.replace(*disk) != Some(*disk));
         Place {
             turn,
+            starts_frame: std::mem::replace(&mut stream.owner, owner) != stream.owner,
             disk,
             before: stream.decoder.replace(decoder),
             after,
@@ -96,7 +116,7 @@ impl Lane {
         flight.listing.stage.clone().depart(|given_up| {
             flight.give_up(given_up);
             flight.wants.first()?;
-            let turn = place.insert(self.place(remote, prompt, errand.disk)).turn;
+            let turn = place.insert(self.place(remote, prompt, errand)).turn;
             Some(Request {
                 remote: remote.clone(),
                 turn,
@@ -104,10 +124,11 @@ impl Lane {
                 ids: flight.wants.iter().map(|want| want.id).collect(),
             })
         });
-        let Some(Place { turn, disk, before, after, broken }) = place else { return Ok(()) };
+        let Some(place) = place else { return Ok(()) };
+        let stream = Some(in_stream(errand, &flight.wants, &outlook, &place));
+        let Place { before, after, broken, .. } = place;
         let breaks_stream = broken.clone().drop_guard();
 
-        let stream = Some(in_stream(errand, &flight.wants, &outlook, turn, disk));
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
         let asked = remote.carry(prompt, outlook.is_crowded, outlook.link_bytes, &ask);
         let asked = timed(class, "ask", asked);
@@ -149,8 +170,7 @@ fn in_stream(
     errand: &Errand,
     wants: &[Want],
     outlook: &Outlook,
-    turn: Turn,
-    disk: Option<Disk>,
+    &Place { turn, starts_frame, disk, .. }: &Place,
 ) -> InStream {
     let held = (0..).zip(wants).filter_map(|(position, want)| match &want.against {
         Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
@@ -159,6 +179,7 @@ fn in_stream(
     let lists_blocks = errand.class == Class::Bulk && !outlook.is_fast && errand.disk.is_some();
     InStream {
         turn,
+        starts_frame,
         leads: errand.tier.leads(),
         is_fast: outlook.is_fast && errand.job.is_first.load(Relaxed),
         scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),

@@ -198,7 +198,7 @@ impl Source {
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
         let lengths = Vec::from_iter(inputs.iter().map(Input::len));
         let withdrawn = || stream.begin_coding(ask.turn.number);
-        let coding = self.code(class, ask.budget_bytes as usize, before, inputs, haste, withdrawn);
+        let coding = self.code(class, ask, before, inputs, haste, withdrawn);
         let (coder, piece) = timed(class, "code", coding).await;
         _ = place.after.send(coder);
         blocks.into_iter().for_each(|blocks| blocks.enter(piece.count as usize));
@@ -210,20 +210,21 @@ impl Source {
         Ok((Piece { borrowed, ..piece }, raw_bytes))
     }
 
-    /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
+    /// Codes the next piece of a stream, in a new frame if its project, level or reach changes.
     async fn code(
         &self,
         class: Class,
-        budget_bytes: usize,
+        ask: &InStream,
         coder: Option<Coder>,
         mut inputs: Vec<Input>,
         haste: Haste,
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Coder, Piece) {
-        let now = || self.gates.now();
+        let (now, budget_bytes) = (|| self.gates.now(), ask.budget_bytes as usize);
         let step = self.effort.lock().choose(now(), haste);
         let step = if class == Class::Bulk { step } else { step.min(Step::USUAL) };
         let (mut encoder, mut long) = coder.map_or((None, None), |s| (Some(s.encoder), s.long));
+        encoder.take_if(|_| ask.starts_frame);
         encoder.take_if(|old| {
             old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
         });

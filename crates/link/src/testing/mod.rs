@@ -163,7 +163,12 @@ impl Side {
     /// Opens a hold here for a transfer from the other site.
     pub async fn transfer_from(&self, source: &Side, id: &str) -> Transfer {
         let hold = self.site().open_hold(id, Hold::TRANSFER).await.unwrap();
-        Transfer { id: id.into(), from: source.name.clone(), hold }
+        Transfer {
+            id: id.into(),
+            from: source.name.clone(),
+            hold,
+            project: Name::new("default").ok(),
+        }
     }
 
     pub fn link_node(&self, index: usize) -> &LinkNode {

@@ -19,7 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub async fn fetch(link: &Link, from: &Name, ids: &[Fingerprint], floor: u64) -> bool {
     // All such work shares one place in the link's queue.
     let hold = Hold { id: format!("lost-from-{from}"), floor };
-    let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold };
+    let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold, project: None };
     let team = &Team::new(&link.crew, &transfer, Class::Bulk, Some(PATIENCE));
     let task = |mut ids: Vec<Fingerprint>| async move {
         let mut held = link.call(from, &Holds(ids.clone()), ANSWER_TIME_MAX).await?.into_iter();
