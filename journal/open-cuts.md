@@ -21,4 +21,4 @@ or a salvage adds them to the root with holes. The transfer does not commit befo
 
 ## What is left
 
-A cut still waits, with the lock, if the top page of a disk's map has not come, or beyond 65,536 such sectors. If it is interrupted then, it is made again.
+A cut still waits, with the lock, if the top page of a disk's map has not come, or beyond 65,536 such sectors. If it is interrupted then, the snapshot fails.

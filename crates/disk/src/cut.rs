@@ -159,6 +159,12 @@ impl DiskRecord {
     }
 }
 
+/// Whether a cut of the disk has been made under this hold.
+pub async fn was_cut(catalog: &Catalog, id: &str, hold: &str) -> Result<bool, CatalogError> {
+    let record = catalog.get::<DiskRecord>(id).await?;
+    Ok(record.is_some_and(|record| record.cuts.iter().any(|kept| kept.hold == hold)))
+}
+
 /// Gives the results of [`Cut::root_to_keep`] all that [`Cut::root`] promises, in at most one commit.
 pub async fn keep_cut(
     catalog: &Catalog,

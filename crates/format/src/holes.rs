@@ -59,6 +59,10 @@ impl Origin {
         [&[VERSION][..], &length.to_le_bytes(), &body].concat().into()
     }
 
+    pub fn has_annex(prefix: &[u8]) -> bool {
+        !prefix.starts_with(&[WITHOUT_ANNEX])
+    }
+
     /// For a stored origin of `size` bytes that starts with `prefix`.
     pub fn head_bytes(prefix: &[u8], size: u64) -> Option<u64> {
         match prefix.split_first()? {

@@ -473,5 +473,4 @@ async fn what_another_project_has_just_sent_makes_no_piece_shorter() {
     };
     let (same, other) = (cost_after_default("default").await, cost_after_default("other").await);
     assert!(other > 16 << 10, "{other} bytes, against {same} within a project");
-    eprintln!("SAME {same} OTHER {other}");
 }

@@ -245,7 +245,10 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
     let job: Job = runner.update(|_, job| async { Ok(job) }).await?;
     let (name, is_whole) = match job.snapshot.clone() {
         Some(name) => (name, false),
-        None => cut(runner, name, purpose).await?,
+        None => {
+            require_uncut(&runner.flocks, &job).await?;
+            cut(runner, name, purpose).await?
+        }
     };
     if !is_whole {
         let (path, catalog) = (job.flock.path(), runner.flocks.catalog());
@@ -260,6 +263,24 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
         runner.flocks.flock(&job.flock).await?.whole(Some(&name))?;
     }
     Ok(name)
+}
+
+/// Guests of an arriving flock go on while its snapshot waits, so a later cut cannot stand for a lost one.
+async fn require_uncut(flocks: &Flocks, job: &Job) -> Result<()> {
+    if !job.locked || is_scheduled(&job.id) || !matches!(job.task, Task::Snapshot { .. }) {
+        return Ok(());
+    }
+    let flock = flocks.flock(&job.flock).await?;
+    for id in flock.arriving().map(|_| flock.disk_ids()).unwrap_or_default() {
+        if disk::was_cut(flocks.catalog(), &id, &job.cut_hold()).await? {
+            return Err(Error::Conflict(format!(
+                "the cut of {} was interrupted before it was recorded; nothing was saved, so take \
+                 another snapshot",
+                job.flock
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.

@@ -210,18 +210,15 @@ pub async fn answer_for_holes(tx: &Txn, job: &Job<Outgoing>, cargo: &Cargo) -> R
 /// Opens the need for holes at `site` again, with the stand-in that it has heard of, if this site has
 /// their origin and so may have sent them. Returns its key. Nothing may be swept meanwhile.
 pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<String>> {
-    let (&[origin @ Root { top: Some(top), .. }], Some((project, name))) =
-        (&*want.maps, want.flock.split_once('/'))
-    else {
-        return Ok(None);
-    };
+    let [origin @ Root { top: Some(top), .. }] = *want.maps else { return Ok(None) };
+    let flock = want.key()?;
     let maps = Vec::from_iter(want.stand_in.into_iter().chain([origin]));
     let survey = Box::pin(flocks.survey_maps(&maps)).await?;
     if survey.has_lost(&origin) {
         return Ok(None);
     }
     if survey.among(maps).iter().any(|map| !survey.has_lost(map)) {
-        let text = format!("what site {site} lacks of {name} may be on a node that is away");
+        let text = format!("what site {site} lacks of {flock} may be on a node that is away");
         return Err(Error::Unavailable(text));
     }
     wants::take_on_debts_of(flocks, site, top.page).await?;
@@ -231,7 +228,7 @@ pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<
         &Need {
             site: site.clone(),
             job: String::new(),
-            flock: Key::new(&Name::new(project)?, &Name::new(name)?),
+            flock,
             snapshot: None,
             earlier_snapshots: Vec::new(),
             kept: Kept::Holes { origin, stand_in: None },
@@ -430,6 +427,12 @@ async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<O
                 "site {site} to fetch what it lacks of {flock}; if that site is lost, `site unpair \
                  --force` it"
             )));
+        }
+    }
+    // A job that ended under 0.8.0 has left no need.
+    for want in wants::ask_others(flocks, &flocks.name).await? {
+        if want.maps.is_empty() && !want.is_exhausted() && covers(&want.key()?) {
+            return Ok(Some(format!("another site to fetch what it lacks of {}", want.flock)));
         }
     }
     Ok(None)

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::needs::{self, Need};
 use crate::holes::MayHaveHoles;
-use crate::records::{Cargo, Incoming, Job, Progress, Reached, Run, Task};
+use crate::records::{Cargo, Incoming, Job, Key, Progress, Reached, Run, Task};
 use crate::{Description, Flocks, Result, sparing};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -34,6 +34,12 @@ pub struct Want {
 }
 
 impl Want {
+    /// The flock that has the holes.
+    pub fn key(&self) -> Result<Key> {
+        let (project, name) = self.flock.split_once('/').unwrap_or_default();
+        Ok(Key::new(&Name::new(project)?, &Name::new(name)?))
+    }
+
     /// Whether it is of holes for which all that the asking site would give has been fetched.
     pub fn is_exhausted(&self) -> bool {
         self.is_refused && self.lack.bytes > 0

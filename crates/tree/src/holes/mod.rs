@@ -15,6 +15,7 @@ use format::Fingerprint;
 
 pub use self::fill::{StandIns, blank, fill, fill_blank};
 pub use self::mask::{close, missing, require_arrived, spans};
+pub use self::origin::unannexed;
 pub use self::salvage::Salvage;
 use crate::{ChunkSink, ChunkSource, UpdateError};
 

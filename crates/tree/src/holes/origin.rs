@@ -83,6 +83,14 @@ async fn shelve(
     Ok(ranges.into_iter().map(|(id, bytes)| (id, (shelf, bytes))).collect())
 }
 
+/// The root that a stored `origin` of version 1 stands for. That has no annex to keep the root's chunks.
+pub async fn unannexed(source: &dyn ChunkSource, origin: Root) -> Result<Option<Root>, ReadError> {
+    match Origin::has_annex(&crate::read(source, origin, 0..1).await?) {
+        true => Ok(None),
+        false => Ok(Some(read(source, origin).await?.root)),
+    }
+}
+
 /// Reads no more of the stored `origin` than its head.
 pub(super) async fn read(source: &dyn ChunkSource, origin: Root) -> Result<Origin, ReadError> {
     let malformed = || ReadError::Malformed(origin.top.expect("an origin is not zeros").page);
