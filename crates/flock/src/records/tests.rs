@@ -56,6 +56,7 @@ fn the_first_releases_records_open() {
         interim_of: Some("east-1".into()),
         is_recalled: false,
         came_ms: 0,
+        former_pins: 0,
     });
     shop.origin = Some(origin.clone());
     shop.hosts.insert(name("db"), name("host-1"));

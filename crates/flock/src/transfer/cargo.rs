@@ -159,6 +159,7 @@ mod tests {
             interim_of: None,
             is_recalled: false,
             came_ms: 0,
+            former_pins: 0,
         };
         flock.snapshots = snapshots.iter().map(entry).collect();
         flock
