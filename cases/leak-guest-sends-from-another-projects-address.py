@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """On a shared network, no frame of a project's guest reaches the bridge from an address in another project's prefix.
 
 Needs root."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A running `freeze` guest whose host's run folder was emptied does not count as off: a snapshot must
 fail, or hold a clean file system. With --control the folder stays."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A host that returns kills the guest that was stopped by force meanwhile, also if its run folder was
 once emptied. With --control the folder stays."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A guest that has lost its monitor is shut down from inside and its QEMU is ended, as its error advises.
 It stays off. With --control the run folder stays."""
 

@@ -42,7 +42,12 @@ element="<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.
 [ -z "$arguments" ] || edits="$edits
 \\|</qemu:commandline>|{s||$arguments&|;h}
 \\|</domain>|{x;/./{x;b};x;s|</domain>|$element$arguments</qemu:commandline>&|}"
-sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' -e "$edits" "$template" >"$work/domain.xml"
+# A card sends only from its own address, unless the template gives it another filter. libvirt cannot
+# filter a switch's virtual port, or anything in a user's session. Each card ends a record.
+filter='/<interface[^>]*type=.(bridge|network|ethernet)/{/<(filterref|virtualport)/!s|</interface>|<filterref filter="no-mac-spoofing"/>&|}'
+case $LIBVIRT_DEFAULT_URI in *:///session*) filter= ;; esac
+sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' -e "$edits" "$template" |
+  sed 's|</interface>|&\x00|g' | sed -z -E "$filter" | tr -d '\0' >"$work/domain.xml"
 # The agent reports one line, and virsh gives the cause over several.
 said=$(virsh create --validate ${FLOCKSHIFT_CREATE:+"$FLOCKSHIFT_CREATE"} "$work/domain.xml" 2>&1) || {
   printf '%s\n' "$said" | paste -s -d ' ' >&2

@@ -51,7 +51,7 @@ Maintainer: $maintainer
 Section: admin
 Priority: optional
 Depends: adduser, libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1
-Recommends: qemu-utils
+Recommends: iproute2, qemu-utils
 Suggests: qemu-system-x86, ovmf
 Description: snapshots, moves and launches groups of VMs between datacenters
  Flockshift stores the disks of virtual machines once, however many share a

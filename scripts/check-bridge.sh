@@ -2,7 +2,7 @@
 # Runs a guest on a real bridge, moves it to a site with another bridge and back, and pings it.
 #   check-bridge.sh BINARY
 #
-# The nodes run as a user without rights, as under the packaged service. Root is needed to prepare
+# The nodes run as a user with one capability, as under the packaged service. Root is needed to prepare
 # the host as docs/networks.md says, which happens in namespaces that no other process can see.
 set -euo pipefail
 PATH=$PATH:/usr/sbin:/sbin
@@ -18,16 +18,16 @@ work=$(mktemp -d)
 trap 'flockshift dev down --dir lab >/dev/null; rm -rf "$work"' EXIT
 cd "$work"
 cp "$binary" flockshift
-cp "$2"/* /usr/lib/qemu/qemu-bridge-helper .
+cp "$2"/* .
 mkdir -p etc/qemu
 chown -R nobody .
+rights=()
 flockshift() {
-  setpriv --reuid nobody --regid nogroup --clear-groups \
+  setpriv --reuid nobody --regid nogroup --clear-groups "${rights[@]}" \
     env HOME="$work" FLOCKSHIFT_CONFIG="$work/lab/config.toml" ./flockshift "$@"
 }
 
 mount -t overlay -o "lowerdir=$work/etc:/etc" none /etc
-mount --bind qemu-bridge-helper /usr/lib/qemu/qemu-bridge-helper
 mount -t tmpfs none /dev/net
 mknod -m 666 /dev/net/tun c 10 200
 ip link set lo up
@@ -36,6 +36,11 @@ for bridge in east0 west0; do
   ip link set "$bridge" up
 done
 printf 'allow %s\n' east0 west0 >etc/qemu/bridge.conf
+
+restart() {
+  kill -9 "$(flockshift dev status --dir lab | jq --arg name "$1" '.nodes[] | select(.name == $name).pid')"
+  flockshift dev start "$1" --dir lab
+}
 
 answers_on() {
   ip address add 10.9.0.1/24 dev "$1"
@@ -57,12 +62,13 @@ sed -i 's/quiet/quiet flock=net/' flock.toml
 echo 'nics = [{ mac = "52:54:00:0a:00:01", network = "public" }]' >>flock.toml
 flockshift import flock.toml east
 
-# Both a launch and a move say what the helper lacks.
+# Both a launch and a move say what the hosts lack.
 flockshift launch east:tiny 2>said && exit 1
 grep CAP_NET_ADMIN said
 flockshift move east:tiny west 2>said && exit 1
 grep 'at site west.*CAP_NET_ADMIN' said
-setcap cap_net_admin+ep qemu-bridge-helper
+rights=(--inh-caps +net_admin --ambient-caps +net_admin)
+for site in east west; do restart "$site-host-1"; done
 
 flockshift launch east:tiny
 answers_on east0
@@ -74,8 +80,7 @@ answers_on west0
 printf '#!/bin/sh\necho "$1 $2" >%s/arrived\n' "$work" >hook
 chmod +x hook
 sed -i "/^\[host\]/a arrive_hook = \"$work/hook\"" lab/east-host-1/node/node.toml
-kill -9 "$(flockshift dev status --dir lab | jq '.nodes[] | select(.name == "east-host-1").pid')"
-flockshift dev start east-host-1 --dir lab
+restart east-host-1
 flockshift job wait "$(flockshift --json job ls west | jq -r '.jobs[-1].job')"
 flockshift move west:tiny east --live --max-pause 30s
 until bridge fdb show br east0 | grep 52:54:00:0a:00:01 && grep -s 'acme/tiny tiny' arrived; do

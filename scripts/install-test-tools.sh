@@ -3,9 +3,9 @@
 set -euo pipefail
 
 packages=(btrfs-progs build-essential busybox-static bzip2 ca-certificates chromium cpio curl
-  e2fsprogs fio git iproute2 jq libcap2-bin libnbd-bin libvirt-clients libvirt-daemon libxml2-utils
-  lintian nftables openssh-sftp-server ovmf prometheus python3-venv qemu-system-x86 qemu-utils
-  shellcheck socat sshfs strace xz-utils zstd)
+  e2fsprogs fio git iproute2 iptables jq libcap2-bin libnbd-bin libvirt-clients libvirt-daemon
+  libvirt-daemon-config-nwfilter libxml2-utils lintian nftables openssh-sftp-server ovmf prometheus
+  python3-venv qemu-system-x86 qemu-utils shellcheck socat sshfs strace xz-utils zstd)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 installed() { [[ $(dpkg-query -W -f '${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }

@@ -1,19 +1,11 @@
-# A host does not keep projects' guests wholly apart
+# A guest could send from another project's MAC address
 
-Open, and stated in the manual, under [networks](../../docs/networks.md#who-may-use-a-network) and [libvirt](../../docs/libvirt.md#access). A model listed it from those pages.
+Known since networks were built, and shown by a tester, a model: the bridge learnt the other project's address at the guest's port.
 
-**How it shows.** Two projects share a network, each with its own MAC prefix. A guest's root user gives its card an address in the other's prefix.
-The bridge then learns that address at the guest's port.
+**Cause.** The prefix was checked only where a card is defined.
 
-Two more gaps follow from the set-up for libvirt. They were not tried, since they need a guest that has broken out of QEMU, and AppArmor.
+**Fix.** Each tap gets a filter before QEMU has it, at a boot and at a live arrival. [The design](../confined-guests.md#addresses) has the options.
 
-| Gap | Cause | What would close it |
-|---|---|---|
-| A guest sends from any address | The prefix is checked when a card is defined. The bridge helper attaches a port with no filter | A privileged helper that sets a filter for each port, and a way to exempt guests that route or bridge |
-| Under libvirt every QEMU may open all of its host's disk sockets, and with the QEMU hook all monitors | They run as one user, and one AppArmor rule covers the run folder | A user or an AppArmor rule for each domain |
-| With the hooks, the user `flockshift` is as good as root | Whoever may define a domain may give it any of the host's files | A broker that defines only approved domains |
+**Tests.** The case of this name, `leak-running-guest-keeps-addresses-it-has-lost`, `leak-libvirt-guest-reaches-other-guests`, and `scripts/check-bridge.sh` for a node that is not root.
 
-**Why it stays.** Each needs a new privileged part on every host. A filter would also cut off guests that use further addresses today.
-Give projects that distrust each other separate bridges.
-
-**Test.** The case of this name shows the first gap.
+**Cost.** The service has `CAP_NET_ADMIN`, and hosts need `tc`. A guest of a project with a prefix cannot use an address outside it, such as VRRP's.

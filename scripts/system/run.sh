@@ -10,7 +10,7 @@ work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 
 if [[ ! -d $system ]]; then
-  packages=(adduser apparmor cryptsetup dbus e2fsprogs jq libvirt-clients libvirt-daemon-system
+  packages=(adduser apparmor cryptsetup dbus e2fsprogs iproute2 jq libvirt-clients libvirt-daemon-system
     linux-image-cloud-amd64 man-db polkitd qemu-system-x86 qemu-utils sudo systemd-cryptsetup
     systemd-sysv udev)
   rm -rf "$system.new"

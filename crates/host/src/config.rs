@@ -35,7 +35,11 @@ pub struct Config {
     pub qemu_hook: Option<PathBuf>,
     /// Run when a guest has come to this host with its memory, to move its routes.
     pub arrive_hook: Option<PathBuf>,
-    /// Off only in the simulation, whose seeds would not replay if the real machine's load counted.
+    /// Where the node keeps its key, and the data of its other roles.
+    #[serde(skip)]
+    pub node_folders: Vec<PathBuf>,
+    /// Off only in the simulation, whose seeds would not replay if the real machine's load or
+    /// processes counted.
     #[serde(skip)]
     pub measures_speed: bool,
     /// Takes the place of the start, stop and status hooks.
@@ -72,6 +76,7 @@ impl Default for Config {
             status_hook: None,
             qemu_hook: None,
             arrive_hook: None,
+            node_folders: Vec::new(),
             measures_speed: true,
             #[cfg(feature = "testing")]
             fake: None,

@@ -13,6 +13,7 @@ mod freeze;
 mod grant;
 mod hook;
 mod hypervisor;
+mod libvirt;
 mod moving;
 mod order;
 mod paths;
@@ -38,7 +39,7 @@ pub use agent::{end_guests, inherit_guests, kill_guests, start};
 pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
-pub use hook::{HookError, keep_hook_if_asked};
+pub use hook::HookError;
 pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
 pub use placement::Room;
@@ -52,6 +53,13 @@ pub use status::{Awaited, CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, 
 pub use survey::{lost_hosts, stalled_disks};
 pub use transit::{Landing, Transit, give_up_transits, transits};
 pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};
+
+/// A program that runs an agent must call this first. It returns unless an agent has started the
+/// program to keep a hook, or to confine a QEMU.
+pub fn keep_hook_if_asked() {
+    hook::keep_hook_if_asked();
+    qemu::cell::build_if_asked();
+}
 
 /// Listens at `path`, in place of whatever an earlier process left there.
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {

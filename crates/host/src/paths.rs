@@ -181,6 +181,11 @@ impl LaunchDir {
         self.0.join("qemu.pid")
     }
 
+    /// Names a QEMU that has [lost its monitor](crate::qemu::lost).
+    pub fn lost_file(&self) -> PathBuf {
+        self.0.join(format!("lost-{}", boot()))
+    }
+
     pub fn qemu_log(&self) -> PathBuf {
         self.0.join("qemu.log")
     }
@@ -239,6 +244,8 @@ pub enum Mark {
     Begun,
     /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
     Frozen,
+    /// The [cell](crate::qemu::cell) of the last QEMU has not been sealed, so its guest has not run.
+    Unsealed,
 }
 
 impl Mark {
@@ -247,6 +254,7 @@ impl Mark {
             Self::Writable => "connected",
             Self::Begun => "begun",
             Self::Frozen => "frozen",
+            Self::Unsealed => "unsealed",
         }
     }
 }

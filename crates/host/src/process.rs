@@ -1,6 +1,6 @@
 //! Following a process that is not the agent's child.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
 use procfs::process::{FDTarget, Stat};
@@ -94,24 +94,6 @@ impl Process {
             Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
         }
     }
-}
-
-/// This machine's QEMUs, by the [name](crate::paths::LaunchDir::name) of the launch whose disks they were given.
-pub fn qemus_by_launch() -> HashMap<String, Process> {
-    let with_launch = |process: procfs::process::Process| {
-        let words = process.cmdline().ok()?;
-        let (folder, _) = words.iter().find_map(|word| word.split_once("/disk.sock"))?;
-        // A hook gets the same disks, and may have a name that starts like QEMU's.
-        let qemu =
-            Process::numbered(process.pid).filter(|it| it.counts_sectors && it.is_end_user)?;
-        Some((folder.rsplit_once("/launches/")?.1.to_owned(), qemu))
-    };
-    procfs::process::all_processes()
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(with_launch)
-        .collect()
 }
 
 /// Also of a file that an upgrade has replaced.

@@ -13,6 +13,17 @@ pub use crate::hypervisor::{Deed, FakeHypervisor};
 use crate::record::HostFacts;
 use crate::{Config, Hosts};
 
+/// Agents start their own program as a helper, and a test's `main` is the harness's.
+#[used]
+#[allow(unsafe_code)]
+#[unsafe(link_section = ".init_array")]
+static BEFORE_MAIN: extern "C" fn() = {
+    extern "C" fn keep() {
+        crate::keep_hook_if_asked();
+    }
+    keep
+};
+
 /// Starts an agent on `node`. Call it from the node's hook, and give the node the host role.
 pub fn agent(node: &Node, link: Link, config: Config) {
     let (config, dir) = (for_node(config, &node.dir), node.dir.join("host"));

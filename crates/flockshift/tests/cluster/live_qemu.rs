@@ -62,8 +62,8 @@ async fn a_newer_qemu_holds_an_idle_guest_and_lets_a_cancelled_one_run_on() -> R
 /// How far the clock of the lab's one guest is behind, at most.
 fn lag(guests: &Guests) -> Result<Duration> {
     let line = guests.qemus()?.remove(0);
-    let chardev = line.split('\0').find(|word| word.contains("id=agent")).context("no agent")?;
-    let mut agent = UnixStream::connect(chardev.rsplit("path=").next().context("no path")?)?;
+    let folder = line.split('\0').find_map(|word| word.strip_suffix("qemu.pid"));
+    let mut agent = UnixStream::connect(folder.context("no folder")?.to_owned() + "qga")?;
     agent.set_read_timeout(Some(Duration::from_secs(10)))?;
     agent.write_all(b"{\"execute\": \"guest-get-time\"}\n")?;
     let answer: Value = BufReader::new(agent).lines().next().context("no answer")??.parse()?;

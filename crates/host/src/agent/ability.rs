@@ -4,15 +4,23 @@ use std::collections::BTreeMap;
 use std::fs::Metadata;
 use std::path::Path;
 
+use crate::grant::Senders;
 use crate::qemu::open_tap;
 use crate::{Config, VmSpec};
 
 /// For each VM, why QEMU could not start it here, with the next step.
-pub async fn obstacles(config: &Config, vms: &[VmSpec], network: bool) -> Vec<Option<String>> {
+pub async fn obstacles(
+    config: &Config,
+    vms: &[VmSpec],
+    network: bool,
+    filtered_bridges: &[String],
+) -> Vec<Option<String>> {
     let mut bridges = BTreeMap::new();
     for nic in vms.iter().flat_map(|vm| &vm.nics).filter(|_| network) {
         if !bridges.contains_key(&nic.bridge) {
-            bridges.insert(&nic.bridge, bridge_fault(config, &nic.bridge).await);
+            let is_filtered = filtered_bridges.contains(&nic.bridge);
+            let senders = if is_filtered { Senders::None } else { Senders::Any };
+            bridges.insert(&nic.bridge, bridge_fault(config, &nic.bridge, &senders).await);
         }
     }
     let unplugged = |vm: &VmSpec| vm.nics.iter().find_map(|nic| bridges.get(&nic.bridge)?.clone());
@@ -20,11 +28,11 @@ pub async fn obstacles(config: &Config, vms: &[VmSpec], network: bool) -> Vec<Op
 }
 
 /// Only a trial shows whether the helper has its rights and is allowed this bridge.
-async fn bridge_fault(config: &Config, bridge: &str) -> Option<String> {
+async fn bridge_fault(config: &Config, bridge: &str, senders: &Senders) -> Option<String> {
     if !has_interface(bridge) {
         return Some(format!("it has no bridge {bridge}; create it there"));
     }
-    match open_tap(&config.bridge_helper, bridge).await {
+    match open_tap(&config.bridge_helper, bridge, senders).await {
         Ok(tap) => {
             // The kernel takes tens of milliseconds to delete the device.
             tokio::task::spawn_blocking(|| drop(tap));
@@ -77,7 +85,7 @@ mod tests {
     use crate::{DiskSpec, Nic};
 
     async fn obstacle(config: &Config, vm: &VmSpec, network: bool) -> Option<String> {
-        obstacles(config, std::slice::from_ref(vm), network).await.remove(0)
+        obstacles(config, std::slice::from_ref(vm), network, &[]).await.remove(0)
     }
 
     #[tokio::test]

@@ -4,7 +4,7 @@
 //! time. So the connections stay, and what lies behind them changes while the guest is paused.
 
 use std::io;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -18,6 +18,7 @@ use super::export::{self, Export};
 use super::flash::Flash;
 use super::throttle::Throttles;
 use super::vm::Disks;
+use crate::libvirt::Domain;
 use crate::{DiskSpec, VmSpec};
 
 /// Dropping it hangs up.
@@ -37,18 +38,23 @@ pub enum Behind {
 
 impl Doorway {
     pub fn open(
-        socket: &Path,
+        sockets: &[PathBuf],
+        flock: &str,
         vm: &VmSpec,
         behind: Behind,
         stop: &CancellationToken,
     ) -> io::Result<Arc<Self>> {
-        let (listener, open) = (crate::bind_for_group(socket)?, stop.child_token());
+        let open = stop.child_token();
         let (behind, caller) = watch::channel(behind);
         let flash = Arc::new(Flash::new(vm.firmware_vars.clone()));
         let caller =
             Caller { behind: caller, flash: flash.clone(), flash_openings: Arc::default() };
-        let caller = move |_: &_| caller.clone();
-        tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
+        for socket in sockets {
+            let (caller, domain) = (caller.clone(), Domain::of(flock, &vm.name));
+            let caller = move |stream: &_| domain.admits(stream).then(|| caller.clone());
+            let listener = crate::bind_for_group(socket)?;
+            tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
+        }
         Ok(Arc::new(Self { flash, behind, _open: open.drop_guard() }))
     }
 

@@ -30,9 +30,8 @@ const LINKS_MAX: usize = 4096;
 pub fn listen(run_dir: &RunDir, stop: &CancellationToken) -> io::Result<()> {
     let (listener, refused) =
         (crate::bind_for_group(&run_dir.path().join(SOCKET))?, Arc::default());
-    let caller = move |stream: &_| Caller {
-        process: Process::behind(stream),
-        refused: Arc::clone(&refused),
+    let caller = move |stream: &_| {
+        Some(Caller { process: Process::behind(stream), refused: Arc::clone(&refused) })
     };
     tokio::spawn(super::export::accept(listener, stop.clone(), stop.clone(), caller));
     Ok(())

@@ -18,6 +18,7 @@ use self::gate::Pass;
 use super::flash::Flash;
 use super::throttle::{Throttle, Throttles};
 use super::vm::Disks;
+use crate::libvirt::Domain;
 use crate::process::Process;
 
 /// Further connections to one socket are closed at once.
@@ -51,20 +52,23 @@ pub struct Door {
 impl Door {
     /// Accepts until the launch ends. Connections are then left open, answering with errors: a
     /// hypervisor that was hung up on would keep dialling, and its guest would never learn why.
-    pub async fn serve(self, listener: UnixListener) {
+    pub async fn serve(self, listener: UnixListener, domain: Domain) {
         let (ended, stop, door) = (self.ended.clone(), self.stop.clone(), Arc::new(self));
-        let caller =
-            move |stream: &_| Caller { door: door.clone(), process: Process::behind(stream) };
+        let caller = move |stream: &_| {
+            domain
+                .admits(stream)
+                .then(|| Caller { door: door.clone(), process: Process::behind(stream) })
+        };
         accept(listener, ended, stop, caller).await;
     }
 }
 
-/// Takes connections until `ended`, and serves each until `stop`.
+/// Takes connections until `ended`, and serves each that has a `caller` until `stop`.
 pub async fn accept<C: nbd::Exports + Send + 'static>(
     listener: UnixListener,
     ended: CancellationToken,
     stop: CancellationToken,
-    caller: impl Fn(&UnixStream) -> C,
+    caller: impl Fn(&UnixStream) -> Option<C>,
 ) {
     // Weak, so that a socket with no client takes no second descriptor.
     let (stop, mut clients) = (Arc::new(stop), Weak::new());
@@ -77,7 +81,7 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
         match accepted {
             Ok(_) if Arc::strong_count(&stop) > CONNECTIONS_MAX => {}
             Ok((stream, clients)) => {
-                let (caller, stop) = (caller(&stream), stop.clone());
+                let (Some(caller), stop) = (caller(&stream), stop.clone()) else { continue };
                 let serve = disk::repolling(Box::pin(clients.serve(stream, caller)));
                 tokio::spawn(async move {
                     if let Some(Err(error)) = stop.run_until_cancelled(serve).await {

@@ -17,6 +17,7 @@ use crate::qemu::GuestAgent;
 const FREEZE_TIME_MAX: Duration = Duration::from_secs(20);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const NO_CHANNEL: &str = "the channel to its agent is gone until it is stopped and launched";
 
 pub struct Freezer {
     dir: LaunchDir,
@@ -26,29 +27,38 @@ pub struct Freezer {
     turn: Mutex<Found>,
 }
 
-#[derive(Clone, Copy, Default)]
-enum Found {
-    #[default]
+/// What the launch knows of its guest. A missing socket proves nothing.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Presence {
+    /// Its QEMU may listen already, with no agent behind it.
     Unbegun,
     Off,
+    MayRun,
+}
+
+#[derive(Clone, Copy)]
+enum Found {
+    Still(Presence),
     /// This many file systems.
     Frozen(u64),
 }
 
 impl Freezer {
     pub fn new(dir: LaunchDir) -> Self {
-        Self { dir, wanted: watch::Sender::new(None), turn: Mutex::default() }
+        Self { dir, wanted: watch::Sender::new(None), turn: Found::Frozen(0).into() }
     }
 
     /// Ends any earlier freeze. A guest that is off, or has not begun, counts as frozen.
-    pub async fn freeze(&self, id: u64, is_unbegun: bool) -> io::Result<()> {
+    pub async fn freeze(&self, id: u64, guest: Presence) -> io::Result<()> {
         let mut found = self.turn.lock().await;
         let deadline = Instant::now() + FREEZE_TIME_MAX;
         self.wanted.send_replace(None);
         self.undo(0).await?;
-        // Its QEMU may listen already, with no agent behind it.
-        *found = if is_unbegun { Found::Unbegun } else { Found::Off };
-        let agent = if is_unbegun { None } else { self.connect().await? };
+        let agent = match guest {
+            Presence::MayRun => Some(self.connect().await?.ok_or(io::Error::other(NO_CHANNEL))?),
+            Presence::Unbegun | Presence::Off => None,
+        };
+        *found = Found::Still(guest);
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
         let marked = self.dir.try_set(Mark::Frozen, true);
@@ -60,14 +70,13 @@ impl Freezer {
     }
 
     /// Returns whether freeze `id` had lasted until now.
-    pub async fn thaw(&self, id: u64, is_unbegun: bool) -> bool {
+    pub async fn thaw(&self, id: u64, guest: Presence) -> bool {
         let found = self.turn.lock().await;
         if !self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some()) {
             return false;
         }
         match *found {
-            Found::Unbegun => is_unbegun,
-            Found::Off => matches!(self.connect().await, Ok(None)),
+            Found::Still(then) => guest == then && guest != Presence::MayRun,
             // A thaw that fails is left to `tend`.
             Found::Frozen(count) => self.undo(count).await.unwrap_or(false),
         }
@@ -130,6 +139,7 @@ mod tests {
     use serde_json::{Value, json};
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
+    use super::Presence::MayRun;
     use super::*;
 
     /// A guest whose agent starts each connection with the end of an old answer. Says if it is frozen.
@@ -165,7 +175,7 @@ mod tests {
         let dir = LaunchDir(folder.path().into());
         let is_frozen = guest(&dir);
         std::os::unix::fs::symlink("frozen", dir.0.join("frozen")).unwrap();
-        assert!(Freezer::new(dir).freeze(1, false).await.is_err() && !*is_frozen.borrow());
+        assert!(Freezer::new(dir).freeze(1, MayRun).await.is_err() && !*is_frozen.borrow());
     }
 
     #[tokio::test]
@@ -173,9 +183,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let freezer = Freezer::new(LaunchDir(folder.path().into()));
         let _guest = guest(&freezer.dir);
-        freezer.freeze(1, false).await.unwrap();
+        freezer.freeze(1, MayRun).await.unwrap();
         freezer.connect().await.unwrap().unwrap().thaw(1).await.unwrap();
-        assert!(!freezer.thaw(1, false).await);
+        assert!(!freezer.thaw(1, MayRun).await);
     }
 
     #[tokio::test]
@@ -183,9 +193,9 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let freezer = Freezer::new(LaunchDir(folder.path().into()));
         let _silent = crate::bind(&freezer.dir.guest_agent_socket()).unwrap();
-        for stays_so in [true, false] {
-            freezer.freeze(1, true).await.unwrap();
-            assert_eq!(freezer.thaw(1, stays_so).await, stays_so);
+        for (then, stays_so) in [(Presence::Unbegun, true), (MayRun, false)] {
+            freezer.freeze(1, Presence::Unbegun).await.unwrap();
+            assert_eq!(freezer.thaw(1, then).await, stays_so);
         }
     }
 
@@ -200,21 +210,21 @@ mod tests {
             (freezer, tokio::spawn(async move { tended.tend().await }))
         };
         let (freezer, tending) = agent();
-        freezer.freeze(1, false).await.unwrap();
-        assert!(!freezer.thaw(0, false).await && *is_frozen.borrow());
-        assert!(freezer.thaw(1, false).await && !*is_frozen.borrow());
+        freezer.freeze(1, MayRun).await.unwrap();
+        assert!(!freezer.thaw(0, MayRun).await && *is_frozen.borrow());
+        assert!(freezer.thaw(1, MayRun).await && !*is_frozen.borrow());
 
-        freezer.freeze(2, false).await.unwrap();
+        freezer.freeze(2, MayRun).await.unwrap();
         assert!(*is_frozen.borrow());
         freezer.wanted.send_replace(Some((2, Instant::now() + Duration::from_millis(50))));
         is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
-        assert!(!freezer.thaw(2, false).await);
+        assert!(!freezer.thaw(2, MayRun).await);
 
-        freezer.freeze(3, false).await.unwrap();
+        freezer.freeze(3, MayRun).await.unwrap();
         tending.abort();
         assert!(*is_frozen.borrow());
         let (next, _) = agent();
         is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
-        assert!(!next.thaw(3, false).await);
+        assert!(!next.thaw(3, MayRun).await);
     }
 }

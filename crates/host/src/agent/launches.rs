@@ -9,6 +9,7 @@ use futures::future::{BoxFuture, try_join_all};
 
 use super::vm::Vm;
 use super::{Agent, RETRIES, console, ended, persist};
+use crate::paths::LaunchDir;
 use crate::record::{HostFacts, Load, VmId};
 use crate::{Assignment, HostError, Mode, Power, Want, hook, paths, qemu};
 
@@ -72,10 +73,21 @@ impl Agent {
         let kept = BTreeSet::from_iter(guests.map(|id| paths::launch_name(&id)));
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
-        for dir in found.into_iter().chain(strays.launches()) {
-            if !kept.contains(&dir.name()) && !host.owner.has_neighbour_in(&dir) {
-                qemu::clear_away(&dir, false, &host.stop);
+        let mut found = Vec::from_iter(found.into_iter().chain(strays.launches()));
+        let is_over =
+            |dir: &LaunchDir| !kept.contains(&dir.name()) && !host.owner.has_neighbour_in(dir);
+        // A QEMU may have outlived its folder.
+        if let Some(last) = last.as_ref().filter(|_| host.config.measures_speed) {
+            let is_home = |dir| last.strays.homes().chain([&last.run_dir]).any(|it| *it == dir);
+            for (dir, qemu) in host.earlier_qemus().await.values() {
+                if is_home(dir.run_dir()) && is_over(dir) && !host.owner.has_stranger_in(dir) {
+                    let _or_it_is_left_running = qemu::lost::note(dir, *qemu);
+                    found.extend((!found.contains(dir)).then(|| dir.clone()));
+                }
             }
+        }
+        for dir in found.iter().filter(|dir| is_over(dir)) {
+            qemu::clear_away(dir, false, &host.stop);
         }
         for run_dir in strays.homes().chain([&host.run_dir]) {
             let sockets = BTreeSet::from_iter(assigned.iter().map(|vm| run_dir.socket(vm)));
@@ -240,6 +252,7 @@ impl Agent {
             () = vm.reconcile() => false,
             () = vm.keep_served() => false,
             () = vm.freezer.tend() => false,
+            () = vm.follow_grants() => false,
             () = console::keep_small(&console), if vm.assignment.mode != Mode::DisksOnly => false,
         };
         // A stopping agent drops its disks too, and that is no reason to kill a guest.

@@ -47,7 +47,7 @@ use crate::process::Process;
 use crate::record::{HostFacts, Load, VmId};
 use crate::strays::{Strays, all_launches};
 use crate::tickets::{Tickets, TicketsByLaunch};
-use crate::{Config, Doubt, HostError, hook, qemu};
+use crate::{Config, Doubt, HostError, grant, hook, qemu};
 
 const CONSOLES: &str = "consoles";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -63,7 +63,7 @@ const UNPLUGGED: &str = "unplugged";
 /// It waits a little for its disks to be served again, so that a host that shows as up has its
 /// sockets open.
 pub async fn start(
-    config: Config,
+    mut config: Config,
     data_dir: &Path,
     me: Name,
     site: Site,
@@ -72,6 +72,10 @@ pub async fn start(
     stop: CancellationToken,
 ) -> io::Result<()> {
     let data_dir = std::path::absolute(data_dir)?;
+    // QEMU has another working directory.
+    for path in config.node_folders.iter_mut().chain([&mut config.firmware]) {
+        *path = std::path::absolute(&*path)?;
+    }
     let consoles = data_dir.join(CONSOLES);
     paths::create_private(&consoles)?;
     let (probe, kvm) = watch::channel(config.kvm);
@@ -97,6 +101,8 @@ pub async fn start(
         run_dir,
         strays: OnceLock::new(),
         earlier_qemus: OnceCell::new(),
+        networks: OnceCell::new(),
+        can_confine: OnceCell::new(),
         owner: Owner::new(&site.endpoint().identity())?,
         transits: Transits::default(),
         limiter: Limiter::default(),
@@ -143,6 +149,9 @@ pub async fn start(
 /// The next agent boots them again if they are still assigned.
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
+    for (dir, qemu) in qemu::lost::survey().iter().filter(|it| it.0.run_dir() == run_dir) {
+        let _or_its_folder_finds_it = qemu::lost::note(dir, *qemu);
+    }
     let launches = all_launches(&run_dir)?;
     kill_all(&launches).await?;
     launches
@@ -187,8 +196,11 @@ struct Host {
     run_dir: RunDir,
     /// Set before any launch is taken on.
     strays: OnceLock<Strays>,
-    /// Looked for once, when the first inherited launch turns out to have no monitor.
-    earlier_qemus: OnceCell<HashMap<String, Process>>,
+    earlier_qemus: OnceCell<HashMap<String, (LaunchDir, Process)>>,
+    /// Followed from the first guest on that needs a grant.
+    networks: OnceCell<catalog::Mirror<grant::Network>>,
+    /// Set once a trial has shown it.
+    can_confine: OnceCell<()>,
     unplugged: PathBuf,
     tickets: TicketsByLaunch,
     saved_sockets: SetOnce<ended::Saved>,
@@ -211,6 +223,19 @@ impl Host {
     fn launch_dir(&self, guest: &VmId) -> LaunchDir {
         let earlier = self.strays.get().and_then(|strays| strays.home(guest));
         earlier.unwrap_or(&self.run_dir).launch(guest)
+    }
+
+    /// The QEMUs that ran when this agent began, by the [names](LaunchDir::name) of their launches.
+    async fn earlier_qemus(&self) -> &HashMap<String, (LaunchDir, Process)> {
+        let survey = || qemu::lost::survey().into_iter().map(|it| (it.0.name(), it)).collect();
+        self.earlier_qemus.get_or_init(|| rpc::joined(rpc::spawn_blocking(survey))).await
+    }
+
+    /// The folders that hold the node's key and its guests' data.
+    fn secrets(&self) -> Vec<PathBuf> {
+        let run_dirs = self.strays.get().into_iter().flat_map(Strays::homes).chain([&self.run_dir]);
+        let own = run_dirs.map(RunDir::path).chain(self.consoles.parent()).map(PathBuf::from);
+        self.config.node_folders.iter().cloned().chain(own).collect()
     }
 
     async fn boot_file(

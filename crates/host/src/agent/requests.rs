@@ -18,7 +18,7 @@ use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::survey::ListStalled;
-use crate::{HostError, wire};
+use crate::{HostError, grant, qemu, wire};
 
 /// Each file that is being fetched has some of its bytes in memory.
 const WARMED_FILES_AT_ONCE: usize = 4;
@@ -41,7 +41,18 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         all(vms.map(|vm| async move { vm.refit().await })).await
     });
     router.handle_with(agent, |agent, _, check: wire::CheckStart| async move {
-        ability::obstacles(&agent.host.config, &check.vms(), check.network).await
+        let vms = check.vms();
+        if agent.host.config.measures_speed
+            && let Err(error) = agent.host.can_confine.get_or_try_init(qemu::cell::try_out).await
+        {
+            return vec![Some(error.to_string()); vms.len()];
+        }
+        let filtered = match check.network && vms.iter().any(|vm| !vm.nics.is_empty()) {
+            // The boot finds out in any case.
+            true => grant::filtered_bridges(agent.host.site.catalog()).await.unwrap_or_default(),
+            false => Vec::new(),
+        };
+        ability::obstacles(&agent.host.config, &vms, check.network, &filtered).await
     });
     router.handle_with(agent, |agent, _, wire::CheckShutDown(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
@@ -92,13 +103,13 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle_with(agent, |agent, _, Freeze { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move {
-            Ok(vm.freezer.freeze(id, vm.is_unbegun()).await.err().map(|e| e.to_string()))
+            Ok(vm.freezer.freeze(id, vm.presence().await).await.err().map(|e| e.to_string()))
         }))
         .await
     });
     router.handle_with(agent, |agent, _, Thaw { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
-        all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id, vm.is_unbegun()).await) })).await
+        all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id, vm.presence().await).await) })).await
     });
     router.handle_with(agent, |agent, _, Slow(ids, factor)| async move {
         Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply(factor)).collect())

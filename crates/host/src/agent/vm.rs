@@ -1,13 +1,14 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 mod machine;
+mod network;
 mod report;
 mod state;
 mod steered;
 mod task;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use catalog::Txn;
 use disk::LiveDisk;
@@ -30,6 +31,7 @@ use super::freezer::Freezer;
 use super::throttle::Throttles;
 use super::{Host, ended, moving, persist};
 use crate::hypervisor::{Hooks, Hypervisor, Monitor, Seen};
+use crate::libvirt::Domain;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
 use crate::qemu::{self, Guest, Phase};
@@ -68,7 +70,7 @@ pub struct Vm {
     /// What the sockets offer, from just before they listen.
     exported: Arc<Mutex<Disks>>,
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
-    lost_qemu: Arc<OnceLock<Process>>,
+    lost_qemu: Arc<Mutex<Option<Process>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
     loaded: Mutex<Loaded>,
     /// Any guest that it took over has been replaced by one that booted.
@@ -77,6 +79,7 @@ pub struct Vm {
     is_cut_off: AtomicBool,
     announced: Notify,
     warning: Mutex<Option<String>>,
+    network_fault: Mutex<Option<String>>,
     /// Held while disks are attached or given to QEMU.
     serving: tokio::sync::Mutex<()>,
     /// An earlier launch of this VM that must let go of its disks first.
@@ -144,6 +147,7 @@ impl Vm {
             is_cut_off: AtomicBool::new(false),
             announced: Notify::new(),
             warning: Mutex::default(),
+            network_fault: Mutex::default(),
             serving: tokio::sync::Mutex::default(),
             earlier,
             ended,
@@ -317,7 +321,7 @@ impl Vm {
             ended: self.ended.clone(),
             stop: self.host.stop.clone(),
         };
-        tokio::spawn(door.serve(listener));
+        tokio::spawn(door.serve(listener, Domain::of(&self.assignment.flock, &self.name())));
         Ok(())
     }
 
@@ -328,6 +332,12 @@ impl Vm {
     /// The guest, unless it has gone.
     pub fn guest(&self) -> Option<Arc<Guest>> {
         self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
+    }
+
+    /// The process of a guest that an agent has started, whether or not its monitor answers.
+    fn own_qemu(&self) -> Option<Process> {
+        let known = self.guest().and_then(|guest| guest.process()).or(*self.lost_qemu.lock());
+        known.or_else(|| qemu::own_process(&self.dir)).filter(|qemu| !qemu.has_ended())
     }
 
     fn phase(&self) -> Option<Phase> {

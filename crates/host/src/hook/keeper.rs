@@ -27,8 +27,7 @@ pub const NAME: &str = "flockshift-hook";
 pub const LOOK_EVERY: Duration = Duration::from_millis(10);
 const OUTPUT_BYTES_MAX: usize = 4096;
 
-/// A program that runs an agent with hooks must call this first. It returns unless the program was
-/// started to keep a hook.
+/// Returns unless the program was started to keep a hook.
 pub fn keep_hook_if_asked() {
     let mut words = std::env::args_os();
     if words.next().is_none_or(|name| name != NAME) {

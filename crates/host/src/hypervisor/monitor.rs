@@ -1,11 +1,10 @@
 //! A QEMU whose monitor the agent has, whether it or the QEMU hook made the process.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use rustix::process::Signal;
 
 use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::Assignment;
@@ -18,7 +17,7 @@ pub struct Monitor {
     /// Filled by whoever readies the paused QEMU: a boot, an arrival or a new agent.
     guest: Arc<Mutex<Option<Arc<Guest>>>>,
     /// An earlier agent's QEMU that cannot be reached.
-    lost: Arc<OnceLock<Process>>,
+    lost: Arc<Mutex<Option<Process>>>,
     dir: LaunchDir,
     is_hooked: bool,
     /// What was wished for the guest before it was asked to stop.
@@ -28,7 +27,7 @@ pub struct Monitor {
 impl Monitor {
     pub fn new(
         guest: Arc<Mutex<Option<Arc<Guest>>>>,
-        lost: Arc<OnceLock<Process>>,
+        lost: Arc<Mutex<Option<Process>>>,
         dir: LaunchDir,
         is_hooked: bool,
     ) -> Self {
@@ -61,14 +60,24 @@ impl Hypervisor for Monitor {
     }
 
     async fn kill(&self) -> bool {
-        drop(self.guest.lock().take());
-        let is_lost_killed = self.lost.get().is_none_or(|it| it.signal(Signal::KILL).is_ok());
-        qemu::kill(&self.dir).await && is_lost_killed
+        // Its folder may have been emptied under it.
+        let known = self.guest.lock().take().and_then(|it| it.process()).or(*self.lost.lock());
+        if !qemu::kill(&self.dir).await {
+            return false;
+        }
+        let survivor = match known {
+            Some(qemu) if qemu::lost::kill(&self.dir, qemu).await.is_err() => Some(qemu),
+            _ => None,
+        };
+        *self.lost.lock() = survivor;
+        survivor.is_none()
     }
 
     async fn observe(&self, _: &Assignment) -> Seen {
-        if let Some(lost) = self.lost.get().filter(|it| !it.has_ended()) {
-            return Seen::Unknown(Doubt::LostMonitor(lost.pid));
+        match *self.lost.lock() {
+            Some(lost) if lost.has_ended() => return Seen::Halted(None),
+            Some(lost) => return Seen::Unknown(Doubt::LostMonitor(lost.pid)),
+            None => {}
         }
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
         match phase {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use serde_json::{Value, json};
 
 use super::Hardware;
+use crate::grant::Grants;
 use crate::paths::LaunchDir;
 use crate::{Nic, VmSpec};
 
@@ -16,7 +17,7 @@ const RECONNECT_DELAY_SECONDS: u32 = 10 * 365 * 24 * 60 * 60;
 /// function of the chipset, which leaves the root bus all its slots.
 pub const BRIDGE: &str = "added";
 
-const FIRST_TAP: RawFd = 3;
+pub const FIRST_TAP: RawFd = 3;
 
 /// Shared with the KVM probe, so that it tries the machine that guests get.
 pub const BARE: [&str; 8] = [
@@ -41,6 +42,7 @@ pub struct Machine<'a> {
     /// Which of its disks the firmware tries first.
     pub boot_disk: usize,
     pub network: bool,
+    pub grants: Grants,
     pub kvm: bool,
     pub cpu_model: Option<&'a str>,
     /// The guest will not boot, but come from a QEMU that has this.
@@ -50,6 +52,8 @@ pub struct Machine<'a> {
     pub firmware: &'a Path,
     pub console: &'a Path,
     pub dir: &'a LaunchDir,
+    /// Folders that QEMU must not see even while it starts.
+    pub secrets: &'a [PathBuf],
 }
 
 impl Machine<'_> {
@@ -119,8 +123,7 @@ impl Machine<'_> {
             add("-device", device.to_string());
         }
         if spec.freeze {
-            let path = escape(&text(&self.dir.guest_agent_socket()));
-            add("-chardev", format!("socket,id=agent,server=on,wait=off,path={path}"));
+            add("-chardev", format!("socket,id=agent,server=on,wait=off,fd={}", self.agent_fd()));
             add("-device", "virtio-serial-pci,max_ports=2".into());
             add("-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0".into());
         }
@@ -134,6 +137,11 @@ impl Machine<'_> {
             None if self.kvm => (true, self.cpu_model.unwrap_or("host"), bytes),
             None => (false, self.cpu_model.unwrap_or(EMULATED_CPU), bytes | EMULATED_EXTRA_BYTES),
         }
+    }
+
+    /// Where QEMU expects the socket at which it listens for the guest's agent.
+    pub fn agent_fd(&self) -> RawFd {
+        self.cards().last().map_or(FIRST_TAP, |(tap, _)| tap + 1)
     }
 
     /// The network cards, each with the descriptor at which QEMU expects its tap device.

@@ -6,19 +6,21 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use command_fds::{CommandFdExt, FdMapping};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, latch, open_tap};
+use super::{Machine, cell, hooked, kill, latch, open_tap, own_process};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
+use crate::process::Process;
 
 /// A guest that is still booting misses the power button, and a disk error may last.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
@@ -56,6 +58,8 @@ pub struct Guest {
     /// sent all that it collected before. The greatest number once its stream has ended.
     pub passes: watch::Receiver<u64>,
     pub is_hooked: bool,
+    /// Known once QEMU has answered.
+    process: Arc<OnceLock<Process>>,
     pub(super) release: OnceCell<u64>,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
@@ -64,21 +68,26 @@ pub struct Guest {
 impl Guest {
     pub async fn spawn(config: &Config, machine: &Machine<'_>) -> io::Result<Self> {
         let (qemu, dir) = (&config.qemu, machine.dir);
-        let mut taps = Vec::new();
+        let mut inherited = Vec::new();
         for (child_fd, nic) in machine.cards() {
-            let tap = open_tap(&config.bridge_helper, &nic.bridge).await;
-            taps.push(FdMapping { parent_fd: tap.map_err(io::Error::other)?, child_fd });
+            let senders = machine.grants.senders(nic);
+            let tap = open_tap(&config.bridge_helper, &nic.bridge, &senders).await;
+            inherited.push(FdMapping { parent_fd: tap.map_err(io::Error::other)?, child_fd });
+        }
+        if machine.spec.freeze {
+            let listener = crate::bind(&dir.guest_agent_socket())?.into_std()?;
+            inherited.push(FdMapping { parent_fd: listener.into(), child_fd: machine.agent_fd() });
         }
         let listener = crate::bind(&dir.qmp_socket())?.into_std()?;
         let stream = UnixStream::connect(dir.qmp_socket()).await?;
         let log = File::create(dir.qemu_log())?;
         let _or_a_drain_guesses =
             std::fs::write(dir.boot_disk_file(), machine.boot_disk.to_string());
-        let mut command = tokio::process::Command::new(qemu);
+        let mut command = cell::command(qemu, machine)?;
         command.args(machine.arguments()).stdin(OwnedFd::from(listener));
         // Any mapping makes the spawn copy the agent's page tables.
-        if !taps.is_empty() {
-            command.fd_mappings(taps).map_err(io::Error::other)?;
+        if !inherited.is_empty() {
+            command.fd_mappings(inherited).map_err(io::Error::other)?;
         }
         // A group of its own keeps signals meant for the agent away from it.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -90,21 +99,28 @@ impl Guest {
                 ))
             })?;
         tokio::spawn(async move { child.wait().await });
-        Ok(Self::watch(Some(stream), dir))
+        Ok(Self::watch(Some(stream), dir, !cell::is_waived()))
     }
 
     /// The guest that an earlier agent started, if it is still there.
     pub async fn adopt(dir: &LaunchDir) -> Option<Self> {
-        Some(Self::watch(dial(dir).await.ok()?, dir))
+        // It could not reach this agent's disks.
+        if dir.has(Mark::Unsealed) {
+            kill(dir).await;
+            return None;
+        }
+        Some(Self::watch(dial(dir).await.ok()?, dir, false))
     }
 
     /// With no `stream`, it waits until the monitor takes a connection.
-    fn watch(mut stream: Option<UnixStream>, dir: &LaunchDir) -> Self {
+    fn watch(mut stream: Option<UnixStream>, dir: &LaunchDir, must_seal: bool) -> Self {
         let (wish, wishes) = watch::channel(Wish::Wait);
         let (phases, phase) = watch::channel(Phase::Loading);
         let (counted, passes) = watch::channel(0);
         let (commands, queue) = mpsc::channel(1);
         let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
+        let process = Arc::new(OnceLock::new());
+        let found = process.clone();
         let monitor = tokio::spawn(async move {
             let steering = async {
                 let stream = loop {
@@ -114,17 +130,39 @@ impl Guest {
                     sleep(REPEAT_EVERY).await;
                     stream = dial(&dir).await?;
                 };
+                let listener = is_hooked.then(|| Process::behind(&stream)).flatten();
                 let qmp = Qmp::greet(stream, counted).await?;
+                listener.or_else(|| own_process(&dir)).map(|process| found.set(process));
+                if must_seal && let Err(error) = cell::seal(found.get().copied(), &dir).await {
+                    return Ok(Some(error.to_string()));
+                }
+                hooked::admit_qemus(&dir, false);
                 steer(qmp, wishes, queue, &phases, is_hooked.then_some(&dir)).await
             };
             let fault = steering.await.unwrap_or_else(|_| match is_hooked {
                 true => (*phases.borrow() == Phase::Loading).then(|| HOOKED_REFUSAL.into()),
                 false => Some(last_words(&dir)),
             });
+            hooked::admit_qemus(&dir, true);
             phases.send_replace(Phase::Gone(fault));
         });
         let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
-        Self { wish, phase, passes, is_hooked, release, commands, _monitor }
+        Self { wish, phase, passes, is_hooked, process, release, commands, _monitor }
+    }
+
+    pub fn process(&self) -> Option<Process> {
+        self.process.get().copied()
+    }
+
+    /// Otherwise a reboot powers the guest off. QEMU holds to that while no agent is there.
+    pub async fn allow_reboot(&self, is_allowed: bool) -> io::Result<()> {
+        let action = if is_allowed { "reset" } else { "shutdown" };
+        self.execute("set-action", json!({"reboot": action})).await.map(drop)
+    }
+
+    /// Whether the guest has yet to run its first instruction.
+    pub async fn is_unbooted(&self) -> bool {
+        self.execute("query-status", json!({})).await.is_ok_and(|it| it["status"] == "prelaunch")
     }
 
     pub(super) async fn execute(

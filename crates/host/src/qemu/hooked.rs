@@ -13,10 +13,11 @@ use format::Name;
 use serde::{Deserialize, Serialize};
 
 use super::kill::has_no_monitor;
-use super::{Guest, Hardware};
+use super::{Guest, Hardware, lost};
 use crate::VmSpec;
 use crate::hook::{self, Hook, Kind};
 use crate::paths::{self, LaunchDir};
+use crate::process::Process;
 
 const KILL_TIME_MAX: Duration = Duration::from_secs(30);
 /// How long a start waits for a guest of the same VM that is on its way out.
@@ -34,6 +35,10 @@ struct Origin {
 impl Origin {
     fn of(dir: &LaunchDir) -> io::Result<Self> {
         Ok(serde_json::from_slice(&std::fs::read(dir.hook_file())?)?)
+    }
+
+    fn save(&self, dir: &LaunchDir) -> io::Result<()> {
+        std::fs::write(dir.hook_file(), serde_json::to_vec(self)?)
     }
 
     /// Lets the VM's other guests be destroyed, such as one that has just moved away. The hook cannot
@@ -65,7 +70,7 @@ impl Guest {
         let origin = Origin { program: program.into(), flock: flock.into(), vm: spec.name.clone() };
         let _or_the_hook_refuses =
             tokio::time::timeout(LEAVING_TIME_MAX, origin.await_others(dir)).await;
-        std::fs::write(dir.hook_file(), serde_json::to_vec(&origin)?)?;
+        origin.save(dir)?;
         open_to_group(dir)?;
         let hook = match takes_over {
             Some(from) => origin.hook("receive", dir).with("FLOCKSHIFT_MACHINE", &from.machine),
@@ -86,22 +91,35 @@ impl Guest {
     }
 }
 
+/// For a guest whose folder was lost. Only the hook can end another user's QEMU.
+pub fn note_origin(program: &Path, flock: &str, vm: &Name, dir: &LaunchDir) -> io::Result<()> {
+    Origin { program: program.into(), flock: flock.into(), vm: vm.clone() }.save(dir)
+}
+
 /// QEMU may be another user's. It makes its sockets in a folder that holds nothing the agent trusts.
 fn open_to_group(dir: &LaunchDir) -> io::Result<()> {
-    let sockets = dir.qemus_folder();
-    paths::create_private(&sockets)?;
-    set_permissions(sockets, Permissions::from_mode(0o2730))?;
+    paths::create_private(&dir.qemus_folder())?;
+    admit_qemus(dir, true);
     let mut above = dir.0.ancestors().take(2);
     above.try_for_each(|folder| set_permissions(folder, Permissions::from_mode(0o710)))
 }
 
+/// All of a hypervisor's QEMUs may be one user, so their folder is open only while the launch's own has a
+/// socket to make there. Does nothing if there is no such folder.
+pub fn admit_qemus(dir: &LaunchDir, are_admitted: bool) {
+    let mode = Permissions::from_mode(if are_admitted { 0o2730 } else { 0o2700 });
+    let _or_there_is_none = set_permissions(dir.qemus_folder(), mode);
+}
+
 /// Has the hook destroy the guest, unless its QEMU has gone.
-pub async fn kill(dir: &LaunchDir) -> io::Result<()> {
-    if has_no_monitor(dir).await.unwrap_or(false) {
-        return Ok(());
+pub async fn kill(dir: &LaunchDir, lost: Option<Process>) -> io::Result<()> {
+    if lost.is_some_and(|it| !it.has_ended()) || !has_no_monitor(dir).await.unwrap_or(false) {
+        let hook = Origin::of(dir)?.hook("kill", dir);
+        hook.run(Kind::Stop, KILL_TIME_MAX, dir).await.map_err(io::Error::other)?;
     }
-    let origin = Origin::of(dir)?;
-    origin.hook("kill", dir).run(Kind::Stop, KILL_TIME_MAX, dir).await.map_err(io::Error::other)?;
+    if let Some(qemu) = lost {
+        lost::kill(dir, qemu).await?;
+    }
     // A monitor that this user may not open leaves only the hook's word.
     match has_no_monitor(dir).await {
         Ok(false) => Err(io::Error::other("the QEMU hook has left it running")),

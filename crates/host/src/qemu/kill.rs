@@ -9,18 +9,23 @@ use tokio::net::UnixStream;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{hooked, is_nobody_there};
+use super::{hooked, is_nobody_there, lost};
 use crate::hook;
 use crate::paths::LaunchDir;
+use crate::process::Process;
 
 const POLL: Duration = Duration::from_millis(2);
-const TIME_MAX: Duration = Duration::from_secs(30);
+pub(super) const TIME_MAX: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// Pulls the plug on the launch's QEMU, if there is one. Returns whether it is known to be gone.
 pub async fn kill(dir: &LaunchDir) -> bool {
     hook::interrupt(dir);
-    let killed = if dir.is_hooked() { hooked::kill(dir).await } else { kill_own(dir).await };
+    let killed = match (dir.is_hooked(), lost::noted(dir)) {
+        (true, lost) => hooked::kill(dir, lost).await,
+        (false, Some(qemu)) => lost::kill(dir, qemu).await,
+        (false, None) => kill_own(dir).await,
+    };
     let failed = |error: &_| tracing::error!(%error, dir = %dir.0.display(), "cannot kill a QEMU");
     killed.inspect_err(failed).is_ok()
 }
@@ -62,6 +67,11 @@ async fn kill_own(dir: &LaunchDir) -> io::Result<()> {
 /// Whether the launch has no QEMU process.
 pub async fn has_ended(dir: &LaunchDir) -> io::Result<bool> {
     Ok(holder(dir)?.is_none() && has_no_monitor(dir).await?)
+}
+
+/// The QEMU that an agent has started for this launch.
+pub fn own_process(dir: &LaunchDir) -> Option<Process> {
+    Process::numbered(holder(dir).ok()??.as_raw_pid())
 }
 
 fn holder(dir: &LaunchDir) -> io::Result<Option<Pid>> {

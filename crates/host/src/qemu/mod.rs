@@ -1,5 +1,6 @@
 //! Guests that run under QEMU and outlive the agent.
 
+pub mod cell;
 mod command;
 mod features;
 mod flash;
@@ -10,8 +11,10 @@ mod hotplug;
 mod kill;
 mod kvm;
 mod latch;
+pub mod lost;
 mod migration;
 mod outflow;
+mod port_filter;
 mod qmp;
 mod tap;
 #[cfg(test)]
@@ -20,11 +23,12 @@ mod tests;
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
-pub use kill::{clear_away, has_ended, kill};
+pub use hooked::{admit_qemus, note_origin};
+pub use kill::{clear_away, has_ended, kill, own_process};
 pub use kvm::kvm_works;
 pub use migration::Hardware;
 pub use outflow::Outflow;
-pub use tap::open_tap;
+pub use tap::{filter_ports, open_tap};
 
 pub fn is_nobody_there(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{ConnectionRefused, NotFound};

@@ -106,17 +106,20 @@ async fn spawn(
             tokio::spawn(async move { nbd::serve(stream, &disk).await });
         }
     });
+    std::fs::create_dir(dir.0.join("consoles")).unwrap();
     let machine = Machine {
         spec: &spec(SIZE as u64),
         boot_disk: 0,
         network: false,
+        grants: Default::default(),
+        secrets: &[],
         kvm: false,
         cpu_model: None,
         takes_over: None,
         kernel: None,
         initrd: None,
         firmware: Path::new(""),
-        console: &dir.0.join("console"),
+        console: &dir.0.join("consoles/vm"),
         dir,
     };
     Guest::spawn(config, &machine).await.unwrap()
@@ -175,7 +178,7 @@ async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_th
         Flaky { code: [&BOOT_CODE[..6], &DIRTYING_CODE].concat(), mended: Arc::new(true.into()) };
     let guest = boot(&newer_qemu(), &dir, disk).await;
     let story = timeout(Duration::from_secs(120), async {
-        while !std::fs::read(dir.0.join("console")).is_ok_and(|text| text.contains(&b'!')) {
+        while !std::fs::read(dir.0.join("consoles/vm")).is_ok_and(|text| text.contains(&b'!')) {
             sleep(Duration::from_millis(20)).await;
         }
         let mut stream = guest.send().await?;
@@ -201,7 +204,7 @@ async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_th
 #[tokio::test]
 async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
     let folder = tempfile::Builder::new().prefix("a,b c").tempdir().unwrap();
-    let (dir, console) = (LaunchDir(folder.path().into()), folder.path().join("console"));
+    let (dir, console) = (LaunchDir(folder.path().into()), folder.path().join("consoles/vm"));
     let disk = Flaky { code: BOOT_CODE.into(), ..Default::default() };
     let mended = disk.mended.clone();
     let guest = boot(&crate::Config::default(), &dir, disk).await;
@@ -258,6 +261,8 @@ fn a_network_card_keeps_its_slot_as_disks_come_and_go() {
             spec,
             boot_disk: 0,
             network: true,
+            grants: Default::default(),
+            secrets: &[],
             kvm: false,
             cpu_model: None,
             takes_over: None,

@@ -20,17 +20,6 @@ use self::job::AsJob;
 
 const DEADLINE: Duration = Duration::from_secs(120);
 
-/// Agents start their own program to keep a hook, and this one's `main` is the test harness's.
-#[used]
-#[allow(unsafe_code)]
-#[unsafe(link_section = ".init_array")]
-static BEFORE_MAIN: extern "C" fn() = {
-    extern "C" fn keep() {
-        host::keep_hook_if_asked();
-    }
-    keep
-};
-
 fn spec(name: &str, size: u64) -> VmSpec {
     VmSpec::new(name.parse().unwrap(), vec![DiskSpec { name: "root".parse().unwrap(), size }])
 }

@@ -16,7 +16,7 @@ use super::siblings::{Share, Siblings};
 use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::qemu::{Guest, Wish};
+use crate::qemu::{Guest, Wish, admit_qemus, cell};
 use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
@@ -44,8 +44,8 @@ impl Arrival {
         let spec = &transit.spec;
         host.owner.claim(dir).map_err(failed)?;
         let blanks = Behind::Blanks(spec.disks.clone());
-        let doorway =
-            Doorway::open(&dir.disk_socket(), spec, blanks, &host.stop).map_err(failed)?;
+        let doorway = Doorway::open(&[dir.disk_socket()], &transit.flock, spec, blanks, &host.stop)
+            .map_err(failed)?;
         let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
         if !guest.hardware().await.map_err(failed)?.can_take(&landing.hardware) {
@@ -54,9 +54,13 @@ impl Arrival {
         doorway.lead_to(Behind::Nothing);
         *held.doorway.lock() = Some(doorway);
         let socket = &dir.incoming_socket();
+        admit_qemus(dir, true);
         let channels = guest.receive_at(socket).await.map_err(failed)?;
+        let cell = guest.process().and_then(cell::inside);
+        let socket = &cell.as_ref().unwrap_or(dir).incoming_socket();
         let uuid = spec.uuid.unwrap_or_default();
         let feed = Feed::connect(socket, channels, uuid).await.map_err(failed)?;
+        admit_qemus(dir, false);
         *held.guest.lock() = Some(guest.clone());
         Ok(Self {
             guest,

@@ -7,6 +7,7 @@ use super::Held;
 use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::boot_files::Unloaded;
 use crate::agent::{Host, RETRY_PAUSE, ability, console};
+use crate::grant::Grants;
 use crate::qemu::{Guest, Machine};
 use crate::{Hardware, HostError, Landing, paths};
 
@@ -20,7 +21,8 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
         let spawned = Guest::spawn_by_hook(program, &transit.flock, spec, takes_over, dir).await;
         return spawned.map_err(|error| here(error.to_string()));
     }
-    let obstacles = ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
+    let obstacles =
+        ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network, &[]);
     obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
     let load = |blob| await_boot_file(arriving.is_some(), move || host.boot_file(blob, arriving));
     let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(&load));
@@ -44,6 +46,7 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
         spec,
         boot_disk: boot_disk::find(spec, sector).await,
         network: landing.network,
+        grants: Grants::read(host.site.catalog(), &transit.flock, &spec.nics).await?,
         kvm: landing.hardware.kvm,
         cpu_model: None,
         takes_over,
@@ -52,6 +55,7 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
         firmware: &host.config.firmware,
         console: &paths::console(&host.consoles, &transit.guest_id()),
         dir,
+        secrets: &host.secrets(),
     };
     console::begin_afresh(machine.console, "");
     Guest::spawn(&host.config, &machine).await.map_err(|error| here(error.to_string()))

@@ -7,6 +7,7 @@ use tokio::time::{Instant, timeout};
 use super::Vm;
 use super::machine::{GRACE, LOOKS, Machine};
 use super::state::{LATE_POWER_OFF, Life};
+use crate::agent::freezer::Presence;
 use crate::hypervisor::{Doubt, Seen};
 use crate::qemu::Phase;
 use crate::status::MEMORY_LOST;
@@ -75,6 +76,21 @@ impl Vm {
 
     pub fn is_unbegun(&self) -> bool {
         self.shown.borrow().as_ref().is_some_and(|it| it.state.life == Life::Unbegun)
+            && self.lost_qemu.lock().is_none()
+    }
+
+    /// With or without its monitor.
+    pub(super) fn has_qemu(&self) -> bool {
+        self.guest().is_some() || self.lost_qemu.lock().is_some_and(|it| !it.has_ended())
+    }
+
+    pub async fn presence(&self) -> Presence {
+        let is_known = self.machine().await.is_some();
+        match self.is_unbegun() {
+            true => Presence::Unbegun,
+            false if is_known && !self.has_qemu() => Presence::Off,
+            false => Presence::MayRun,
+        }
     }
 
     /// How much longer the guest may obey a shut-down that was given up.
@@ -95,9 +111,7 @@ impl Vm {
             // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
             Some(Phase::Loading) if known.life != Life::Unbegun => VmState::Stalled,
             None if known.is_shut || machine.is_over() => VmState::Off,
-            None if is_served && self.lost_qemu.get().is_some_and(|it| !it.has_ended()) => {
-                VmState::Stalled
-            }
+            None if is_served && self.has_qemu() => VmState::Stalled,
             None if !self.is_steered && is_served => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
         };
@@ -109,6 +123,7 @@ impl Vm {
         let last_words = if let Some(Phase::Gone(fault)) = self.phase() { fault } else { None };
         let error = (last_words.or(machine.disk_fault.clone()).or(machine.fault.clone()))
             .or(awaits.map(|it| it.to_string()))
+            .or(self.network_fault.lock().clone())
             .or(self.warning.lock().clone())
             .or(known.has_lost_memory.then(|| MEMORY_LOST.into()))
             .or_else(|| self.advice().filter(|_| !known.is_shut));

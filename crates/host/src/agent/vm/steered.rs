@@ -17,8 +17,9 @@ use crate::agent::flash::Flash;
 use crate::agent::{ability, clock, console};
 use crate::hook::{Hook, Kind};
 use crate::paths::{self, Mark};
-use crate::qemu::{Guest, Machine, Phase};
-use crate::{HostError, Mode, grant, hook, process};
+use crate::process::Process;
+use crate::qemu::{Guest, Machine, Phase, cell, lost, note_origin};
+use crate::{HostError, Mode, hook};
 
 /// What QEMU needs, apart from the disks.
 #[derive(Default)]
@@ -39,12 +40,12 @@ impl Vm {
                 doorway.lead_to(behind);
                 doorway
             }
-            None => Doorway::open(
-                &self.dir.disk_socket(),
-                &self.assignment.spec,
-                behind,
-                &self.host.stop,
-            )?,
+            None => {
+                let (vm, cell) = (&self.assignment, self.own_qemu().and_then(cell::inside));
+                let sockets =
+                    Vec::from_iter(cell.iter().chain([&self.dir]).map(|it| it.disk_socket()));
+                Doorway::open(&sockets, &vm.flock, &vm.spec, behind, &self.host.stop)?
+            }
         };
         *self.doorway.lock() = Some(doorway);
         Ok(())
@@ -77,13 +78,20 @@ impl Vm {
         };
         // Its folder may have been removed or copied, and a second QEMU would share its disks.
         if guest.is_none() && self.is_inherited && self.shown.borrow().is_none() {
-            let qemus = self
-                .host
-                .earlier_qemus
-                .get_or_init(|| rpc::joined(rpc::spawn_blocking(process::qemus_by_launch)));
-            qemus.await.get(&self.dir.name()).map(|qemu| self.lost_qemu.set(*qemu));
+            let lost = self.find_lost_qemu().await;
+            *self.lost_qemu.lock() = lost.or_else(|| lost::noted(&self.dir));
         }
         *self.guest.lock() = guest;
+    }
+
+    async fn find_lost_qemu(&self) -> Option<Process> {
+        let (_, qemu) = *self.host.earlier_qemus().await.get(&self.dir.name())?;
+        let vm = &self.assignment;
+        let hook = self.host.config.qemu_hook.as_ref().filter(|_| vm.mode == Mode::DisksOnly);
+        let _or_only_this_agent_knows = lost::note(&self.dir, qemu).and_then(|()| {
+            hook.map_or(Ok(()), |hook| note_origin(hook, &vm.flock, &vm.spec.name, &self.dir))
+        });
+        Some(qemu)
     }
 
     pub(super) async fn load(&self, is_patient: bool) -> Result<Event, HostError> {
@@ -118,7 +126,8 @@ impl Vm {
         let (vm, config) = (self.attach().await?, &self.host.config);
         let firmware = ability::firmware_fault(&config.firmware, &vm.spec);
         let firmware = firmware.filter(|_| vm.mode != Mode::DisksOnly);
-        if let Some(cause) = firmware.or(grant::lack(self.host.site.catalog(), &vm).await?) {
+        let grants = self.grants().await?;
+        if let Some(cause) = firmware.or(grants.lack(self.cards())) {
             return Err(self.did_not_start(cause));
         }
         let spawned = match (vm.mode, &config.qemu_hook) {
@@ -127,6 +136,7 @@ impl Vm {
                     spec: &vm.spec,
                     boot_disk,
                     network,
+                    grants,
                     kvm: self.host.kvm.borrow().unwrap_or(false),
                     cpu_model: config.cpu_model.as_deref(),
                     takes_over: None,
@@ -135,6 +145,7 @@ impl Vm {
                     firmware: &config.firmware,
                     console: &paths::console(&self.host.consoles, &vm.id()),
                     dir: &self.dir,
+                    secrets: &self.host.secrets(),
                 };
                 console::begin_afresh(machine.console, self.first_disk());
                 Guest::spawn(config, &machine).await

@@ -35,7 +35,7 @@ impl Vm {
         let now = self.host.now();
         let mut machine = Machine::new(vm, self.hypervisor.abilities(), saved.clone(), now);
         if self.is_inherited && vm.has_leaders() {
-            machine.await_turn_to_boot(self.guest().is_some());
+            machine.await_turn_to_boot(self.has_qemu());
         }
         let (mut wants, mut doing) = (self.wants.subscribe(), Fuse::terminated());
         let (mut event, mut phase) = (Event::Wanted(*wants.borrow_and_update()), self.phase());
@@ -116,6 +116,7 @@ impl Vm {
     }
 
     async fn start(self: &Arc<Self>, is_boot: bool) -> Result<(), HostError> {
+        self.require_grants_to_boot().await?;
         if is_boot && self.gate.is_vacant() {
             self.begin_boot();
         }

@@ -1,0 +1,59 @@
+//! QEMUs whose monitors went with the run folder. Only their processes show that they live.
+
+use std::io;
+use std::time::Duration;
+
+use rustix::process::Signal;
+
+use crate::paths::{self, LaunchDir};
+use crate::process::Process;
+
+const POLL: Duration = Duration::from_millis(10);
+
+/// This machine's QEMUs, each with the launch whose disks it was given.
+pub fn survey() -> Vec<(LaunchDir, Process)> {
+    let with_launch = |process: procfs::process::Process| {
+        let words = process.cmdline().ok()?;
+        // A guest's owner writes its kernel's command line.
+        let mut trusted = words.windows(2).filter(|pair| pair[0] != "-append");
+        let dir = trusted.find_map(|pair| launch_in(&pair[1]))?;
+        // A hook gets the same disks, and may have a name that starts like QEMU's.
+        let qemu = Process::numbered(process.pid);
+        Some((dir, qemu.filter(|it| it.counts_sectors && it.is_end_user)?))
+    };
+    let all = procfs::process::all_processes().into_iter().flatten().flatten();
+    all.filter_map(with_launch).collect()
+}
+
+fn launch_in(word: &str) -> Option<LaunchDir> {
+    let (before, _) = word.split_once("/disk.sock")?;
+    let start = ["\"/", "=/"].iter().filter_map(|lead| before.rfind(lead)).max();
+    Some(LaunchDir(before[start.map_or(0, |at| at + 1)..].into()))
+}
+
+/// Leaves word of it for whoever ends the launch, be that a later agent.
+pub fn note(dir: &LaunchDir, qemu: Process) -> io::Result<()> {
+    paths::create_private(&dir.0)?;
+    std::fs::write(dir.lost_file(), serde_json::to_vec(&qemu)?)
+}
+
+/// It may have ended since.
+pub fn noted(dir: &LaunchDir) -> Option<Process> {
+    serde_json::from_slice(&std::fs::read(dir.lost_file()).ok()?).ok()
+}
+
+/// Returns once it has ended.
+pub async fn kill(dir: &LaunchDir, qemu: Process) -> io::Result<()> {
+    let signalled = qemu.signal(Signal::KILL);
+    if !qemu.has_ended() {
+        signalled?;
+    }
+    let ended = async {
+        while !qemu.has_ended() {
+            tokio::time::sleep(POLL).await;
+        }
+    };
+    tokio::time::timeout(super::kill::TIME_MAX, ended).await?;
+    let _was_never_noted = std::fs::remove_file(dir.lost_file());
+    Ok(())
+}
