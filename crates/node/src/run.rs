@@ -131,7 +131,7 @@ async fn serve(
         wan = Some(node.start_link(&folder, link.clone(), presented.clone()).await?);
     }
     if node.settings.has(Role::Host) {
-        node.start_host(link.clone()).await?;
+        node.start_host(&folder, link.clone()).await?;
     }
     if let Some(address) = node.settings.metrics_listen {
         node.start_metrics(address)?;
@@ -309,9 +309,11 @@ impl Node {
         Ok(wan)
     }
 
-    async fn start_host(&self, link: Link) -> anyhow::Result<()> {
+    async fn start_host(&self, folder: &Folder, link: Link) -> anyhow::Result<()> {
         let Self { settings, site, router, stop, .. } = self;
-        let (config, dir) = (settings.host.clone(), data::host_dir(settings));
+        let (mut config, dir) = (settings.host.clone(), data::host_dir(settings));
+        config.node_folders.push(folder.path().into());
+        config.node_folders.extend(settings.data_folders().into_iter().map(|it| it.data_dir));
         let me = settings.name.clone();
         Ok(host::start(config, &dir, me, site.clone(), link, router, stop.clone()).await?)
     }
