@@ -24,6 +24,7 @@ pub mod testing;
 #[cfg(test)]
 mod tests;
 mod trouble;
+pub mod turnover;
 mod unsettled;
 mod wire;
 

@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope, require_working};
 use super::extract::{Json, Path, Query, Reply, reply};
-use super::once::{once, once_answering};
+use super::once::once;
 use super::paging::{Listed, Listing};
 use crate::{
     Code, Credential, CredentialList, CredentialRequest, Empty, NewCredential, Once, Problem, Role,
@@ -81,7 +81,7 @@ async fn create_credential(
     let name = request.name.to_string();
     let new = &Credential { name, role: request.role, project, expires, revoked: false };
     let (caller, request) = (&caller, &request);
-    let create = |tx: Txn| async move {
+    let create = |tx: Txn, is_repeat: bool| async move {
         let all = tx.list::<Credential>("").await?;
         let own = all.iter().find(|(key, _)| *key == caller.token.key);
         own.map_or(Ok(()), |(_, own)| require_working(own))?;
@@ -92,7 +92,16 @@ async fn create_credential(
         let token = request.token.is_none().then(|| secret.clone());
         let conflict = |why: String| Err(Code::Conflict.because(why));
         if let Some((_, old)) = all.iter().find(|(other, _)| other == key) {
-            if (&old.name, old.role, &old.project) == (&new.name, new.role, &new.project) {
+            let lasts_as_asked = match tx.get::<Lifetime>(key).await? {
+                Some(Lifetime { seconds }) => seconds == request.valid_for_s,
+                None => {
+                    old.expires.is_some() == new.expires.is_some() && old.expires <= new.expires
+                }
+            };
+            if (&old.name, old.role, &old.project) == (&new.name, new.role, &new.project)
+                && lasts_as_asked
+                && (is_repeat || old.works_at(now))
+            {
                 return Ok(NewCredential { credential: old.clone(), token });
             }
             return conflict("that token or request id has been used; choose another".into());
@@ -105,12 +114,29 @@ async fn create_credential(
             return conflict(format!("there are {PER_PROJECT_MAX} credentials; revoke some"));
         }
         tx.put(key, new);
+        tx.put(key, &Lifetime { seconds: request.valid_for_s });
         Ok::<_, Problem>(NewCredential { credential: new.clone(), token })
     };
     let CredentialRequest { name, role, valid_for_s, token, request_id } = request;
     let what = ("create", &caller.token.key, &new.project, name, role, valid_for_s, token);
-    let create = || api.site.catalog().transact(create);
-    reply(once_answering(&api, request_id.as_deref(), what, create).await)
+    let create = |is_repeat| api.site.catalog().transact(move |tx| create(tx, is_repeat));
+    let mut made = None;
+    let first = async { create(false).await.map(|first| made = Some(first)) };
+    once(&api, request_id.as_deref(), what, first).await.map(drop)?;
+    match made {
+        Some(made) => Ok(made.into()),
+        None => reply(create(true).await),
+    }
+}
+
+/// The `valid_for_s` that a credential was made with, under the same key. Absent before 0.9.0.
+#[derive(Serialize, Deserialize)]
+struct Lifetime {
+    seconds: Option<u32>,
+}
+
+impl Record for Lifetime {
+    const TABLE: &'static str = "credential_lifetime";
 }
 
 /// The random part of a token that the site made. Keyed by a hash of the request's id and token.

@@ -1,43 +1,22 @@
-//! What a project has brought to the site since collection last had its chance, deleted or not.
-//!
-//! No quota counts deleted data, which stays for two cycles. So a project that imports or copies far more than its
-//! quota meanwhile must leave the others as much room as it has taken.
+//! Counts imports and transfers toward a project's [turnover](site::turnover), and refuses them by it.
 
-use std::ops::ControlFlow;
-
-use catalog::{Record, Txn};
+use catalog::Txn;
 use format::Name;
-use serde::{Deserialize, Serialize};
 use site::Generation;
+pub use site::turnover::Turnover;
+use site::turnover::{self, QUOTA_MULTIPLE};
 
 use super::Quota;
-use super::uploads::QUOTA_MULTIPLE;
 use crate::records::Job;
 use crate::{Error, Flocks, Result};
 
-const CYCLES_TO_COLLECT: u64 = 2;
-
-/// Keyed by project, and by tally or job. Only a project with a disk quota has them.
-#[derive(Serialize, Deserialize)]
-pub struct Turnover {
-    bytes: u64,
-    /// At its last upload.
-    generation: u64,
+async fn disk_quota(tx: &Txn, project: &Name) -> Result<Option<u64>> {
+    Ok(tx.get::<Quota>(project).await?.and_then(|quota| quota.disk_bytes))
 }
 
-impl Record for Turnover {
-    const TABLE: &str = "project_turnover";
-}
-
-impl Turnover {
-    fn counts_in(&self, now: Generation) -> bool {
-        now.g < self.generation + CYCLES_TO_COLLECT
-    }
-}
-
-/// Records all that one tally has stored so far.
+/// Records all that one tally or job has stored so far.
 pub async fn note(tx: &Txn, project: &Name, key: &str, bytes: u64) -> Result<()> {
-    if tx.get::<Quota>(project).await?.is_some_and(|quota| quota.disk_bytes.is_some()) {
+    if disk_quota(tx, project).await?.is_some() {
         tx.put(key, &Turnover { bytes, generation: Generation::read(tx).await?.g });
     }
     Ok(())
@@ -70,13 +49,14 @@ pub struct Uncounted<'a> {
 impl Drop for Uncounted<'_> {
     fn drop(&mut self) {
         let (project, bytes) = (self.project.clone(), self.bytes);
-        let key = format!("{project}/uncounted/{}", self.flocks.me);
+        let me = self.flocks.me.clone();
         in_background(self.flocks, bytes, move |tx| {
-            let (project, key) = (project.clone(), key.clone());
+            let (project, me) = (project.clone(), me.clone());
             async move {
-                let key = format!("{key}/{}", Generation::read(&tx).await?.g);
-                let earlier = tx.get::<Turnover>(&key).await?.map_or(0, |known| known.bytes);
-                note(&tx, &project, &key, earlier + bytes).await
+                match disk_quota(&tx, &project).await? {
+                    Some(_) => Ok(turnover::add(&tx, &project, &me, bytes).await?),
+                    None => Ok(()),
+                }
             }
         });
     }
@@ -106,22 +86,10 @@ pub async fn spent(flocks: &Flocks) -> Result<Vec<String>> {
 
 /// Refuses an import or a transfer while the project has had more than its share.
 pub async fn require_modest(flocks: &Flocks, project: &Name) -> Result<()> {
-    let excessive = |tx: Txn| async move {
-        let quota = tx.get::<Quota>(project).await?.unwrap_or_default();
-        let Some(quota_bytes) = quota.disk_bytes else { return Ok(None) };
-        let (now, mut bytes) = (Generation::read(&tx).await?, 0);
-        let add = |_, it: Turnover| {
-            bytes += if it.counts_in(now) { it.bytes } else { 0 };
-            ControlFlow::Continue(())
-        };
-        tx.scan(&format!("{project}/"), add).await?;
-        Ok((bytes > quota_bytes.saturating_mul(QUOTA_MULTIPLE)).then_some(bytes))
-    };
-    if let Some(bytes) = flocks.transact(excessive).await?
-        && flocks.site.room().await.is_some_and(|room| room < bytes)
+    if let Some(quota) = flocks.transact(|tx| async move { disk_quota(&tx, project).await }).await?
+        && Box::pin(turnover::is_excessive(&flocks.site, project, quota)).await?
     {
         // The figure would tell how much of its transfers the site held already.
-        tracing::info!(%project, bytes, "a project has lately stored too much");
         return Err(Error::Conflict(format!(
             "project {project} has lately imported or copied over {QUOTA_MULTIPLE} times its disk \
              quota, and site {} is short of room; try again once it has collected deleted data",
