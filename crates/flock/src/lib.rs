@@ -57,6 +57,7 @@ pub use lock::clock::Clock as LockClock;
 pub use lock::{LockRequest, Locked, Pledge};
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
 pub use partner_deletion::PartnerDeletion;
+pub use plan::audit::PlanIntake;
 pub use plan::report::{PlanFlock, PlanFlockState, PlanSummary, PlanTotals};
 pub use plan::{
     FailoverRequest, PlanCommand, PlanRequest, PlanStep, PlanTrial, SiteMoveRequest, TrialFlock,

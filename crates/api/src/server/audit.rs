@@ -4,6 +4,7 @@
 //! one.
 
 mod entry;
+pub mod plans;
 mod retention;
 pub mod writer;
 
@@ -19,7 +20,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use catalog::Record;
-use flock::PartnerDeletion;
+use flock::{PartnerDeletion, PlanIntake};
 use format::Name;
 use jiff::Timestamp;
 use serde_json::Value;
@@ -102,7 +103,8 @@ async fn record_and_run(
     retention::append(&api, &key, &entry).await?;
     let mut entry = Logged(entry);
 
-    let mut response = next.run(Request::from_parts(head, body.into())).await;
+    let acting = next.run(Request::from_parts(head, body.into()));
+    let mut response = plans::ENTRY.scope(entry.0.clone(), acting).await;
     let is_ok = response.status().is_success();
     let reply = if is_post || !is_ok { read(&mut response).await? } else { Value::Null };
     entry.0.conclude(is_ok, &reply);
@@ -234,13 +236,19 @@ async fn search(
         };
         tx.scan("", &mut keep).await?;
         // These are not in order of time.
+        let dated = |at, key: String| {
+            format!("{}.{}", time_key(at), &blake3::hash(key.as_bytes()).to_hex()[..8])
+        };
         tx.scan("", |key, deletion: PartnerDeletion| {
-            let key = format!(
-                "{}.{}",
-                time_key(deletion.at),
-                &blake3::hash(key.as_bytes()).to_hex()[..8]
-            );
-            _ = keep(key, deletion.into());
+            _ = keep(dated(deletion.at, key), deletion.into());
+            ControlFlow::Continue(())
+        })
+        .await?;
+        tx.scan("", |key, intake: PlanIntake| {
+            let key = dated(intake.at, key);
+            for (place, entry) in plans::entries(&intake).enumerate() {
+                _ = keep(format!("{key}.{place:06}"), entry);
+            }
             ControlFlow::Continue(())
         })
         .await?;

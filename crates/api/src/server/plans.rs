@@ -12,6 +12,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
+use super::audit::plans::author;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
 use super::jobs::job_for;
@@ -38,7 +39,8 @@ async fn start(
     project: Option<&Name>,
     command: PlanCommand,
 ) -> Reply<JobView> {
-    reply(api.flocks.start_plan(project, &command, asked()).await.map(|job| job_for(caller, job)))
+    let started = api.flocks.start_plan_for(Some(&author()), project, &command, asked()).await;
+    reply(started.map(|job| job_for(caller, job)))
 }
 
 async fn trial(

@@ -218,6 +218,7 @@ impl Driver<'_> {
         let new = &found;
         let add = |tx: Txn, job: Job| async move {
             new.iter().for_each(|item| item.save(&tx, &job.id));
+            super::audit::note(&tx, &job, new);
             Ok(())
         };
         self.runner.update(add).await?;

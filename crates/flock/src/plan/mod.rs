@@ -4,6 +4,7 @@
 //! [`driver`] gives each flock a [`turn`] in the right [`order`]. A turn records ordinary jobs and follows
 //! them, so a plan has no say of its own in where a flock lives. See journal/plans.md.
 
+pub mod audit;
 pub mod driver;
 pub mod intake;
 mod list;
@@ -51,6 +52,17 @@ impl Flocks {
         command: &PlanCommand,
         asked: Option<Timestamp>,
     ) -> Result<JobView> {
+        self.start_plan_for(None, project, command, asked).await
+    }
+
+    /// As [`Self::start_plan`], on behalf of an `author` that the audit log is to name.
+    pub async fn start_plan_for(
+        &self,
+        author: Option<&serde_json::Value>,
+        project: Option<&Name>,
+        command: &PlanCommand,
+        asked: Option<Timestamp>,
+    ) -> Result<JobView> {
         let (word, request_id) = (command.purpose().word(), command.request_id());
         // It stands for a flock in the plan's job.
         let key = &Key::new(project.unwrap_or(&Name::new(DEFAULT_PROJECT)?), &Name::new(word)?);
@@ -60,7 +72,11 @@ impl Flocks {
         let record = || async {
             match self.transact(|tx| async move { once.earlier(&tx).await }).await? {
                 Some(job) => Ok(job),
-                None => self.record_plan(key, once, &self.draft(project, command).await?).await,
+                None => {
+                    let mut draft = self.draft(project, command).await?;
+                    draft.task.author = author.cloned().map(Box::new);
+                    self.record_plan(key, once, &draft).await
+                }
             }
         };
         let attempt = Attempt { project: &key.project, flock: &key.name, request_id, asked };
@@ -85,6 +101,7 @@ impl Flocks {
             let mut job = Job::new(&self.name, &no_flock, Task::Plan(task.clone()));
             job.logical_bytes = items.iter().map(|item| item.figures.logical_bytes).sum();
             items.iter().for_each(|item| item.save(&tx, &job.id));
+            audit::note(&tx, &job, items);
             if task.purpose == Purpose::Evacuate {
                 tx.put(&job.id, &Closure(task.scope.clone()));
             }

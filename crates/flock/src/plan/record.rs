@@ -27,6 +27,9 @@ pub struct PlanTask {
     /// When a failover's request came, which can be seconds before its job is recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked: Option<Timestamp>,
+    /// For its [entries in the audit log](super::audit).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<Box<serde_json::Value>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,6 +66,7 @@ impl PlanTask {
             ending: None,
             even_if_up: false,
             asked: None,
+            author: None,
         }
     }
 

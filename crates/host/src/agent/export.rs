@@ -205,6 +205,7 @@ impl nbd::Export for Export {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
+        self.throttle.admit_churn(data.len() as u64).await;
         self.throttle.brake().pass().await;
         self.note(offset, std::slice::from_ref(&data));
         let disk = self.admitted(data.len() as u64).await;

@@ -127,7 +127,7 @@ pub async fn start(
     speed::register(router, &agent.host);
     let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-        let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };
+        let limiting = host.limiter.follow(&host.site, &host.me);
         tokio::join!(
             limiting,
             hook::sweep(&host.run_dir),

@@ -1,5 +1,7 @@
 //! Holds each disk to its project's [`DiskLimit`]. A request over the limit waits, and never fails.
 
+mod churn;
+
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -8,10 +10,12 @@ use std::time::Duration;
 use catalog::Mirror;
 use format::Name;
 use parking_lot::Mutex;
+use site::Site;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use self::churn::Churn;
 use crate::DiskLimit;
 use crate::brake::Brake;
 
@@ -24,10 +28,12 @@ type Limits = Arc<BTreeMap<String, DiskLimit>>;
 
 /// The limits of all projects, which are none until the catalog has answered.
 #[derive(Default)]
-pub struct Limiter(watch::Sender<Limits>);
+pub struct Limiter(watch::Sender<Limits>, Arc<Churn>);
 
 impl Limiter {
-    pub async fn follow(&self, mut mirror: Mirror<DiskLimit>) {
+    pub async fn follow(&self, site: &Site, me: &Name) {
+        self.1.connect(site, me).await;
+        let mut mirror: Mirror<DiskLimit> = site.catalog().mirror("").await;
         mirror.mark_changed();
         while mirror.changed().await.is_ok() {
             self.0.send_replace(mirror.borrow_and_update().clone());
@@ -39,6 +45,7 @@ impl Limiter {
         Arc::new(Throttles {
             project: flock.split('/').next().unwrap_or_default().into(),
             limits: self.0.subscribe(),
+            churn: self.1.clone(),
             ended,
             disks: Mutex::default(),
             brake: Brake::default(),
@@ -50,6 +57,7 @@ impl Limiter {
 pub struct Throttles {
     project: String,
     limits: watch::Receiver<Limits>,
+    churn: Arc<Churn>,
     /// Lifts the limit. QEMU cannot pause a guest until its requests are answered, and a hand-over
     /// waits for that.
     ended: CancellationToken,
@@ -82,6 +90,11 @@ pub struct Throttle {
 impl Throttle {
     pub fn brake(&self) -> &Brake {
         &self.vm.brake
+    }
+
+    /// Waits while the project is filling the site.
+    pub async fn admit_churn(&self, bytes: u64) {
+        self.vm.ended.run_until_cancelled(self.vm.churn.admit(&self.vm.project, bytes)).await;
     }
 
     /// Waits until the disk has earned one request of this size. There is no debt, so a client gains

@@ -10,6 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use catalog::{Catalog, CatalogError, Priority, Record, Txn};
+use flock::PlanIntake;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -19,6 +20,8 @@ use crate::{AuditEntry, Code, Problem, Role};
 
 /// The log is trimmed to this, unless more are too young to go.
 const ENTRIES_MAX: usize = 50_000;
+/// The same for the flocks that plans have taken on.
+const PLANS_FLOCKS_MAX: usize = 20_000;
 const KEPT_AT_LEAST: SignedDuration = SignedDuration::from_hours(7 * 24);
 const DAY: SignedDuration = SignedDuration::from_hours(24);
 /// For the credentials of one role in one project.
@@ -162,6 +165,24 @@ async fn trim(tx: Txn) -> Result<(), CatalogError> {
         }
     }
     surplus.iter().for_each(|key| tx.delete::<AuditEntry>(key));
+    trim_plans(&tx, now).await
+}
+
+async fn trim_plans(tx: &Txn, now: Timestamp) -> Result<(), CatalogError> {
+    let mut all = Vec::new();
+    let count = |key, it: PlanIntake| {
+        all.push((it.at, key, it.deeds.iter().map(|(_, flocks)| flocks.len()).sum::<usize>()));
+        ControlFlow::Continue(())
+    };
+    tx.scan("", count).await?;
+    all.sort_unstable();
+    let mut newer = 0;
+    for (at, key, flocks) in all.into_iter().rev() {
+        if newer >= PLANS_FLOCKS_MAX && at + KEPT_AT_LEAST < now {
+            tx.delete::<PlanIntake>(&key);
+        }
+        newer += flocks;
+    }
     Ok(())
 }
 
