@@ -25,7 +25,7 @@ def salvage_at_west(s: Sites) -> Images:
     return images
 
 
-def salvage_without_pages(s: Sites) -> Images:
+def salvage_without_pages(s: Sites, east_deletes: bool = True) -> Images:
     """As `salvage_at_west`, with a map too large to cross, so that west lacks some of its pages."""
     truth = bytearray(b"".join(os.urandom(BLOCK) + bytes(BLOCK) for _ in range(8192)))
     s.load("east", "shop", {"a": bytes(truth)})
@@ -35,7 +35,8 @@ def salvage_without_pages(s: Sites) -> Images:
     images = {"a": bytes(truth)}
     cap(s, "east", "west", "10kbit")
     s.run("move", "east:shop", "west", "--disks-only")
-    s.run("rm", "east:shop", "--yes")
+    if east_deletes:
+        s.run("rm", "east:shop", "--yes")
     s.stop("east1")
     need(lambda: s.run("salvage", "west:shop", "--force")["incomplete"], 30, "holes")
     return images

@@ -383,7 +383,10 @@ impl Attached {
             extend.await?
         };
         let fold = Fold { reader, nearby, sink, effort };
-        outcome.root = if effort == Effort::Full {
+        outcome.root = if position == parent_position {
+            // No upkeep either: `adopt` tells a new root by its position.
+            draft.parent
+        } else if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {
                 *left = Some(Begun { hold: outcome.hold, edition, parent_position, draft });

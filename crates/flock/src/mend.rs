@@ -2,6 +2,7 @@
 //!
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
+mod covered;
 mod recut;
 pub mod stuck;
 mod supply;
@@ -228,6 +229,7 @@ async fn mend_flock(flocks: &Flocks, path: &str, damage: &Damage, seen: &mut See
         Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
         supplied = Box::pin(supply(flocks, need)) => supplied.map(drop)?,
     }
+    Box::pin(covered::shed(flocks, path, damage)).await?;
     Ok(flocks.presumed_broken(roots().await?).await?.is_empty())
 }
 

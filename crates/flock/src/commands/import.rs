@@ -71,9 +71,9 @@ impl Flocks {
     pub async fn end_imports(&self, project: &Name, flock: &Name) -> Result<()> {
         let key = &Key::new(project, flock);
         self.transact(|tx| async move {
-            let leases = tx.list::<Lease>("").await?.into_iter().map(|(_, lease)| lease);
+            let leases = Lease::of(self, &tx, key).await?.into_iter();
             let imports = leases.filter(|lease| matches!(lease.purpose, Purpose::Import { .. }));
-            imports.filter(|lease| lease.flock == *key).for_each(|lease| lease.end(&tx));
+            imports.for_each(|lease| lease.end(&tx));
             Ok(())
         })
         .await

@@ -99,15 +99,18 @@ impl Lease {
 
     /// Ends a flock's unfinished imports, exports and verifications. Most were cut off by a fault,
     /// and would keep its space for an hour. Returns whether there were any.
-    pub async fn end_all(tx: &Txn, flock: &Key) -> Result<bool> {
-        let mut were_any = false;
-        for (_, lease) in tx.list::<Self>("").await? {
-            if lease.flock == *flock && !matches!(lease.purpose, Purpose::Imported(_)) {
-                lease.end(tx);
-                were_any = true;
-            }
-        }
-        Ok(were_any)
+    pub async fn end_all(flocks: &Flocks, tx: &Txn, flock: &Key) -> Result<bool> {
+        let mut open = Self::of(flocks, tx, flock).await?;
+        open.retain(|lease| !matches!(lease.purpose, Purpose::Imported(_)));
+        open.iter().for_each(|lease| lease.end(tx));
+        Ok(!open.is_empty())
+    }
+
+    /// They are looked for outside the transaction, which any other flock's would start over.
+    pub(super) async fn of(flocks: &Flocks, tx: &Txn, flock: &Key) -> Result<Vec<Self>> {
+        let all = flocks.catalog().list::<Self>("").await?.into_iter();
+        let ids = Vec::from_iter(all.filter(|(_, lease)| lease.flock == *flock).map(|(id, _)| id));
+        Ok(tx.get_many(&ids).await?.into_iter().flatten().collect())
     }
 
     pub(super) fn unpin(&self, tx: &Txn) {

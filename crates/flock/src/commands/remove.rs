@@ -42,7 +42,7 @@ impl Flocks {
             // A flock's first import is all that there is of it until the commit.
             if name.is_none()
                 && Flock::find(&tx, key).await?.is_none()
-                && Lease::end_all(&tx, key).await?
+                && Lease::end_all(self, &tx, key).await?
             {
                 return Ok(Removed { flock: key.to_string(), removed: vec![], kept: vec![] });
             }
@@ -58,7 +58,7 @@ impl Flocks {
                 }
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
                 flock.remove_disks(&tx).await?;
-                Lease::end_all(&tx, key).await?;
+                Lease::end_all(self, &tx, key).await?;
             }
             let may_be_elsewhere = flock.deleted_order.is_some()
                 || flock.snapshots.iter().any(|it| !it.shared.is_empty());

@@ -2,11 +2,11 @@
 //!
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::Txn;
-use disk::{DiskError, DiskId};
+use disk::DiskError;
 use format::{Fingerprint, Name, Root};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -14,9 +14,10 @@ use link::PairedSite;
 use site::Pin;
 use tokio::time::{Instant, sleep};
 
+use super::MayHaveHoles;
+use super::part::{self, Part};
 use super::race::Race;
 use super::stock::{self, IfAbsent, Stock};
-use super::{MayHaveHoles, replace_files};
 use crate::records::{Flock, Key};
 use crate::transfer::needs::{self, Need};
 use crate::transfer::wants::Offer;
@@ -35,14 +36,6 @@ enum Place {
     Flock(Key, Part),
     /// The stand-in that is kept for another site's holes, by the key of that [`Need`].
     StandIn(String),
-}
-
-enum Part {
-    Disk(DiskId),
-    /// Among the present state's kernels and other files.
-    File,
-    /// By its id.
-    Snapshot(String),
 }
 
 /// Where what belongs in holes may be had.
@@ -194,7 +187,8 @@ async fn fill_flock(
 ) -> Result<()> {
     let mut next = None;
     if let Some(flock) = flocks.catalog().get::<Flock>(path).await? {
-        let holed = holed_roots(flocks, &flock).await?;
+        let mut holed = part::roots(flocks, &flock, |entry| entry.missing_bytes > 0).await?;
+        holed.retain(|(_, root)| root.holes.is_some());
         let fills = holed.into_iter().map(|(part, root)| {
             fill_root(flocks, sources, Place::Flock(flock.key.clone(), part), root)
         });
@@ -219,26 +213,6 @@ async fn fill_flock(
         Ok(())
     };
     flocks.transact(record).await
-}
-
-/// The present state's come first. What is still arriving is left until it has.
-async fn holed_roots(flocks: &Flocks, flock: &Flock) -> Result<Vec<(Part, Root)>> {
-    let mut roots = Vec::new();
-    if flock.arriving().is_none() {
-        roots.extend(BTreeSet::from_iter(flock.files()).into_iter().map(|it| (Part::File, it)));
-        for id in flock.disk_ids() {
-            let state = flocks.disk_state(&id).await?.filter(|state| state.arriving.is_none());
-            roots.extend(state.map(|state| (Part::Disk(id), state.root)));
-        }
-    }
-    for entry in flock.committed().rev().filter(|entry| entry.missing_bytes > 0) {
-        let contents =
-            flocks.transact(|tx| async move { flock.contents(&tx, entry).await }).await?;
-        let holed = BTreeSet::from_iter(contents.with_holes().into_iter().map(|(_, root)| root));
-        roots.extend(holed.into_iter().map(|root| (Part::Snapshot(entry.label.id.clone()), root)));
-    }
-    roots.retain(|(_, root)| root.holes.is_some());
-    Ok(roots)
 }
 
 /// Returns false if the root is still as it was, and every source has denied what it lacks.
@@ -299,7 +273,7 @@ impl Batch<'_> {
             let commit = |tx: Txn| async move {
                 stock.require(&tx).await?;
                 match place {
-                    Place::Flock(key, part) => replace(&tx, key, part, root, filled).await,
+                    Place::Flock(key, part) => part::replace(&tx, key, part, root, filled).await,
                     Place::StandIn(key) => {
                         needs::replace_stand_in(&tx, key, Some(root), filled).await
                     }
@@ -314,42 +288,4 @@ impl Batch<'_> {
             }
         }
     }
-}
-
-/// Puts `new` in the place of `old`. Returns what is there now, if that can be told.
-async fn replace(tx: &Txn, key: &Key, part: &Part, old: Root, new: Root) -> Result<Option<Root>> {
-    let Some(mut flock) = Flock::find(tx, key).await? else { return Ok(None) };
-    let change = HashMap::from([(old, new)]);
-    match part {
-        // The job counts on the roots that it has read to stay pinned.
-        Part::Disk(_) | Part::File if flock.busy.is_some() => {
-            MayHaveHoles::note(tx, key);
-            return Ok(None);
-        }
-        Part::Disk(id) => {
-            let Some(now) = disk::state(tx, id).await? else { return Ok(None) };
-            let is_replaced =
-                now.root == old && disk::replace_root(tx, id, &now, new, true).await?;
-            return Ok(Some(if is_replaced { new } else { now.root }));
-        }
-        Part::File => {
-            let is_there = flock.arriving().is_none() && flock.files().contains(&old);
-            let Some(disks) = flock.disks.as_mut().filter(|_| is_there) else { return Ok(None) };
-            disks.vms.iter_mut().for_each(|vm| replace_files(vm, &change));
-            disks.pin_files(tx);
-        }
-        Part::Snapshot(id) => {
-            let entry = flock.committed().find(|entry| entry.label.id == *id).cloned();
-            let Some(entry) = entry else { return Ok(None) };
-            let mut contents = flock.contents(tx, &entry).await?;
-            if contents.with_holes().iter().all(|(_, root)| *root != old) {
-                return Ok(None);
-            }
-            contents.replace_roots(&change);
-            flock.put_snapshot(tx, &entry.label, &contents, None);
-            flock.keep_former_roots(tx, id, vec![old], &contents);
-        }
-    }
-    flock.save(tx);
-    Ok(Some(new))
 }

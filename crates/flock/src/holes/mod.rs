@@ -4,6 +4,7 @@
 //! without knowing.
 
 pub mod fill;
+pub mod part;
 mod race;
 mod salvage;
 pub mod stock;

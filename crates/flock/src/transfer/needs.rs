@@ -53,7 +53,7 @@ pub struct Need {
     #[serde(default)]
     pub asked_in_vain: Vec<Name>,
     /// The site wants none of it, but [may have forgotten](crate::sparing::may_recall) that it does.
-    /// Or holes here have yet to fill from the stand-in.
+    /// Or holes here may yet fill from it.
     #[serde(default)]
     is_dormant: bool,
 }
@@ -239,6 +239,9 @@ pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<
             is_dormant: false,
         },
     );
+    if let Some(known) = flocks.catalog().get(&key).await? {
+        drop_lost_stand_in(flocks, &key, &known).await?;
+    }
     let open = |tx: Txn| {
         let key = &key;
         async move {
@@ -342,11 +345,15 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             && (is_short || !seen.is_exhausted)
             && is_damaged(flocks, &seen.roots()).await
         {
+            if drop_lost_stand_in(flocks, key, seen).await? {
+                continue;
+            }
             lack = None;
         }
         let lack = lack.filter(|lack| lack.hops < HOPS_MAX);
         let answer = (wants.is_some() && is_known_there).then_some(lack);
-        let fills_own = seen.stand_in().is_some_and(|(origin, _)| own_origins.contains(&origin));
+        let fills_own = may_fill_own
+            || seen.stand_in().is_some_and(|(origin, _)| own_origins.contains(&origin));
         let is_dormant = (may_recall || fills_own) && answer.is_some() && served.is_empty();
         let judge = |tx: Txn| async move {
             if tx.get::<Need>(key).await?.as_ref() != Some(seen) {
@@ -355,9 +362,7 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             let facts = Facts {
                 is_wanted: answer.map(|lack| lack.is_some()),
                 is_given_up: tx.get::<GoneSite>(site).await?.is_some() && !has_heir,
-                has_use_here: may_fill_own
-                    || fills_own
-                    || !seen.snapshots_left(&tx).await?.is_empty(),
+                has_use_here: fills_own || !seen.snapshots_left(&tx).await?.is_empty(),
             };
             let lack = answer.flatten().map_or(seen.lack, |it| Lack { hops: it.hops + 1, ..it });
             let wanted = Need { lack, is_exhausted, is_dormant, ..seen.clone() };
@@ -376,6 +381,22 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         flocks.transact(judge).await?;
     }
     Ok(())
+}
+
+/// Has a stand-in gathered afresh if only that is lost, as one from a backup may be. Says whether it was.
+async fn drop_lost_stand_in(flocks: &Flocks, key: &str, seen: &Need) -> Result<bool> {
+    let Some((origin, Some(stand_in))) = seen.holes() else { return Ok(false) };
+    if !is_damaged(flocks, &[stand_in]).await || is_damaged(flocks, &[origin]).await {
+        return Ok(false);
+    }
+    let drop = |tx: Txn| async move {
+        if let Some(need) = tx.get::<Need>(key).await?.filter(|now| now.kept == seen.kept) {
+            let kept = Kept::Holes { origin, stand_in: None };
+            Need { kept, asked_in_vain: Vec::new(), ..need }.save(&tx, key);
+        }
+        Ok(true)
+    };
+    flocks.transact(drop).await
 }
 
 /// Whether some chunk of these maps is proven lost. Once a site has fetched the rest, waiting brings it

@@ -117,8 +117,8 @@ async fn write(
         blanks.push(Blank::new(file, &partial, path, planned.root)?);
         partials.push(partial);
     }
-    let missing = missing::list(&fetch, &planned).await?;
-    fetch.write_all(blanks).await?;
+    fetch.clone().write_all(blanks).await?;
+    let missing = missing::list(&fetch, &planned, &partials).await?;
 
     let mut images = Vec::new();
     for ((path, planned), partial) in folder.images.iter().zip(planned).zip(partials) {

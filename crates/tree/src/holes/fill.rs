@@ -88,10 +88,10 @@ async fn fill_spans(
 }
 
 /// The root's patches, less their changes to these spans, which the new leaves have taken in.
-async fn patches_around(
+pub(super) async fn patches_around<T>(
     stock: &dyn Stock,
     root: Root,
-    spans: &Spans,
+    spans: &BTreeMap<u64, T>,
     fresh: &mut Fresh,
 ) -> Result<Vec<PatchRef>, ReadError> {
     let blocks = |span: &u64| span * SPAN_BLOCKS as u64..(span + 1) * SPAN_BLOCKS as u64;

@@ -7,6 +7,7 @@ mod fill;
 mod mask;
 mod origin;
 mod salvage;
+mod shed;
 
 use std::collections::BTreeSet;
 
@@ -17,6 +18,7 @@ pub use self::fill::{StandIns, blank, fill, fill_blank};
 pub use self::mask::{close, missing, require_arrived, spans};
 pub use self::origin::unannexed;
 pub use self::salvage::Salvage;
+pub use self::shed::shed;
 use crate::{ChunkSink, ChunkSource, UpdateError};
 
 /// A store that may lack any part of a map.

@@ -1,0 +1,47 @@
+# Expected to fail
+"""Holes begin to fill soon after their source returns, however large the disk.
+
+A sparse disk of 4 TiB is salvaged before its map has come. Its source is back some seconds later, and has its only
+4 MiB of data. In the control the disk has 4 GiB."""
+
+import os
+import time
+
+from nbd import NbdError
+from salvaged import MIB, connect
+from sites_by_hand import Sites, main
+from verdict import need, until
+
+
+def trial(s: Sites, control: bool) -> tuple[bool, str]:
+    def reads() -> bool:
+        try:
+            with connect(s, "west:shop") as disk:
+                return disk.read(0, len(image)) == image
+        except NbdError:
+            return False
+
+    image, size = os.urandom(4 * MIB), 4 << (30 if control else 40)
+    s.found_pair()
+    s.load("east", "shop", {"a": image})
+    s.run("disk", "resize", "east:shop", "a", "root", size)
+    s.run("launch", "east:shop", "--disks-only")
+    s.run("link", "cap", "east", "west", "8kbit")
+    s.load("east", "other", {"a": os.urandom(4 * MIB)})
+    s.run("copy", "east:other@one", "west", "--detach")  # Keeps the map's pages from crossing.
+    time.sleep(3)
+    s.run("move", "east:shop", "west")
+    s.stop("e1")
+    s.run("salvage", "west:shop", "--force")
+    need(lambda: s.run("show", "west:shop")["missing_bytes"] == size, 0, "one large hole")
+
+    time.sleep(15)
+    s.start("e1")
+    need(lambda: s.attempt("link", "cap", "east", "west", "off")[0], 60, "the cap to go")
+    if until(reads, 60, 1):
+        return True, "the data was filled"
+    missing = s.run("show", "west:shop")["missing_bytes"]
+    return False, f"a minute after the source's return, {size - missing} bytes have been filled"
+
+
+main(trial)
