@@ -75,7 +75,7 @@ pub async fn replace(
             let entry = flock.committed().find(|entry| entry.label.id == *id).cloned();
             let Some(entry) = entry else { return Ok(None) };
             let mut contents = flock.contents(tx, &entry).await?;
-            if contents.with_holes().iter().all(|(_, root)| *root != old) {
+            if !contents.roots().contains(&old) {
                 return Ok(None);
             }
             contents.replace_roots(&change);

@@ -56,7 +56,7 @@ pub async fn list(
                 Vec::from_iter(tree::holes::missing(&mask, *root, window).await.map_err(explain)?);
             let kept = tree::extents(&mask, *root, &holes).await.map_err(explain)?;
             let (file, kept) =
-                (file.to_path_buf(), kept.into_iter().map(|it| (it.offset, it.length as usize)));
+                (file.to_path_buf(), kept.into_iter().map(|it| (it.offset, it.length)));
             blocking(move || clear(&file, kept)).await.map_err(Error::writing(path.display()))?;
             ranges.extend(holes);
         }
