@@ -38,8 +38,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
-- [A damaged inode of the catalog's file keeps a voter down](hang-damaged-catalog-inode-keeps-voter-down.md)
-- [A damaged inode in the index or the journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
+- [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
+- [A damaged inode in the index or a journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
 - [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
 - [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
@@ -58,7 +58,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
-- [Old news of an unpaired site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
+- [Old news of a far site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
@@ -76,8 +76,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
 - [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
-- [In a site of few racks, an open copy fails cycles while a rack is down](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
-- [With two nodes full and one down, a stalled copy fails cycles](hang-gc-fails-with-two-owners-full-and-one-down.md)
+- [Collection failed with a rack down in a small site](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
+- [Collection failed with two owners full and one down](hang-gc-fails-with-two-owners-full-and-one-down.md)
 - [`gc` was blocked after a filling node restarted](hang-gc-is-blocked-after-filling-node-restarts.md)
 - [Collection was refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
 - [On a node with no store, no restore brought collection back](hang-gc-refused-for-good-after-restore-on-node-without-store.md)
@@ -94,8 +94,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
 - [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
 - [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
+- [Snapshots failed after bundles were taken apart](hang-idle-disk-fails-every-snapshot-after-unbundling.md)
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
-- [With one of three storage nodes dead, a new disk on another stops imports and arrivals](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
+- [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
 - [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
@@ -107,7 +108,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
-- [A link node that reaches its catalog but not its storage stalls arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
+- [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
@@ -141,6 +142,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
+- [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A partner that was overruled fences a restored flock](hang-overruled-partner-fences-restored-flock.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
@@ -151,7 +153,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [Protection did not resume when a standby's locks ended](hang-protection-never-resumes-when-standbys-locks-end.md)
 - [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
-- [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
+- [A rebuilt site was overruled by an earlier restore](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
@@ -176,6 +178,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
+- [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
 - [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
@@ -193,7 +196,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
 - [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
 - [A stalled disk stopped all of its node's VMs](hang-stalled-disk-stops-its-nodes-vms.md)
-- [With a stand-in down, a write to a lost block wedges its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
+- [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
 - [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
@@ -220,14 +223,19 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
-- [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
+- [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
+- [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
+- [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
+- [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
+- [Projects shared a compression window](leak-projects-share-a-compression-window.md)
+- [The agent's QEMU could read the node's key, and open other VMs' disks](leak-qemu-opens-nodes-key-and-other-disks.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
 - [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
@@ -239,15 +247,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
+- [A running guest kept addresses that its project had lost](leak-running-guest-keeps-addresses-it-has-lost.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
 - [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
+- [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
-- [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
+- [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
 - [A cycle that was under way ended a restore's reprieve](loss-cycle-under-way-ends-restores-reprieve.md)
 - [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
@@ -257,7 +268,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
-- [A drain ends if its node restarts with a stretch of its log unread](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
+- [A drain ended while its node restarted](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
 - [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
 - [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
 - [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
@@ -271,9 +282,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
+- [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
 - [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
-- [A failover trusts pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
+- [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
@@ -292,11 +304,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
+- [`gc` freed compacted blocks under 0.8.0's holes](loss-gc-frees-compacted-blocks-under-older-holes.md)
+- [A running guest read from a root that `gc` had freed](loss-gc-frees-root-that-running-disk-reads-after-unbundling.md)
 - [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
-- [A `gc` from before a restore passes if a clock is behind](loss-gc-given-before-restore-passes-if-clock-is-behind.md)
+- [A `gc` from before a restore passed if a clock was behind](loss-gc-given-before-restore-passes-if-clock-is-behind.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
+- [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
 - [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
@@ -358,6 +373,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
 - [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
 - [A refused failover acted later](loss-refused-failover-acts-later.md)
+- [A refused hand-over brought back holes that could no longer fill](loss-refused-hand-over-brings-back-holes-that-can-no-longer-fill.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
 - [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
 - [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
@@ -370,21 +386,26 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
+- [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
+- [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
+- [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
+- [A restored site swept what filled holes that it had passed on](loss-restored-site-sweeps-what-fills-holes-that-it-passed-on.md)
 - [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
+- [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
@@ -396,11 +417,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A disk that was salvaged twice could keep a hole for good](loss-second-salvage-strands-a-rewritten-block.md)
 - [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
+- [A site freed what its own holes needed](loss-site-frees-what-its-own-holes-need-once-partner-is-restored.md)
+- [A site never filled holes from its own stand-in](loss-site-never-fills-holes-from-its-own-stand-in.md)
 - [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
 - [A source dropped the only copy when it heard of a salvage](loss-source-drops-only-copy-when-it-hears-of-salvage.md)
-- [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
+- [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
+- [A flock whose source was lost while it arrived could not be used](loss-source-lost-while-flock-arrives.md)
 - [A source that was paired again freed what was still arriving](loss-source-paired-again-frees-what-is-still-arriving.md)
 - [A source that filled its own holes dropped what it had sent](loss-source-that-fills-its-holes-drops-what-it-sent.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
@@ -421,6 +445,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
+- [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -429,6 +454,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Giving up a second source let the first free its data](loss-unpairing-second-source-lets-first-source-free-its-data.md)
 - [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
 - [An upgraded source dropped the need of an older salvage](loss-upgraded-source-drops-need-of-older-salvage.md)
+- [An upgraded source filled its holes and dropped what it had sent](loss-upgraded-source-fills-its-holes-and-drops-what-it-sent.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
@@ -442,7 +468,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
-- [A boot profile that only a given-up node has is dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
+- [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
@@ -453,7 +479,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
 - [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
-- [A copy whose room goes while it queues leaves its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
+- [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
 - [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
 - [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
@@ -492,6 +518,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [A fenced host booted its guests out of order](promise-fenced-host-boots-guests-out-of-order.md)
+- [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
 - [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
 - [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
@@ -504,6 +531,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--force --timeout` asked no guest whose host its runner could not reach](promise-forced-stop-on-cut-off-runner-asks-no-guest.md)
 - [A forced stop waited for a libvirt that was down](promise-forced-stop-waits-for-absent-libvirt.md)
 - [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
+- [A snapshot with `freeze` skipped a guest whose sockets had gone](promise-freeze-snapshot-skips-guest-without-monitor.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
 - [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
 - [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
@@ -517,6 +545,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
+- [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
+- [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
@@ -565,11 +595,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
-- [Write-zeroes with `NO_HOLE` sets no space aside](promise-no-hole-sets-no-space-aside.md)
+- [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
+- [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
 - [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
 - [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
@@ -615,7 +647,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
 - [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
-- [A schedule can pass `--snapshots`](promise-schedule-passes-snapshot-quota.md)
+- [A schedule passed its quota after clocks stepped back](promise-schedule-passes-snapshot-quota.md)
 - [A short cut ended the slowing of busy guests, and so failed their move](promise-short-cut-ends-slowing-and-fails-bounded-move.md)
 - [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
 - [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
@@ -669,12 +701,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
+- [The audit log misses what a plan moves](wrong-audit-misses-what-a-plan-moves.md)
+- [`audit --since` misses what a partner's schedule has deleted](wrong-audit-since-misses-partners-deletions.md)
 - [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
+- [The role `backup` is refused a chunked request](wrong-backup-role-is-refused-a-chunked-request.md)
 - [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
 - [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
-- [A cancelled move is `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
+- [A cancelled move was `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
@@ -686,6 +721,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
 - [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
+- [A credential made under a used request id ignores its expiry](wrong-credential-under-used-id-ignores-its-expiry.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
@@ -706,8 +742,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
+- [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
+- [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
+- [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
+- [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
@@ -720,6 +760,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
+- [A flock stayed damaged for a chunk that was overwritten](wrong-flock-stays-damaged-for-chunk-that-was-overwritten.md)
 - [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
 - [The `gc` after a restore made `protection` name no copy](wrong-gc-after-restore-disowns-the-copy.md)
 - [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
@@ -727,13 +768,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
+- [A guest that had lost its monitor booted again after its power-off](wrong-guest-without-monitor-boots-after-power-off.md)
 - [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
+- [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
-- [A job that is cancelled at its destination with the link cut can end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
+- [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
 - [Large writes kept a dead node from being removed](wrong-large-writes-keep-given-up-node-from-removal.md)
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
@@ -752,6 +795,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
+- [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
 - [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
@@ -772,8 +816,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`ok-to-stop` passed nodes that must vouch](wrong-ok-to-stop-passes-nodes-that-must-vouch.md)
 - [One Ctrl-C failed an import that had committed](wrong-one-ctrl-c-fails-import-that-committed.md)
 - [A site's only named node counted as up once its name was gone](wrong-only-named-node-counts-as-up.md)
+- [The page counts an evacuation's bytes twice](wrong-page-counts-evacuation-twice.md)
+- [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
+- [The page drops a failed failover among many jobs](wrong-page-drops-failed-failover-among-many-jobs.md)
+- [The page overstates the time left of an evacuation](wrong-page-overstates-time-left-of-evacuation.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
 - [Sites said `ok` before an overruled home was fenced](wrong-paired-sites-say-ok-before-overruled-home-is-fenced.md)
+- [A partial export had data where it listed holes](wrong-partial-export-has-data-where-it-lists-holes.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
 - [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
@@ -815,13 +864,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
+- [A second evacuation was done with a flock down](wrong-second-evacuation-is-done-with-flock-down.md)
 - [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
+- [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
 - [A second snapshot of an arriving flock was cut late](wrong-second-snapshot-of-arriving-flock-is-cut-late.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
+- [A snapshot beside a stopped VM was cut late](wrong-snapshot-beside-stopped-vm-is-cut-late.md)
 - [A snapshot was called lost while nodes that were given up had it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
+- [A snapshot that waited through the upgrade was cut late](wrong-snapshot-that-waits-through-upgrade-is-cut-late.md)
 - [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
 - [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
 - [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
@@ -848,7 +901,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
 - [A survey missed a loss under a disk that folded meanwhile](wrong-survey-misses-loss-under-disk-that-folds.md)
-- [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
+- [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
 - [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
