@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Growing a disk does not freeze a guest that has one read of it waiting for a lost block.
 
 The guest keeps logging to its root disk. The control loses no block.

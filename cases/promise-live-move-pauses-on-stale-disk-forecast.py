@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 3 minutes
 """`move --live --when complete` moves a guest whose steady writes, to disk and memory together, need half of the link."""
 

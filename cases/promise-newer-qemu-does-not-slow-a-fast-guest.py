@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A guest that outruns the link is slowed before its live move is given up, under QEMU 9 or later too."""
 
 from cluster import cluster

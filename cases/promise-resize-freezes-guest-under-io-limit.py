@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Growing a disk does not freeze a guest whose writes to it are queued behind the project's I/O limit.
 
 The guest prints a line five times a second, which needs no disk. The control grows its idle disk.

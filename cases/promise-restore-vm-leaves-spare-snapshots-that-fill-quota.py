@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Each `restore --vm` of a running flock makes one snapshot, and one that a quota refuses makes none.
 
 Twelve VMs are restored side by side, under a quota with room for twelve snapshots. The control

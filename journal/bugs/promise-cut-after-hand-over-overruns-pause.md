@@ -12,7 +12,8 @@ run at the destination, so going on at the source would run them twice. One of t
 | The destination waits for a confirmation before it runs them | The same doubt then falls on the confirmation |
 | A third site decides | A pair of sites has none, and it can be cut off too |
 
-A site that is slow to fence or attach the disks overruns the bound for a like reason. The guests may run at neither end until that is done.
+Before the hand-over, [every wait for a fold or for the other site is bounded](promise-slow-fold-overruns-live-pause.md). Going back still takes the source's catalog,
+since only that can rule a hand-over out, and the disks' journals.
 
 **Test.** `cases/promise-cut-after-hand-over-overruns-pause.py`, expected to fail. Cutting the emulated link missed, since the
 letter that was on its way still arrived, so the case pauses the destination's link nodes.

@@ -16,3 +16,11 @@ A move whose passes do not shrink, or whose guests are slowed, can still be paus
 **Rarer in 0.8.0,** with [forecasts from rates](../forecasts.md), **but open again.** It failed in one CI run at a load of about 170: the guest was paused 10 s after the last round of its disks began, and the last changes had not crossed 2.9 s later.
 On a calmer machine 791b0ff7 passed 4 runs of 4, and 5e081a99 3 of 3. The cause is not proven. A move plans for 0.9 of its bound, which leaves less slack than one of this guest's bursts takes.
 A wider margin was not built: it would slow more guests, and rounds whose fixed costs pass it might never end.
+
+**Fix in 0.9.0.** The move paused at the first turn that fitted, however narrowly, though each turn is a fraction of the one before. The write rate came from one round, which can fall between two bursts,
+and the link's rate from memory's best moment. A forecast now also has a worst case: the usual write rate if that is higher, the disks' own link rate, and all of it doubled.
+While that does not fit and still shrinks by a tenth, the move takes another turn. So it slows no more guests, and its turns end.
+
+Load can defeat any forecast. Trying again after a miss was not built: it needs new QEMUs at the destination, and all memory again.
+
+**Cost.** Such a move can take a few more turns.

@@ -3,7 +3,7 @@
 # runs this at each of two boots. The machine is both sites: the package's unit runs east, and a
 # copy of the unit runs west.
 set -euxo pipefail
-trap '(($? == 0)) || { tail $console; journalctl --no-pager -n 25 -u flockshift -u west -u libvirt-guests; }' EXIT
+trap '(($? == 0)) || { set +e; grep -a -e "starting up" -e "shutting down" /var/log/libvirt/qemu/*.log; grep -a -B 5 FLOCK-READY $console; tail $console; journalctl --no-pager -n 25 -u flockshift -u west -u libvirt-guests; }' EXIT
 export FLOCKSHIFT_CONFIG=/var/lib/flockshift/admin.toml HOME=/root DEBIAN_FRONTEND=noninteractive
 console=/var/log/libvirt/qemu/tiny.console
 
@@ -18,7 +18,11 @@ await() {
 is_healthy() { flockshift status "$1" --json | jq -e .healthy; }
 last_write() { grep -a '^FLOCK-WROTE' "$console" | tail -n 2 | head -n 1 | tr -dc 0-9; }
 has_written() { (($(last_write) >= $1)); }
-has_booted() { grep -a "FLOCK-READY boot $1" "$console"; }
+# Waits for that boot, and fails at once if there has been a later one.
+await_boot() {
+  await grep -aE "FLOCK-READY boot [$1-9]" "$console"
+  grep -a FLOCK-READY "$console" | tail -n 1 | grep -a "boot $1"
+}
 logged() { journalctl -b -u flockshift --grep "$1"; }
 
 install_and_found() {
@@ -82,6 +86,8 @@ END
   flockshift launch east:tiny --disks-only
   virsh dumpxml default:tiny:tiny | grep '<reconnect'
   await has_written 5
+  # The agent tells libvirt's QEMUs apart by this file.
+  sudo -u flockshift cat /run/libvirt/qemu/default:tiny:tiny.pid
 
   systemctl restart flockshift
   await has_written $(($(last_write) + 10))
@@ -89,7 +95,7 @@ END
   job=$(flockshift move east:tiny west --disks-only --timeout 10m --json | jq -er .job)
   grep -a FLOCK-OFF $console
   before=$(last_write)
-  await has_booted 2
+  await_boot 2
   await has_written $((before + 10))
   after=$(sed -n '/boot 2/,$p' $console | grep -a -m 1 FLOCK-WROTE | tr -dc 0-9)
   ((after > before))
@@ -100,7 +106,7 @@ END
   virsh destroy default:tiny:tiny
   flockshift stop west:tiny
   flockshift move west:tiny east --when complete --disks-only
-  await has_booted 3
+  await_boot 3
   await has_written $(($(last_write) + 10))
   flockshift snapshot east:tiny@kept
 }
@@ -109,9 +115,11 @@ END
 run_a_guest() {
   flockshift launch east:tiny
   console=$(flockshift show east:tiny --json | jq -er '.vms[0].console')
-  await has_booted 5
+  await_boot 5
   qemu=$(cat /run/flockshift/launches/*/qemu.pid)
   grep -a kvm "/proc/$qemu/cmdline" >/dev/null
+  [[ -S /proc/$qemu/root/disk.sock && ! -e /proc/$qemu/root/var ]]
+  grep 'CapPrm:.0*$' "/proc/$qemu/status"
   systemctl restart flockshift
   await is_healthy east
   kill -0 "$qemu"
@@ -148,7 +156,7 @@ if [[ ! -e /root/rebooted ]]; then
 fi
 # The domain kept its disk for long enough to shut down, and is started again.
 journalctl -b -1 -u libvirt-guests --no-pager --grep 'Shutdown of guest .* complete'
-await has_booted 4
+await_boot 4
 flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept
 find_nothing_on_encrypted_disks

@@ -99,8 +99,8 @@ async fn rehearse(flocks: &Flocks, transits: &[Transit]) -> Duration {
     HAND_OVER_TIME + 2 * began.elapsed()
 }
 
-/// Awaits the launches' `ending`, which pauses their guests, and then waits until the other hosts have loaded them.
-/// Fails if that takes more than its [`patience`].
+/// Awaits the launches' `ending`, which pauses their guests and has its own bound, and then waits until
+/// the other hosts have loaded them. Fails if that takes more than its [`patience`].
 pub async fn pause(
     runner: &Runner,
     transits: &[Transit],
@@ -112,7 +112,6 @@ pub async fn pause(
     let (hosts, transits) = (runner.flocks.hosts.clone(), transits.to_vec());
     let finishing = tokio::spawn(async move { hosts.finish_sending(&transits).await });
     let finishing = AbortOnDropHandle::new(finishing);
-    // Not bounded, since the guests can go on at neither end before it.
     ending.await?;
     tokio::select! {
         biased;
@@ -133,6 +132,14 @@ pub fn hosts(transits: &[Transit]) -> BTreeMap<Name, Name> {
 
 pub fn interrupted() -> Error {
     unanswered(Purpose::Move)
+}
+
+pub fn unstored() -> Error {
+    Error::Failed(format!(
+        "the source did not store the disks' last writes in time while the guests were paused, so \
+         they run on there; check its storage nodes, {}",
+        Purpose::Move.advice(Cause::Writes)
+    ))
 }
 
 fn unanswered(purpose: Purpose) -> Error {

@@ -7,7 +7,7 @@
 mod power;
 mod turns;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
@@ -28,6 +28,8 @@ use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory,
 
 /// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
+/// How long a launch waits for a host before it boots that host's running guests elsewhere.
+const RESTART_PATIENCE: Duration = Duration::from_secs(10);
 const HOST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long paused guests wait for folds that they can do without.
 const PASSING_PATIENCE: Duration = Duration::from_secs(2);
@@ -93,14 +95,19 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
     let want_boots = |vms: &mut [Assignment]| {
         vms.iter_mut().filter(|vm| is_meant(vm)).for_each(|vm| vm.want_boot(runner.author()));
     };
-    reconnect(runner, only).await?;
+    let earlier = reconnect(runner, only).await?;
     let mut refusers = Vec::new();
     loop {
         let flock = assign(runner, &want_boots).await?;
         let mut assigned = Vec::from_iter(flock.iter().filter(|vm| is_meant(vm)).cloned());
         let (_, stranded) = by_liveness(runner, &assigned);
         // A guest's memory is on its host, whose agent may only be restarting.
-        if stranded.iter().any(|vm| vm.guest.is_some()) && began.elapsed() < HOST_PATIENCE {
+        let patience = |vm: &Assignment| match vm.guest {
+            Some(_) => HOST_PATIENCE,
+            None if earlier.contains(&vm.launch) => RESTART_PATIENCE,
+            None => Duration::ZERO,
+        };
+        if stranded.iter().any(|vm| began.elapsed() < patience(vm)) {
             tokio::time::sleep(HOST_RETRY_PAUSE).await;
             continue;
         }
@@ -194,9 +201,12 @@ async fn withdraw_unbootable(
 
 /// Takes the VMs that are off from their hosts if their networks have changed since they were
 /// assigned, so that they boot on the present bridges. Fails if one has lost a network.
-async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
+///
+/// Returns the launches that it found.
+async fn reconnect(runner: &Runner, only: &[Name]) -> Result<BTreeSet<String>> {
     let find = |tx: Txn, job: Job| async move {
         let (flock, disks, assigned) = read(&tx, &job).await?;
+        let launches = assigned.iter().map(|vm| vm.launch.clone()).collect();
         let mut changed = Vec::new();
         for vm in assigned.into_iter().filter(|vm| only.is_empty() || only.contains(&vm.spec.name))
         {
@@ -206,17 +216,21 @@ async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
                 now => changed.push((vm, now)),
             }
         }
-        Ok(changed)
+        Ok((changed, launches))
     };
-    let (changed, verdicts): (Vec<_>, Vec<_>) = runner.update(find).await?.into_iter().unzip();
+    let (changed, launches) = runner.update(find).await?;
+    let (changed, verdicts): (Vec<_>, Vec<_>) = changed.into_iter().unzip();
     if changed.is_empty() {
-        return Ok(());
+        return Ok(launches);
     }
     let statuses = runner.flocks.hosts.status(&changed).await;
     let all = changed.into_iter().zip(verdicts).zip(statuses);
     let off = all.filter(|(_, status)| status.state == VmState::Off);
     let off = off.map(|((vm, verdict), _)| verdict.map(|_| vm)).collect::<Result<Vec<_>>>()?;
-    if off.is_empty() { Ok(()) } else { withdraw_to_relaunch(runner, &off).await }
+    if !off.is_empty() {
+        withdraw_to_relaunch(runner, &off).await?;
+    }
+    Ok(launches)
 }
 
 /// Chooses hosts that can start a flock which is about to move here, or fails the move while its
@@ -463,6 +477,17 @@ pub async fn end_launches(
 pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     unassign(runner, vms).await?;
     release(runner, vms).await
+}
+
+/// As [`take_away`], for guests that are paused and must go on here if the disks are not settled by
+/// the `deadline`. Their next launch takes over the journals.
+pub async fn take_away_by(
+    runner: &Runner,
+    vms: &[Assignment],
+    deadline: tokio::time::Instant,
+) -> Result<()> {
+    unassign(runner, vms).await?;
+    tokio::time::timeout_at(deadline, release(runner, vms)).await.map_err(|_| memory::unstored())?
 }
 
 /// As [`take_away`], once the assignments have been withdrawn. It needs no lock.

@@ -55,10 +55,11 @@ pub use transit::{Landing, Transit, give_up_transits, transits};
 pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};
 
 /// A program that runs an agent must call this first. It returns unless an agent has started the
-/// program to keep a hook, or to confine a QEMU.
+/// program to keep a hook, or to confine or slow a QEMU.
 pub fn keep_hook_if_asked() {
     hook::keep_hook_if_asked();
     qemu::cell::build_if_asked();
+    qemu::stutter::run_if_asked();
 }
 
 /// Listens at `path`, in place of whatever an earlier process left there.

@@ -186,6 +186,11 @@ impl LaunchDir {
         self.0.join(format!("lost-{}", boot()))
     }
 
+    /// Names a QEMU that may have been left [stopped](crate::qemu::stutter).
+    pub fn slowed_file(&self) -> PathBuf {
+        self.0.join(format!("slowed-{}", boot()))
+    }
+
     pub fn qemu_log(&self) -> PathBuf {
         self.0.join("qemu.log")
     }

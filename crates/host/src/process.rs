@@ -72,6 +72,10 @@ impl Process {
         !self.is_end_user && (0..3).all(|_| look().unwrap_or(true))
     }
 
+    pub fn is_qemu(&self) -> bool {
+        self.counts_sectors && self.is_end_user
+    }
+
     /// Does nothing if it has ended.
     pub fn signal(self, signal: Signal) -> std::io::Result<()> {
         let pid = Pid::from_raw(self.pid).filter(|_| !self.has_ended());

@@ -62,6 +62,15 @@ impl Forecast {
     }
 }
 
+/// The most that the last changes might take. A short round can fall between two bursts, so this takes
+/// the latest rounds' rate together if that is higher, and no credit for what memory has shown of the link.
+pub fn pause_at_worst(rounds: &[Round], unsent: Duration) -> Option<Duration> {
+    let forecast = Forecast::new(rounds, unsent, 0)?;
+    let written = rounds.iter().filter(|it| !it.writing.is_zero());
+    let usual = link_rate(written.map(|it| Round { crossing: it.writing, ..*it }));
+    Some(Forecast { write_rate: forecast.write_rate.max(usual), ..forecast }.pause() * 2)
+}
+
 fn link_rate(rounds: impl DoubleEndedIterator<Item = Round>) -> f64 {
     let add = |(bytes, seconds), it: Round| {
         (bytes + it.bytes as f64, seconds + it.crossing.as_secs_f64())

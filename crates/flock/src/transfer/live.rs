@@ -22,6 +22,8 @@ use crate::{Error, Flocks, Result, memory, relief, vms};
 
 /// A host that takes longer to say that it has its guests is taken to have lost them.
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
+/// Keeps any `--max-pause` within what a clock can count.
+const AGES: Duration = Duration::from_secs(1 << 30);
 
 type Sent = Job<Outgoing>;
 type Received = Job<Incoming>;
@@ -117,10 +119,11 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
         Ok((transits, assigned))
     };
     let (transits, assigned) = runner.update(check).await?;
+    let deadline = tokio::time::Instant::now() + memory::patience(live.max_pause).min(AGES);
     memory::pause(
         runner,
         &transits,
-        vms::take_away(runner, &assigned),
+        vms::take_away_by(runner, &assigned, deadline),
         live.max_pause,
         memory::Purpose::Move,
     )

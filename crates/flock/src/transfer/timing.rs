@@ -84,12 +84,23 @@ impl Move {
     }
 
     /// None of the disks' writes crossed while memory did, so the two take turns until both fit at once.
+    /// A forecast is a guess, so one that only just fits gets further turns too, while they shorten it.
     pub fn after_memory(&mut self, now: Timestamp) -> Next {
-        let (over, brake) = (self.pause(now).zip(self.bound()), self.brake(now));
-        let (Some((pause, _)), Some(live)) = (over.filter(|(it, max)| it > max), &mut self.live)
+        let (worst, brake) =
+            (forecast::pause_at_worst(&self.rounds, self.unsent(now)), self.brake(now));
+        let (Some(pause), Some(bound), Some(live)) =
+            (self.pause(now), self.bound(), &mut self.live)
         else {
             return Next::Stop;
         };
+        if let Some(worst) = worst.filter(|_| pause <= bound) {
+            let has_shrunk = live.doubted.is_none_or(|before| worst <= before.mul_f64(LOAD_MAX));
+            if worst <= bound || !has_shrunk {
+                return Next::Stop;
+            }
+            (live.doubted, live.is_due) = (Some(worst), false);
+            return Next::Round;
+        }
         let both = pause + live.pause;
         let (best, futile) = match live.missed {
             Some((best, futile)) if both > best.mul_f64(LOAD_MAX) => (best, futile + 1),
@@ -102,6 +113,12 @@ impl Move {
             (..=FUTILE_ROUNDS, Brake::On(_)) => Next::Round,
             _ => Next::GiveUp(pause),
         }
+    }
+
+    /// How much longer guests that a live move has paused can wait for anything.
+    pub fn pause_left(&self, now: Timestamp) -> Option<Duration> {
+        let patience = crate::memory::patience(self.live.as_ref()?.max_pause);
+        Some(patience.saturating_sub(between(self.stopped?, now)))
     }
 
     /// How long after the request a move with `--within` stops its guests and hands over, at the latest.

@@ -2,6 +2,7 @@
 
 mod gate;
 
+use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -194,7 +195,12 @@ impl nbd::Export for Export {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
-        let read = self.admitted(len.into()).await.read(offset, len.into()).await;
+        let read = pin!(async { self.admitted(len.into()).await.read(offset, len.into()).await });
+        let read = match self.served {
+            Some(_) => self.throttle.unless_recalled(read).await.ok_or(PAUSES_A_READ)?,
+            // Only the guest would ask again.
+            None => read.await,
+        };
         let parts = read.map_err(|error| {
             let pauses = self.served.is_some() && !matches!(error, DiskError::NeverArrived(_));
             let errno = errno(error);
@@ -205,10 +211,13 @@ impl nbd::Export for Export {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
-        self.throttle.admit_churn(data.len() as u64).await;
-        self.throttle.brake().pass().await;
+        let admitted = async {
+            self.throttle.admit_churn(data.len() as u64).await;
+            self.throttle.brake().pass().await;
+            self.admitted(data.len() as u64).await
+        };
+        let disk = self.throttle.unless_recalled(admitted).await.ok_or(Errno::NO_SPACE)?;
         self.note(offset, std::slice::from_ref(&data));
-        let disk = self.admitted(data.len() as u64).await;
         let Some(flash) = &self.flash else {
             return disk.write(offset, data, fua).await.map_err(errno);
         };
@@ -217,7 +226,8 @@ impl nbd::Export for Export {
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
-        self.admitted(0).await.zero(offset, len.into(), fua).await.map_err(errno)
+        let disk = self.throttle.unless_recalled(self.admitted(0)).await.ok_or(Errno::NO_SPACE)?;
+        disk.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
     async fn flush(&self) -> Result<(), Errno> {

@@ -227,6 +227,9 @@ impl Agent {
         }
         // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
         let earlier = launches_of(&vms, &id).iter().map(|vm| vm.done.subscribe()).collect();
+        let resumed = launches_of(&vms, &id).into_iter();
+        let resumed = resumed.filter(|vm| vm.assignment.guest_id() == assignment.guest_id());
+        resumed.for_each(|vm| vm.awaited.cancel());
         self.host.transits.void(&assignment.guest_id());
         let was_fenced = self.fenced.lock().remove(&id);
         let vm =

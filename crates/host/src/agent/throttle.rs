@@ -49,6 +49,7 @@ impl Limiter {
             ended,
             disks: Mutex::default(),
             brake: Brake::default(),
+            recall: watch::Sender::new(false),
         })
     }
 }
@@ -63,6 +64,8 @@ pub struct Throttles {
     ended: CancellationToken,
     disks: Mutex<HashMap<Name, Arc<Paid>>>,
     pub(super) brake: Brake,
+    /// While set, the guest's requests fail where they would wait, and QEMU repeats them later.
+    pub(super) recall: watch::Sender<bool>,
 }
 
 impl Throttles {
@@ -95,6 +98,15 @@ impl Throttle {
     /// Waits while the project is filling the site.
     pub async fn admit_churn(&self, bytes: u64) {
         self.vm.ended.run_until_cancelled(self.vm.churn.admit(&self.vm.project, bytes)).await;
+    }
+
+    /// `None` if `work` has to wait while the guest's requests are recalled.
+    pub async fn unless_recalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            done = work => Some(done),
+            true = async { self.vm.recall.subscribe().wait_for(|it| *it).await.is_ok() } => None,
+        }
     }
 
     /// Waits until the disk has earned one request of this size. There is no debt, so a client gains

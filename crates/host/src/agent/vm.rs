@@ -85,6 +85,8 @@ pub struct Vm {
     /// An earlier launch of this VM that must let go of its disks first.
     earlier: Vec<watch::Receiver<Option<bool>>>,
     pub ended: CancellationToken,
+    /// A later launch is waiting to resume this one's guest.
+    pub awaited: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
@@ -151,6 +153,7 @@ impl Vm {
             serving: tokio::sync::Mutex::default(),
             earlier,
             ended,
+            awaited: CancellationToken::new(),
             done: watch::Sender::new(None),
             host,
         }
@@ -214,7 +217,7 @@ impl Vm {
         let refit = async {
             let revised = self.attach().boxed().await?;
             if let Some(guest) = self.guest().filter(|_| !is_fitted()) {
-                let fitted = guest.fit(&revised.spec, &self.dir).await;
+                let fitted = guest.fit(&revised.spec, &self.dir, &self.throttles.recall).await;
                 // One that has gone meanwhile boots with them.
                 if let (Err(error), Some(_)) = (fitted, self.guest()) {
                     return Err(HostError::Unfitted { vm: self.name(), cause: error.to_string() });
@@ -392,7 +395,8 @@ impl Vm {
         }
         let Some(disks) = self.disks() else { return false };
         let detaching: Vec<_> = disks.iter().map(|(_, disk)| disk.detach()).collect();
-        join_all(detaching).await.iter().all(Result::is_ok)
+        let detached = self.awaited.run_until_cancelled(join_all(detaching)).await;
+        detached.is_some_and(|each| each.iter().all(Result::is_ok))
     }
 
     /// The guest has been killed, or may die of its errors, so it is owed a start unless it was off already.

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, cell, hooked, kill, latch, open_tap, own_process};
+use super::{Machine, cell, hooked, kill, latch, open_tap, own_process, stutter};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
@@ -60,6 +61,8 @@ pub struct Guest {
     pub is_hooked: bool,
     /// Known once QEMU has answered.
     process: Arc<OnceLock<Process>>,
+    /// While set, a guest that has paused stays so, whatever is wished.
+    pub(super) is_held: Arc<AtomicBool>,
     pub(super) release: OnceCell<u64>,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
@@ -89,8 +92,7 @@ impl Guest {
         if !inherited.is_empty() {
             command.fd_mappings(inherited).map_err(io::Error::other)?;
         }
-        // A group of its own keeps signals meant for the agent away from it.
-        command.stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.stdout(log.try_clone()?).stderr(log);
         let mut child =
             tokio::task::spawn_blocking(move || command.spawn()).await?.map_err(|error| {
                 io::Error::other(format!(
@@ -104,6 +106,7 @@ impl Guest {
 
     /// The guest that an earlier agent started, if it is still there.
     pub async fn adopt(dir: &LaunchDir) -> Option<Self> {
+        stutter::end_leftover(dir);
         // It could not reach this agent's disks.
         if dir.has(Mark::Unsealed) {
             kill(dir).await;
@@ -119,8 +122,8 @@ impl Guest {
         let (counted, passes) = watch::channel(0);
         let (commands, queue) = mpsc::channel(1);
         let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
-        let process = Arc::new(OnceLock::new());
-        let found = process.clone();
+        let (process, is_held) = (Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(false)));
+        let (found, holding) = (process.clone(), is_held.clone());
         let monitor = tokio::spawn(async move {
             let steering = async {
                 let stream = loop {
@@ -130,14 +133,15 @@ impl Guest {
                     sleep(REPEAT_EVERY).await;
                     stream = dial(&dir).await?;
                 };
-                let listener = is_hooked.then(|| Process::behind(&stream)).flatten();
+                let listener =
+                    is_hooked.then(|| Process::behind(&stream)).flatten().filter(Process::is_qemu);
                 let qmp = Qmp::greet(stream, counted).await?;
                 listener.or_else(|| own_process(&dir)).map(|process| found.set(process));
                 if must_seal && let Err(error) = cell::seal(found.get().copied(), &dir).await {
                     return Ok(Some(error.to_string()));
                 }
                 hooked::admit_qemus(&dir, false);
-                steer(qmp, wishes, queue, &phases, is_hooked.then_some(&dir)).await
+                steer(qmp, wishes, &holding, queue, &phases, is_hooked.then_some(&dir)).await
             };
             let fault = steering.await.unwrap_or_else(|_| match is_hooked {
                 true => (*phases.borrow() == Phase::Loading).then(|| HOOKED_REFUSAL.into()),
@@ -147,7 +151,7 @@ impl Guest {
             phases.send_replace(Phase::Gone(fault));
         });
         let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
-        Self { wish, phase, passes, is_hooked, process, release, commands, _monitor }
+        Self { wish, phase, passes, is_hooked, process, is_held, release, commands, _monitor }
     }
 
     pub fn process(&self) -> Option<Process> {
@@ -218,6 +222,7 @@ async fn dial(dir: &LaunchDir) -> io::Result<Option<UnixStream>> {
 async fn steer(
     mut qmp: Qmp,
     mut wishes: watch::Receiver<Wish>,
+    is_held: &AtomicBool,
     mut commands: mpsc::Receiver<Command>,
     phases: &watch::Sender<Phase>,
     hooked: Option<&LaunchDir>,
@@ -266,6 +271,7 @@ async fn steer(
             _ => (Phase::Running, None),
         };
         phases.send_replace(phase);
+        let nudge = nudge.filter(|_| !is_held.load(SeqCst));
         match nudge {
             Some(command) if Instant::now() >= not_before => {
                 if command == "cont" && hooked.is_some() {

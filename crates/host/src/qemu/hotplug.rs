@@ -2,9 +2,11 @@
 //! that an agent's death cut short is finished by the next.
 
 use std::io;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tokio::sync::watch;
 
 use super::Guest;
 use super::command::{disk_device, nbd_node};
@@ -13,10 +15,29 @@ use crate::paths::LaunchDir;
 
 /// The agent lets go of a cancelled move's stream once it has heard from the catalog.
 const MOVE_END_WAIT: Duration = Duration::from_secs(60);
+const DRAIN_WAIT: Duration = Duration::from_millis(500);
+
+struct Recall<'a> {
+    guest: &'a Guest,
+    recall: &'a watch::Sender<bool>,
+}
+
+impl Drop for Recall<'_> {
+    fn drop(&mut self) {
+        self.recall.send_replace(false);
+        self.guest.is_held.store(false, SeqCst);
+        self.guest.wish.send_modify(|_| {});
+    }
+}
 
 impl Guest {
     /// The disks must be served already.
-    pub async fn fit(&self, spec: &VmSpec, dir: &LaunchDir) -> io::Result<()> {
+    pub async fn fit(
+        &self,
+        spec: &VmSpec,
+        dir: &LaunchDir,
+        recall: &watch::Sender<bool>,
+    ) -> io::Result<()> {
         if self.is_hooked {
             return Err(io::Error::other("the QEMU hook built its machine"));
         }
@@ -44,16 +65,38 @@ impl Guest {
                     // next flush must cover its writes to the old one.
                     resize().await?;
                     let swap = json!({"path": device, "property": "drive", "value": node});
-                    self.execute("qom-set", swap).await?;
-                    // This tells the guest.
-                    resize().await?;
+                    let swap = async {
+                        self.execute("qom-set", swap).await?;
+                        // This tells the guest.
+                        resize().await
+                    };
+                    self.drained(swap, recall).await?;
                     self.execute("blockdev-del", json!({"node-name": old})).await?;
                 }
-                Some((_, name, _)) if name == node => drop(resize().await?),
+                Some((_, name, _)) if name == node => self.drained(resize(), recall).await?,
                 Some(_) => {}
             }
         }
         Ok(())
+    }
+
+    /// QEMU does such `work` only once no request is under way, and the whole guest stands still until then.
+    /// So if that takes long, the waiting requests are failed by `recall`, and repeated when the guest goes on.
+    async fn drained(
+        &self,
+        work: impl Future<Output = io::Result<Value>>,
+        recall: &watch::Sender<bool>,
+    ) -> io::Result<()> {
+        let mut work = std::pin::pin!(work);
+        if let Ok(done) = tokio::time::timeout(DRAIN_WAIT, &mut work).await {
+            return done.map(drop);
+        }
+        self.is_held.store(true, SeqCst);
+        recall.send_replace(true);
+        let _ends = Recall { guest: self, recall };
+        let done = work.await;
+        // A failed request pauses the guest, which waits for all others in its turn.
+        self.execute("stop", json!({})).await.and(done).map(drop)
     }
 
     async fn connect(&self, node: Value) -> io::Result<()> {

@@ -9,6 +9,8 @@ use crate::paths::{self, LaunchDir};
 use crate::process::Process;
 
 const POLL: Duration = Duration::from_millis(10);
+/// For another user's QEMU, which may be on its way out.
+const EXIT_WAIT: Duration = Duration::from_secs(5);
 
 /// This machine's QEMUs, each with the launch whose disks it was given.
 pub fn survey() -> Vec<(LaunchDir, Process)> {
@@ -19,7 +21,7 @@ pub fn survey() -> Vec<(LaunchDir, Process)> {
         let dir = trusted.find_map(|pair| launch_in(&pair[1]))?;
         // A hook gets the same disks, and may have a name that starts like QEMU's.
         let qemu = Process::numbered(process.pid);
-        Some((dir, qemu.filter(|it| it.counts_sectors && it.is_end_user)?))
+        Some((dir, qemu.filter(Process::is_qemu)?))
     };
     let all = procfs::process::all_processes().into_iter().flatten().flatten();
     all.filter_map(with_launch).collect()
@@ -45,15 +47,14 @@ pub fn noted(dir: &LaunchDir) -> Option<Process> {
 /// Returns once it has ended.
 pub async fn kill(dir: &LaunchDir, qemu: Process) -> io::Result<()> {
     let signalled = qemu.signal(Signal::KILL);
-    if !qemu.has_ended() {
-        signalled?;
-    }
+    let patience = if signalled.is_ok() { super::kill::TIME_MAX } else { EXIT_WAIT };
     let ended = async {
         while !qemu.has_ended() {
             tokio::time::sleep(POLL).await;
         }
     };
-    tokio::time::timeout(super::kill::TIME_MAX, ended).await?;
+    let waited = tokio::time::timeout(patience, ended).await;
+    waited.map_err(|late| signalled.err().unwrap_or(late.into()))?;
     let _was_never_noted = std::fs::remove_file(dir.lost_file());
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! QEMU's controls for moving a guest with its memory.
 
 use std::io;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,7 +12,8 @@ use tokio::time::{sleep, timeout};
 
 use super::command::BRIDGE;
 use super::features::Features;
-use super::{Guest, Outflow, Phase, Wish};
+use super::{Guest, Outflow, Phase, Wish, stutter};
+use crate::paths::LaunchDir;
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
 /// the least limit does not hold an idle guest. From this release, it can be made to wait for a word
@@ -182,12 +184,21 @@ impl Guest {
     }
 
     /// Later releases freeze a guest that may be throttled whenever its stream is not read for 5 s.
-    pub async fn throttle(&self, percent: u8) -> io::Result<()> {
-        if self.release().await? >= ACKNOWLEDGING_RELEASE {
-            return Err(io::Error::other(
-                "it outruns the link, and cannot be slowed under QEMU 9 or later. It runs on",
-            ));
+    /// They are slowed from outside, for as long as the result is kept.
+    pub async fn slow_by_half(&self, dir: &LaunchDir) -> io::Result<Option<UnixStream>> {
+        if self.release().await? < ACKNOWLEDGING_RELEASE {
+            return self.throttle(50).await.map(|()| None);
         }
+        let qemu = self.process().ok_or(io::Error::from(io::ErrorKind::NotFound));
+        qemu.and_then(|qemu| stutter::begin(qemu, dir)).map(Some).map_err(|error| {
+            io::Error::other(format!(
+                "it outruns the link, and cannot be slowed, since its QEMU takes no signal from the \
+                 agent ({error}). It runs on"
+            ))
+        })
+    }
+
+    async fn throttle(&self, percent: u8) -> io::Result<()> {
         self.set(json!({
             "cpu-throttle-initial": percent, "cpu-throttle-increment": percent, "max-cpu-throttle": percent,
         }))

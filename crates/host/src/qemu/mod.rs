@@ -16,6 +16,7 @@ mod migration;
 mod outflow;
 mod port_filter;
 mod qmp;
+pub mod stutter;
 mod tap;
 #[cfg(test)]
 mod tests;

@@ -241,7 +241,7 @@ async fn a_flush_covers_writes_from_before_and_after_a_disk_grew() {
             };
             let mut seen = vec![is_dirty_after("write 0 4k").await?];
             disk.added_bytes.store(SIZE as u64, SeqCst);
-            guest.fit(&spec(2 * SIZE as u64), &dir).await?;
+            guest.fit(&spec(2 * SIZE as u64), &dir, &Default::default()).await?;
             for request in ["flush", "write 1M 4k", "flush"] {
                 seen.push(is_dirty_after(request).await?);
             }

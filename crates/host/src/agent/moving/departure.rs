@@ -15,6 +15,7 @@ use super::{Held, Stage};
 use crate::agent::Host;
 use crate::agent::flash::Flash;
 use crate::moving::Sent;
+use crate::paths::LaunchDir;
 use crate::qemu::{Guest, Outflow};
 use crate::{Hardware, VmSpec};
 
@@ -23,7 +24,6 @@ const READ_BYTES: usize = 1 << 20;
 /// destination's disks lack, and QEMU gives about 1 GB/s.
 const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
-const SLOWED_PERCENT: u8 = 50;
 const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
 const GONE: &str = "QEMU stopped sending it, or has gone";
 const ENDED: &str = "its move has ended";
@@ -67,6 +67,7 @@ impl Departure {
         hardware: Hardware,
         turn: OwnedMutexGuard<()>,
     ) -> Self {
+        let dir = held.dir.clone();
         let packer = Packer::new(served.clone());
         let _will_be_in_the_stream = flash.take_programmed();
         let ((wish, wishes), (states, state)) =
@@ -81,7 +82,7 @@ impl Departure {
             };
             let ended = tokio::select! {
                 ended = sending => ended,
-                failed = slow_down(&guest, wishes.clone()) => failed,
+                failed = slow_down(&guest, &dir, wishes.clone()) => failed,
             };
             states.send_modify(|state| state.ended = Some(ended));
         }));
@@ -137,12 +138,15 @@ async fn note_boot_files(host: Arc<Host>, spec: VmSpec, served: Arc<Served>) {
 }
 
 /// Slows the guest once asked to, and fails when that has lasted too long.
-async fn slow_down(guest: &Guest, mut wishes: watch::Receiver<Wish>) -> Result<()> {
-    let asked = wishes.wait_for(|wish| wish.slowed_since.is_some()).await.is_ok();
-    if asked {
-        guest.throttle(SLOWED_PERCENT).await.map_err(|error| error.to_string())?;
-    }
+async fn slow_down(
+    guest: &Guest,
+    dir: &LaunchDir,
+    mut wishes: watch::Receiver<Wish>,
+) -> Result<()> {
+    wishes.wait_for(|wish| wish.slowed_since.is_some()).await.map_err(|_| ENDED)?;
+    let slowing = guest.slow_by_half(dir).await.map_err(|error| error.to_string())?;
     if timeout(SLOWED_TIME_MAX, wishes.wait_for(|wish| wish.is_over)).await.is_ok() {
+        drop(slowing);
         return std::future::pending().await;
     }
     Err("it still outran the link after a minute at half speed".into())

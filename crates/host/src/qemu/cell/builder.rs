@@ -37,6 +37,7 @@ pub fn build_if_asked() {
 fn build(mut words: impl Iterator<Item = OsString>) -> Result<(), String> {
     let order = serde_json::from_slice(words.next().unwrap_or_default().as_encoded_bytes());
     match order.map_err(|error| error.to_string())? {
+        Order::Run => {}
         Order::Seal { pid, dir } => {
             seal(pid, &dir).map_err(|error| format!("cannot confine its QEMU: {error}"))?;
         }
@@ -48,12 +49,14 @@ fn build(mut words: impl Iterator<Item = OsString>) -> Result<(), String> {
         })?,
     }
     let Some(program) = words.next() else { return Ok(()) };
+    // This keeps the agent's signals away, and the hang-up that a stopped process gets when its parent dies.
+    rustix::process::setsid().map_err(|error| error.to_string())?;
     let mut command = Command::new(&program);
     let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"FLOCKSHIFT_");
     for name in std::env::vars_os().map(|(name, _)| name).filter(is_ours) {
         command.env_remove(name);
     }
-    let error = command.args(words).env_remove(ALLOCATOR_OPTIONS).current_dir("/").exec();
+    let error = command.args(words).env_remove(ALLOCATOR_OPTIONS).exec();
     Err(format!("cannot run {}: {error}; install QEMU on the host", program.display()))
 }
 
@@ -79,6 +82,7 @@ fn enter(hidden: &[PathBuf], kept: &[PathBuf]) -> io::Result<()> {
     }
     // Mounts that are inherited from another user namespace cannot be taken apart.
     leave_namespaces(CloneFlags::empty())?;
+    std::env::set_current_dir("/")?;
     // Kernels before 6.12 ignore this.
     let no_signals = || Ruleset::default().scope(Scope::Signal)?.create()?.restrict_self();
     no_signals().map(drop).map_err(io::Error::other)

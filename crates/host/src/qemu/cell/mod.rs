@@ -28,6 +28,8 @@ enum Order {
         hidden: Vec<PathBuf>,
         kept: Vec<PathBuf>,
     },
+    /// Only become that program.
+    Run,
     Seal {
         pid: i32,
         dir: PathBuf,
@@ -59,7 +61,9 @@ pub fn command(qemu: &Path, machine: &Machine) -> io::Result<Command> {
     let dir = machine.dir;
     dir.try_set(Mark::Unsealed, !is_waived())?;
     if is_waived() {
-        return Ok(Command::new(qemu));
+        let mut command = Order::Run.command()?;
+        command.arg(qemu);
+        return Ok(command);
     }
     std::fs::File::options().create(true).append(true).open(dir.pid_file())?;
     let is_in_path = qemu.components().count() == 1;
