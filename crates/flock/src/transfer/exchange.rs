@@ -130,10 +130,16 @@ impl<'a> Exchange<'a> {
         Some((now.checked_sub(down_for(moving)?).ok()?, node))
     }
 
-    /// Whether the destination has just said that it expects the flock, or says so now.
+    /// Whether the destination has just said that it expects the flock, or says so in time.
     pub async fn is_expected(&self) -> bool {
         let has_said = self.runner.expected.lock().is_some_and(|at| at.elapsed() <= HEARD_AGE_MAX);
-        has_said || self.ask().await.is_ok_and(|it| it.arrival == Some(Arrival::Expected))
+        let says = async {
+            let (letter, task) = self.write(None).await.ok()?;
+            let left = task.moving.and_then(|it| it.pause_left(jiff::Timestamp::now()));
+            let sent = self.send(&letter, &task.to);
+            tokio::time::timeout(left.unwrap_or(Duration::MAX), sent).await.ok()?.ok()?.arrival
+        };
+        has_said || says.await == Some(Arrival::Expected)
     }
 
     async fn write(&self, ask: Option<Ask>) -> Result<(Letter, Outgoing)> {
