@@ -13,7 +13,7 @@ def check() -> tuple[bool, str]:
     with two_domains() as c, ThreadPoolExecutor() as pool:
         launch = "launch", "east:f", "--disks-only", "--vm"
         need(lambda: c.works(*launch, "a", timeout=200), 30, "the launch")
-        own, second = launch_of("a") / "q/qmp", pool.submit(c.run, *launch, "b")
+        own, second = launch_of("a") / "q/qmp", pool.submit(c.works, *launch, "b")
         (monitor,) = need(lambda: set(RUN.glob("launches/*/q/qmp")) - {own}, 120, "b", 0.002)
         if CONTROL:
             second.result()

@@ -20,7 +20,7 @@ for name, request in map(str.split, sys.stdin):
         clients[name].write(0, name.encode())
     else:
         clients[name].sock.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 2, 0, 0, 0))
-        clients.pop(name).sock.recv(1)
+        clients[name].sock.recv(1)
     print("done", flush=True)
 """
 

@@ -80,7 +80,11 @@ impl Agent {
         if let Some(last) = last.as_ref().filter(|_| host.config.measures_speed) {
             let is_home = |dir| last.strays.homes().chain([&last.run_dir]).any(|it| *it == dir);
             for (dir, qemu) in host.earlier_qemus().await.values() {
-                if is_home(dir.run_dir()) && is_over(dir) && !host.owner.has_stranger_in(dir) {
+                if is_home(dir.run_dir())
+                    && is_over(dir)
+                    && !host.owner.has_stranger_in(dir)
+                    && qemu::lost::is_unclaimed_elsewhere(*qemu)
+                {
                     let _or_it_is_left_running = qemu::lost::note(dir, *qemu);
                     found.extend((!found.contains(dir)).then(|| dir.clone()));
                 }

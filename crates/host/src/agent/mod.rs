@@ -149,8 +149,10 @@ pub async fn start(
 /// The next agent boots them again if they are still assigned.
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
-    for (dir, qemu) in qemu::lost::survey().iter().filter(|it| it.0.run_dir() == run_dir) {
-        let _or_its_folder_finds_it = qemu::lost::note(dir, *qemu);
+    for (dir, qemu) in qemu::lost::survey() {
+        if dir.run_dir() == run_dir && qemu::lost::is_unclaimed_elsewhere(qemu) {
+            let _or_its_folder_finds_it = qemu::lost::note(&dir, qemu);
+        }
     }
     let launches = all_launches(&run_dir)?;
     kill_all(&launches).await?;

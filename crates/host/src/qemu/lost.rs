@@ -1,6 +1,8 @@
 //! QEMUs whose monitors went with the run folder. Only their processes show that they live.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -31,6 +33,20 @@ fn launch_in(word: &str) -> Option<LaunchDir> {
     let (before, _) = word.split_once("/disk.sock")?;
     let start = ["\"/", "=/"].iter().filter_map(|lead| before.rfind(lead)).max();
     Some(LaunchDir(before[start.map_or(0, |at| at + 1)..].into()))
+}
+
+/// Whether the folder that it names is the one that this process knows by that name, or has gone. A
+/// node in a container may have the same path for its run folder.
+pub fn is_unclaimed_elsewhere(qemu: Process) -> bool {
+    let mounts = |process: &str| std::fs::read_link(format!("/proc/{process}/ns/mnt")).ok();
+    let mut files =
+        std::fs::read_dir(format!("/proc/{}/fd", qemu.pid)).into_iter().flatten().flatten();
+    let is_deleted_pid_file = |file: &Path| {
+        file.read_link().is_ok_and(|name| name.to_string_lossy().contains("/qemu.pid"))
+            && file.metadata().is_ok_and(|it| it.nlink() == 0)
+    };
+    mounts(&qemu.pid.to_string()).is_some_and(|its| Some(its) == mounts("self"))
+        || files.any(|file| is_deleted_pid_file(&file.path()))
 }
 
 /// Leaves word of it for whoever ends the launch, be that a later agent.
