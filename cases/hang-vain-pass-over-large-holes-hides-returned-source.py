@@ -1,4 +1,3 @@
-# Expected to fail
 """Holes begin to fill soon after their source returns, however large the disk.
 
 A sparse disk of 4 TiB is salvaged before its map has come. Its source is back some seconds later, and has its only

@@ -109,20 +109,37 @@ async fn keep_filling(flocks: &Flocks) {
                 (last, rest, due) = (now, LOOK_PERIOD, Instant::now());
             }
             if due <= Instant::now() {
-                for (path, note) in &notes {
-                    if let Err(error) = Box::pin(fill_flock(flocks, &sources, path, note)).await {
-                        tracing::warn!(flock = path, %error, "could not fill holes; trying again");
+                let pass = async {
+                    for (path, note) in &notes {
+                        if let Err(error) = Box::pin(fill_flock(flocks, &sources, path, note)).await
+                        {
+                            tracing::warn!(flock = path, %error, "could not fill holes; trying again");
+                        }
                     }
-                }
-                for need in &needs {
-                    if let Err(error) = Box::pin(fill_need(flocks, &sources, need)).await {
-                        tracing::warn!(need, %error, "could not fill holes; trying again");
+                    for need in &needs {
+                        if let Err(error) = Box::pin(fill_need(flocks, &sources, need)).await {
+                            tracing::warn!(need, %error, "could not fill holes; trying again");
+                        }
                     }
+                };
+                tokio::select! {
+                    () = pass => {}
+                    () = another_site_answers(flocks, &sources) => {}
                 }
                 (due, rest) = (Instant::now() + rest, REST_MAX.min(rest * 2));
             }
         }
         sleep(LOOK_PERIOD).await;
+    }
+}
+
+/// A pass over a large hole takes minutes, even with nothing to fill it from.
+async fn another_site_answers(flocks: &Flocks, known: &Sources) {
+    loop {
+        sleep(LOOK_PERIOD).await;
+        if sources(flocks).await.sites.iter().any(|site| !known.sites.contains(site)) {
+            return;
+        }
     }
 }
 

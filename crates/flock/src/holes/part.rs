@@ -9,7 +9,7 @@ use host::VmSpec;
 
 use super::{MayHaveHoles, replace_files};
 use crate::records::{Entry, Flock, Key};
-use crate::{Flocks, Result};
+use crate::{Description, Flocks, Result};
 
 pub enum Part {
     Disk(DiskId),
@@ -36,11 +36,16 @@ pub async fn roots(
     for entry in Vec::from_iter(flock.committed().rev().filter(|entry| is_chosen(entry))) {
         let contents =
             flocks.transact(|tx| async move { flock.contents(&tx, entry).await }).await?;
-        let disks = contents.images().map(|(_, _, image)| image.root);
-        let all = BTreeSet::from_iter(disks.chain(contents.specs().flat_map(VmSpec::blobs)));
+        let all = data_roots(&contents);
         roots.extend(all.into_iter().map(|root| (Part::Snapshot(entry.label.id.clone()), root)));
     }
     Ok(roots)
+}
+
+/// Those of disks and files, each with its holes.
+fn data_roots(contents: &Description) -> BTreeSet<Root> {
+    let disks = contents.images().map(|(_, _, image)| image.root);
+    disks.chain(contents.specs().flat_map(VmSpec::blobs)).collect()
 }
 
 /// Puts `new` in the place of `old`. Returns what is there now, if that can be told.
@@ -75,7 +80,7 @@ pub async fn replace(
             let entry = flock.committed().find(|entry| entry.label.id == *id).cloned();
             let Some(entry) = entry else { return Ok(None) };
             let mut contents = flock.contents(tx, &entry).await?;
-            if !contents.roots().contains(&old) {
+            if !data_roots(&contents).contains(&old) {
                 return Ok(None);
             }
             contents.replace_roots(&change);
