@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 2 minutes
 """A move that has stalled at a full destination goes on once the flock's outdated copy there is deleted and
 collected. With --control the same bytes are a copy of another flock."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """An import stops once only reserved room is left, so a move that was admitted before it still arrives.
 With --control the import is small enough to fit beside the move."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A move whose data does not fit at its destination fails, and the flock runs on at its source, also if
 the guest has scattered that data over a large disk. With --control the same writes lie side by side."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A move that has waited for its destination fails if the flock no longer fits there, and the flock runs on
 at its source. With --control the guest writes before the move is asked for, and not while it waits."""
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A copy with no `@SNAP` that its destination refuses leaves no snapshot, also if the flock was still arriving
 when the copy began. With --control it has arrived by then."""
 

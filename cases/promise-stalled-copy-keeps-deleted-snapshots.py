@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A copy that stays open keeps its own data and nothing else: an earlier snapshot that shares no block with
 it is freed at both sites once it is deleted. With --control it is deleted just before the copy begins."""
 

@@ -11,12 +11,12 @@ use catalog::Txn;
 use jiff::Timestamp;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::order::{Next, Order};
+use super::order::{Next, Order, doom};
 use super::record::{Closure, End, Item, Newcomer, PlanTask, Purpose};
 use super::turn::{Tenure, Turn};
-use super::{report, site};
+use super::{foresight, report, site};
 use crate::records::{Job, Outcome, Progress, Run};
 use crate::runner::Runner;
 use crate::transfer::needs;
@@ -28,6 +28,8 @@ const BATCH_TIME: Duration = Duration::from_millis(250);
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 /// A wait for a time of day is cut into such pieces, since the clock may be set meanwhile.
 const CLOCK_TRUST: Duration = Duration::from_secs(60);
+/// A plan that cannot tell sooner which flocks will fit begins without knowing.
+const FORESIGHT_TIME_MAX: Duration = Duration::from_secs(20);
 
 struct Driver<'a> {
     runner: &'a Runner,
@@ -91,6 +93,11 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
     let (ups, mut risen) = unbounded_channel();
     let mut order = Order::default();
     items.iter().enumerate().for_each(|(index, item)| order.add(index, item));
+    if plan.task.ending.is_none() {
+        let found = Box::pin(foresight::crowded_out(&plan.flocks, &plan.task, &items));
+        let found = timeout(FORESIGHT_TIME_MAX, found).await.ok().and_then(Result::ok);
+        order.crowded_out = found.unwrap_or_default();
+    }
     let (turns, unsaved) = (JoinSet::new(), Vec::new());
     let mut driver =
         Driver { runner, plan: plan.clone(), items, order, turns, ups, unsaved, save_at: None };
@@ -159,10 +166,7 @@ impl Driver<'_> {
         let ending = task.ending.clone().or(late.map(overdue));
         while let Some(next) = self.order.next(&self.items, ending.is_some(), Instant::now()) {
             let (index, outcome) = match (next, &ending) {
-                (Next::Doomed(index, needed), _) => {
-                    let text = format!("it was not begun, since it needs {needed}, which failed");
-                    (index, Outcome::Failed(Error::Conflict(text)))
-                }
+                (Next::Doomed(index, needed), _) => (index, doom(&needed)),
                 (Next::Begin(index), Some(ending)) if self.items[index].attempts == 0 => {
                     (index, ending.clone())
                 }

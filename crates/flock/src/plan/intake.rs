@@ -1,93 +1,147 @@
-//! Whether a destination could take a plan's moves all together. A move's own dry run counts only itself.
+//! Whether a destination could take a plan's moves and copies all together. Each one's own dry run counts
+//! only itself.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use format::Name;
-use host::{Mode, VmSpec};
+use host::Mode;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::handover::Standing;
-use crate::protect::readiness::{self, Demand};
-use crate::records::{Flock, Key};
+use crate::protect::readiness::{self, Demand, Unready};
+use crate::records::{Cargo, Flock, Key};
+use crate::transfer::room;
 use crate::transfer::wire::{decode, encode};
-use crate::{Flocks, MoveRequest, Result, Usage, vms};
+use crate::{EstimateRequest, Flocks, Quota, Result, Usage, vms};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// A plan does not wait longer for a destination that may be down.
+const GLANCE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A flock as it would live at its destination.
+/// What one flock would bring.
 #[derive(Serialize, Deserialize)]
 pub struct Applicant {
     flock: Key,
     lineage: String,
-    usage: Usage,
-    mode: Mode,
-    /// Those that would start.
-    vms: Vec<VmSpec>,
+    cargo: Cargo,
+    /// `None` for a copy.
+    mode: Option<Mode>,
+    stays_stopped: bool,
+    stored_bytes: u64,
 }
 
-/// [`Applicant`]s, encoded as a letter is.
 #[derive(Serialize, Deserialize)]
-struct Weigh(bytes::Bytes);
+struct Weigh {
+    /// Encoded as a letter is.
+    applicants: bytes::Bytes,
+    /// New data that they share counts once, as it does if they need not all cross at the same time.
+    in_turn: bool,
+}
 
-rpc::method!(Weigh, "flock.weigh.v1" -> Result<Vec<(String, String)>>);
+rpc::method!(Weigh, "flock.weigh.v2" -> Result<Vec<Unready>>);
 
-/// Fails unless the receiver could store so many bytes.
+/// Asks what might run short for these projects, if they brought at most so much.
 #[derive(Serialize, Deserialize)]
-struct FindRoom(u64);
+pub struct Glance {
+    pub projects: BTreeSet<Name>,
+    pub bytes: u64,
+}
 
-rpc::method!(FindRoom, "flock.find-room.v1" -> Result<()>);
+rpc::method!(Glance, "flock.glance.v1" -> Result<Option<Scarce>>);
 
-impl Applicant {
-    pub fn new(flock: &Flock, request: &MoveRequest) -> Result<Self> {
-        let mut vms = flock.live()?.vms.clone();
-        let off = flock.off();
-        vms.retain(|vm| {
-            !off.contains(&vm.name) && (flock.mode().is_some() || !request.keep_stopped)
-        });
-        let mode = match request.disks_only || flock.is_disks_only() {
-            true => Mode::DisksOnly,
-            false => Mode::Qemu { network: !flock.isolated },
-        };
-        let (lineage, usage) = (flock.lineage.clone(), flock.usage());
-        Ok(Self { flock: flock.key.clone(), lineage, usage, mode, vms })
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scarce {
+    Quota,
+    /// Perhaps a quota too.
+    Room,
+}
+
+impl Glance {
+    pub async fn at(&self, flocks: &Flocks, site: &Name) -> Result<Option<Scarce>> {
+        flocks.ask(site, self, GLANCE_TIMEOUT).await
+    }
+
+    pub async fn here(&self, flocks: &Flocks) -> Result<Option<Scarce>> {
+        if room::refusal(flocks, self.bytes).await?.is_some() {
+            return Ok(Some(Scarce::Room));
+        }
+        let keys = &Vec::from_iter(self.projects.iter().map(Name::to_string));
+        let quotas = flocks.transact(|tx| async move { Ok(tx.get_many::<Quota>(keys).await?) });
+        Ok(quotas.await?.iter().any(Option::is_some).then_some(Scarce::Quota))
     }
 }
 
-/// The path of each flock that would not fit beside those before it, and why.
-pub async fn ask(flocks: &Flocks, to: &Name, all: &[Applicant]) -> Result<Vec<(String, String)>> {
-    flocks.ask(to, &Weigh(encode(&all)), TIMEOUT).await
+impl Applicant {
+    pub fn new(flock: &Flock, request: &EstimateRequest, cargo: Cargo, stored_bytes: u64) -> Self {
+        let mode = request.is_move.then_some(match request.disks_only || cargo.disks_only {
+            true => Mode::DisksOnly,
+            false => Mode::Qemu { network: !cargo.isolated },
+        });
+        let stays_stopped =
+            request.keep_stopped && flock.mode().is_none() && flock.unstarted().is_empty();
+        let (flock, lineage) = (flock.key.clone(), flock.lineage.clone());
+        Self { flock, lineage, cargo, mode, stays_stopped, stored_bytes }
+    }
 }
 
-pub async fn require_room(flocks: &Flocks, to: &Name, bytes: u64) -> Result<()> {
-    flocks.ask(to, &FindRoom(bytes), TIMEOUT).await
+/// Those that would not fit beside the ones before them.
+pub async fn ask(
+    flocks: &Flocks,
+    to: &Name,
+    all: &[&Applicant],
+    in_turn: bool,
+) -> Result<Vec<Unready>> {
+    flocks.ask(to, &Weigh { applicants: encode(&all), in_turn }, TIMEOUT).await
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, FindRoom(bytes)| async move {
+    wan.handle_with(flocks, |flocks, call: Call, glance: Glance| async move {
         flocks.caller(&call).await?;
-        crate::transfer::room::require(&flocks, bytes).await
+        glance.here(&flocks).await
     });
-    wan.handle_with(flocks, |flocks, call: Call, Weigh(bytes)| async move {
+    wan.handle_with(flocks, |flocks, call: Call, Weigh { applicants, in_turn }| async move {
         let from = flocks.caller(&call).await?;
-        Box::pin(weigh(&flocks, &from, decode(&bytes)?)).await
+        Box::pin(weigh(&flocks, &from, decode(&applicants)?, in_turn)).await
     });
 }
 
-async fn weigh(flocks: &Flocks, from: &Name, all: Vec<Applicant>) -> Result<Vec<(String, String)>> {
+async fn weigh(
+    flocks: &Flocks,
+    from: &Name,
+    all: Vec<Applicant>,
+    in_turn: bool,
+) -> Result<Vec<Unready>> {
     let mut found = HashMap::<_, _>::from_iter(flocks.catalog().list::<Flock>("").await?);
     let held = Vec::from_iter(all.iter().map(|it| {
         let flock = found.remove(&it.flock.path());
         let unknown = || Flock::new(it.flock.clone(), it.lineage.clone(), Standing::founded(from));
         flock.filter(|flock| flock.lineage == it.lineage).unwrap_or_else(unknown)
     }));
+    let fit = async |bytes| room::require(flocks, bytes).await.is_ok();
+    let has_room = fit(all.iter().map(|it| it.stored_bytes).fold(0, u64::saturating_add)).await
+        || (in_turn && fit(Box::pin(distinct_bytes(flocks, from, &all)).await?).await);
     let mut demands = Vec::new();
-    for (it, flock) in all.iter().zip(&held) {
-        let read = |tx| async move { vms::as_run(&tx, flock, it.mode, it.vms.iter()).await };
-        let gain = Usage { snapshots: 1, ..it.usage.over(flock.usage()) };
-        demands.push(Demand { flock, gain, mode: it.mode, vms: flocks.transact(read).await });
+    for (it @ Applicant { cargo, .. }, flock) in all.iter().zip(&held) {
+        let (is_move, mode) = (it.mode.is_some(), it.mode.unwrap_or(Mode::DisksOnly));
+        let mut specs = Vec::from_iter(cargo.description.specs().cloned());
+        specs.retain(|vm| is_move && !it.stays_stopped && !cargo.off.contains(&vm.name));
+        let specs = &specs;
+        let read = |tx| async move { vms::as_run(&tx, flock, mode, specs.iter()).await };
+        // A plan's jobs wait for each other's places.
+        let gain = Usage { jobs: 0, ..flock.gain_from(cargo, is_move) };
+        let stored_bytes = if has_room { 0 } else { it.stored_bytes };
+        demands.push(Demand { flock, gain, stored_bytes, mode, vms: flocks.transact(read).await });
     }
-    let unready = readiness::shortages(flocks, &demands).await?;
-    Ok(unready.into_iter().map(|it| (it.flock, it.cause)).collect())
+    readiness::shortages(flocks, &demands).await
+}
+
+async fn distinct_bytes(flocks: &Flocks, from: &Name, all: &[Applicant]) -> Result<u64> {
+    let mut wanted = Vec::new();
+    for Applicant { flock, cargo, .. } in all {
+        let unpack = |tx| async move { cargo.unpack(&tx, flock, None).await };
+        wanted.extend(flocks.transact(unpack).await?);
+    }
+    Ok(flocks.link.estimate(from, &wanted).await?.stored_bytes)
 }

@@ -6,6 +6,7 @@
 
 pub mod audit;
 pub mod driver;
+mod foresight;
 pub mod intake;
 mod list;
 mod order;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::record::Item;
-use crate::Priority;
+use super::record::{End, Item};
+use crate::records::Outcome;
+use crate::{Error, Priority};
 
 /// Of flocks that have begun and are not up yet.
 pub const PLACES: usize = 128;
@@ -27,6 +28,28 @@ pub struct Order {
     is_up: HashMap<String, bool>,
     /// Each with the time at which it is lost. Until then, no less urgent flock may take what it needs.
     places: HashMap<usize, (Instant, Priority)>,
+    /// Those that have begun and not ended.
+    open: BTreeSet<usize>,
+    /// The paths of those that wait while any other is open, since they would take its quota or room.
+    pub crowded_out: BTreeSet<String>,
+}
+
+/// Of a flock that comes after the one with this path.
+pub fn doom(needed: &str) -> Outcome {
+    let text = format!("it was not begun, since it needs {needed}, which failed");
+    Outcome::Failed(Error::Conflict(text))
+}
+
+/// For a dry run.
+pub fn doom_followers(items: &mut [Item]) {
+    let failed = items.iter().filter(|item| item.end.as_ref().is_some_and(|end| !end.is_good()));
+    let mut failed = Vec::from_iter(failed.map(|item| item.flock.path()));
+    while let Some(path) = failed.pop() {
+        for item in items.iter_mut().filter(|it| it.end.is_none() && it.after.contains(&path)) {
+            item.end = Some(End::Over(doom(&path)));
+            failed.push(item.flock.path());
+        }
+    }
 }
 
 impl Order {
@@ -44,6 +67,7 @@ impl Order {
 
     pub fn end(&mut self, index: usize, item: &Item) {
         self.places.remove(&index);
+        self.open.remove(&index);
         self.is_up.insert(item.flock.path(), item.end.as_ref().is_some_and(|end| end.is_good()));
     }
 
@@ -53,7 +77,12 @@ impl Order {
         if self.places.len() >= PLACES && !is_ending {
             return None;
         }
-        let (entry, next) = self.waiting.iter().find_map(|entry @ &(_, index)| {
+        let is_late = |index: usize| {
+            items[index].attempts == 0 && self.crowded_out.contains(&items[index].flock.path())
+        };
+        let holds_back = !is_ending && self.open.iter().any(|index| !is_late(*index));
+        let mut free = self.waiting.iter().filter(|(_, index)| !(holds_back && is_late(*index)));
+        let (entry, next) = free.find_map(|entry @ &(_, index)| {
             let item = &items[index];
             let mut needs = item.after.iter().filter(|_| item.attempts == 0 && !is_ending);
             match needs.clone().find(|path| self.is_up.get(*path) == Some(&false)) {
@@ -67,6 +96,7 @@ impl Order {
             return None;
         }
         self.waiting.remove(&entry);
+        self.open.insert(index);
         self.places.insert(index, (now + PLACE_TIME_MAX, priority));
         Some(next)
     }
@@ -79,9 +109,8 @@ impl Order {
 
 #[cfg(test)]
 pub mod tests {
-    use super::super::record::{Action, End};
+    use super::super::record::Action;
     use super::*;
-    use crate::records::Outcome;
     use crate::samples::flock;
 
     pub fn item(name: &str, priority: Priority, after: &[&str]) -> Item {
@@ -116,6 +145,24 @@ pub mod tests {
         items[0].end = Some(End::Over(Outcome::Cancelled));
         order.end(0, &items[0]);
         assert_eq!(due(order, &items, now), [Next::Doomed(3, "acme/logs".into())]);
+    }
+
+    #[test]
+    fn a_flock_that_would_take_anothers_quota_waits_however_slow_that_is() {
+        let mut items = [
+            item("db", Priority::High, &[]),
+            item("big", Priority::Low, &[]),
+            item("logs", Priority::Low, &[]),
+        ];
+        let (order, now) = (&mut order(&items), Instant::now());
+        order.crowded_out.insert("acme/big".into());
+        assert_eq!(due(order, &items, now), [Next::Begin(0)]);
+        assert_eq!(due(order, &items, now + PLACE_TIME_MAX), [Next::Begin(2)]);
+        for index in [0, 2] {
+            items[index].end = Some(End::DONE);
+            order.end(index, &items[index]);
+        }
+        assert_eq!(due(order, &items, now + PLACE_TIME_MAX), [Next::Begin(1)]);
     }
 
     #[test]

@@ -1,22 +1,17 @@
 //! Dry runs of plans.
 
-use std::collections::BTreeMap;
-
 use format::Name;
-use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::intake::{self, Applicant};
+use super::foresight::{self, Rehearsed};
+use super::order;
 use super::record::{Action, End, Item, PlanTask, Purpose};
 use super::vigil::Vigil;
-use super::{Draft, PlanCommand, send, third_sites};
+use super::{Draft, PlanCommand, third_sites};
 use crate::records::Outcome;
-use crate::{Error, EstimateRequest, Estimated, Flocks, Priority, Result};
-
-/// Each folds a flock's disks, and has the destination look its pages up.
-const ESTIMATES_AT_ONCE: usize = 32;
+use crate::{Error, Flocks, Priority, Result};
 
 /// What a plan would do, and what would fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -66,20 +61,18 @@ impl Flocks {
         let mut problems = Vec::from_iter(refusal.iter().map(ToString::to_string));
         let is_refused = refusal.is_some();
         items.sort_by_key(Item::rank);
-        let trials = items.into_iter().map(|mut item| async move {
-            let mut cost = None;
-            if item.end.is_none() && !is_refused {
-                match Box::pin(self.cost(task, &mut item)).await {
-                    Ok(estimated) => cost = estimated,
+        let mut sent = Vec::new();
+        if !is_refused {
+            let tried = foresight::rehearse(self, task, &items, true).await;
+            for (item, tried) in items.iter_mut().zip(tried) {
+                match tried {
+                    Ok(Some(rehearsed)) => sent.push(rehearsed),
+                    Ok(None) if item.end.is_some() => {}
+                    Ok(None) => item.end = self.end_if_there(item).await?,
                     Err(error) => item.end = Some(End::Over(Outcome::Failed(error))),
                 }
             }
-            (item, cost)
-        });
-        let (mut items, costs): (Vec<_>, Vec<_>) =
-            stream::iter(Vec::from_iter(trials)).buffered(ESTIMATES_AT_ONCE).collect().await;
-        if !is_refused {
-            for (path, cause) in Box::pin(self.try_together(task, &items)).await? {
+            for (path, cause) in Box::pin(self.try_together(task, &items, &sent)).await? {
                 match items.iter_mut().find(|it| it.end.is_none() && it.flock.path() == path) {
                     Some(item) => {
                         item.end = Some(End::Over(Outcome::Failed(Error::Conflict(cause))))
@@ -88,8 +81,8 @@ impl Flocks {
                 }
             }
         }
-        problems.extend(self.lack_of_space(&items, &costs).await?);
-        let costs = Vec::from_iter(costs.iter().flatten());
+        order::doom_followers(&mut items);
+        let costs = Vec::from_iter(sent.iter().flat_map(|it| &it.cost));
         let link_bytes: Option<u64> = costs.iter().map(|cost| cost.link_bytes).sum();
         let seconds: Option<f64> = costs.iter().map(|cost| cost.seconds).sum();
         let (link_bytes, seconds) = if shows_costs { (link_bytes, seconds) } else { (None, None) };
@@ -111,30 +104,13 @@ impl Flocks {
         Ok(PlanTrial { ready: problems.is_empty(), problems, flocks, link_bytes, seconds })
     }
 
-    async fn lack_of_space(
-        &self,
-        items: &[Item],
-        costs: &[Option<Estimated>],
-    ) -> Result<Vec<String>> {
-        let (mut sums, mut problems) = (BTreeMap::<_, u64>::new(), Vec::new());
-        for (item, cost) in items.iter().zip(costs) {
-            if let Some((to, cost)) = item.action.destination().zip(cost.as_ref()) {
-                *sums.entry(to).or_default() += cost.stored_bytes;
-            }
-        }
-        for (to, bytes) in sums {
-            match intake::require_room(self, &Name::new(to)?, bytes).await {
-                Err(Error::Full(cause)) => problems.push(format!(
-                    "unless the flocks share their new data, they do not all fit: {cause}"
-                )),
-                found => found?,
-            }
-        }
-        Ok(problems)
-    }
-
     /// What would hinder the flocks that nothing else does, by their paths.
-    async fn try_together(&self, task: &PlanTask, items: &[Item]) -> Result<Vec<(String, String)>> {
+    async fn try_together(
+        &self,
+        task: &PlanTask,
+        items: &[Item],
+        sent: &[Rehearsed],
+    ) -> Result<Vec<(String, String)>> {
         let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
         if task.purpose == Purpose::Failover {
             let paths = open.iter().map(|item| item.flock.path()).collect();
@@ -155,47 +131,28 @@ impl Flocks {
             }
             return Ok(found);
         }
-        let (mut sites, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        for item in open {
-            if let Action::Move(request) = &item.action {
-                let applicant = Applicant::new(&self.flock(&item.flock).await?, request)?;
-                sites.entry(Name::new(&request.to)?).or_default().push(applicant);
-            }
-        }
-        for (to, applicants) in &sites {
-            found.extend(intake::ask(self, to, applicants).await?);
-        }
-        Ok(found)
+        let misfits = foresight::misfits(self, sent, true).await?;
+        Ok(misfits.into_iter().map(|it| (it.flock, it.cause)).collect())
     }
 
-    async fn cost(&self, task: &PlanTask, item: &mut Item) -> Result<Option<Estimated>> {
-        let request = match &item.action {
+    /// For a flock that an earlier run has brought to its destination.
+    async fn end_if_there(&self, item: &Item) -> Result<Option<End>> {
+        let flock = self.flock(&item.flock).await?;
+        Ok(match &item.action {
             Action::Move(asked) => {
-                let flock = self.flock(&item.flock).await?;
-                if flock.standing.term.home.as_str() == asked.to {
-                    let rest = flock
-                        .unfinished_move()
-                        .map_or("", |_| ", and is started there if it never was");
-                    item.end =
-                        Some(End::Skipped(format!("it already lives at site {}{rest}", asked.to)));
-                    return Ok(None);
-                }
-                match task.purpose {
-                    Purpose::List => asked.trial(),
-                    _ => send::fitted(self, asked, &flock, true).await?.trial(),
-                }
+                let rest = flock
+                    .unfinished_move()
+                    .map_or("", |_| ", and is started there if it never was");
+                Some(End::Skipped(format!("it already lives at site {}{rest}", asked.to)))
             }
-            Action::Copy(copy) => EstimateRequest {
-                to: copy.to.clone(),
-                snapshot: copy.snapshot.clone(),
-                ..Default::default()
-            },
-            Action::TakeOver if self.flock(&item.flock).await?.standing.live => {
-                return Err(Error::Conflict("an earlier failover has promoted it, and it has not started; the next launches it again".into()));
+            _ => {
+                let text = "an earlier plan has brought it here, and it has not started; the next launches it again";
+                flock
+                    .standing
+                    .live
+                    .then(|| End::Over(Outcome::Failed(Error::Conflict(text.into()))))
             }
-            Action::TakeOver => return Ok(None),
-        };
-        self.estimate(&item.flock.project, &item.flock.name, request).await.map(Some)
+        })
     }
 }
 

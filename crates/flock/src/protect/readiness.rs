@@ -20,6 +20,7 @@ use utoipa::ToSchema;
 use super::{Damages, view};
 use crate::flocks::heir;
 use crate::records::{Flock, Schedule};
+use crate::transfer::room;
 use crate::{Error, Flocks, Result, Usage, vms};
 
 const READ_AT_ONCE: usize = 16;
@@ -77,6 +78,8 @@ impl Record for Findings {
 pub struct Demand<'a> {
     pub flock: &'a Flock,
     pub gain: Usage,
+    /// Of the data that it would bring.
+    pub stored_bytes: u64,
     pub mode: Mode,
     /// Those that would start, or why they may not use their networks.
     pub vms: Result<Vec<VmSpec>>,
@@ -160,34 +163,73 @@ async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
         Err(error) if error.is_transient() => return Err(error),
         vms => vms,
     };
-    Ok(Some(Demand { flock, gain: description.usage().over(now.usage()), mode, vms }))
+    Ok(Some(Demand {
+        flock,
+        gain: description.usage().over(now.usage()),
+        stored_bytes: 0,
+        mode,
+        vms,
+    }))
 }
 
-/// Names those that would not fit beside the ones before them.
+/// Names those that would not fit beside the ones before them. One that is refused takes no quota or room.
 pub async fn shortages(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {
-    Ok([over_quota(flocks, demands).await?, unable_to_start(flocks, demands).await?].concat())
-}
-
-async fn over_quota(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {
-    let mut projects = BTreeMap::<_, Vec<_>>::new();
-    for demand in demands {
-        projects.entry(&demand.flock.key.project).or_default().push(demand);
+    let mut tight = tight_projects(flocks, demands).await?;
+    let is_idle = |it: &Demand| it.stored_bytes == 0 && it.vms.as_ref().is_ok_and(Vec::is_empty);
+    if tight.is_empty() && demands.iter().all(is_idle) {
+        return Ok(Vec::new());
     }
-    let mut found = Vec::new();
-    for (project, demands) in projects {
-        let all = demands.iter().fold(Usage::NONE, |sum, it| sum.plus(it.gain));
-        if refusal(flocks, project, all).await?.is_none() {
-            continue;
+    let (hosts, room, reserved) =
+        tokio::join!(flocks.hosts.prospect(), flocks.site.room(), room::all_reserved(flocks));
+    let (mut hosts, room, mut found) = (hosts?, room.unwrap_or(u64::MAX), Vec::new());
+    let (mut unreserved, mut written_bytes) = (room.saturating_sub(reserved?), 0);
+    for Demand { flock, gain, stored_bytes, mode, vms } in demands {
+        let (project, faults_before) = (&flock.key.project, found.len());
+        if let Some(admitted) = tight.get(project) {
+            let cause = refusal(flocks, project, admitted.plus(*gain)).await?;
+            found.extend(cause.map(|cause| Hindrance::Quota.of(flock, cause)));
         }
-        let mut admitted = Usage::NONE;
-        for Demand { flock, gain, .. } in demands {
-            match refusal(flocks, project, admitted.plus(*gain)).await? {
-                Some(cause) => found.push(Hindrance::Quota.of(flock, cause)),
-                None => admitted = admitted.plus(*gain),
-            }
+        found.extend(vms.as_ref().err().map(|cause| Hindrance::Network.of(flock, cause)));
+        if *stored_bytes > unreserved {
+            let cause = format!(
+                "site {} has no room for it beside the flocks before it; free some, or add a storage node",
+                flocks.name
+            );
+            found.push(Hindrance::Room.of(flock, cause));
+        }
+        if found.len() == faults_before {
+            tight.entry(project).and_modify(|admitted| *admitted = admitted.plus(*gain));
+            unreserved -= stored_bytes;
+        }
+        // Even for one that is refused, so that an operator learns all that it lacks at once.
+        let vms = vms.as_deref().unwrap_or_default();
+        if let Err(cause) = hosts.admit(vms, *mode).await {
+            found.push(Hindrance::Host.of(flock, cause));
+        }
+        written_bytes += vms.len() as u64 * FIRST_WRITES_BYTES_PER_VM;
+        if !vms.is_empty() && room < written_bytes {
+            let cause =
+                "this site has no room for its guests' writes; free some, or add a storage node";
+            found.push(Hindrance::Room.of(flock, cause));
         }
     }
     Ok(found)
+}
+
+/// Those whose quotas would not hold all of their demands, with nothing admitted yet.
+async fn tight_projects<'a>(
+    flocks: &Flocks,
+    demands: &[Demand<'a>],
+) -> Result<BTreeMap<&'a Name, Usage>> {
+    let (mut sums, mut tight) = (BTreeMap::<_, Usage>::new(), BTreeMap::new());
+    for demand in demands {
+        let sum = sums.entry(&demand.flock.key.project).or_default();
+        *sum = sum.plus(demand.gain);
+    }
+    for (project, sum) in sums {
+        tight.extend(refusal(flocks, project, sum).await?.map(|_| (project, Usage::NONE)));
+    }
+    Ok(tight)
 }
 
 async fn refusal(flocks: &Flocks, project: &Name, gain: Usage) -> Result<Option<String>> {
@@ -195,30 +237,6 @@ async fn refusal(flocks: &Flocks, project: &Name, gain: Usage) -> Result<Option<
         Err(Error::Conflict(cause)) => Ok(Some(cause)),
         checked => checked.map(|()| None),
     }
-}
-
-async fn unable_to_start(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {
-    let mut found = Vec::new();
-    if demands.iter().all(|it| it.vms.as_ref().is_ok_and(Vec::is_empty)) {
-        return Ok(found);
-    }
-    let (hosts, room) = tokio::join!(flocks.hosts.prospect(), flocks.site.room());
-    let (mut hosts, mut written_bytes) = (hosts?, 0);
-    for Demand { flock, mode, vms, .. } in demands {
-        match vms {
-            Err(cause) => found.push(Hindrance::Network.of(flock, cause)),
-            Ok(vms) => {
-                if let Err(cause) = hosts.admit(vms, *mode).await {
-                    found.push(Hindrance::Host.of(flock, cause));
-                }
-                written_bytes += vms.len() as u64 * FIRST_WRITES_BYTES_PER_VM;
-                if !vms.is_empty() && room.is_some_and(|room| room < written_bytes) {
-                    found.push(Hindrance::Room.of(flock, "this site has no room for its guests' writes; free some, or add a storage node"));
-                }
-            }
-        }
-    }
-    Ok(found)
 }
 
 /// What the last check found of the flocks whose standby this site is, apart from their copies' ages.

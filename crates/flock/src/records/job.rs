@@ -411,7 +411,7 @@ impl<T: Kind> Job<T> {
         format!("{}/cut", self.id)
     }
 
-    /// Keeps what the job sends, or the earlier versions that it receives against.
+    /// Keeps what the job sends.
     pub fn pin_key(&self) -> String {
         format!("job/{}", self.id)
     }

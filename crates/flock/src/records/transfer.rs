@@ -263,7 +263,7 @@ pub struct Cargo {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub head_start: bool,
     pub description: Description,
-    /// Snapshots that the source keeps for the job and the destination may hold too, best first.
+    /// Snapshots that both sites may hold, best first.
     pub bases: Vec<SnapshotRef>,
     /// Guests are stopped until it arrives.
     pub urgent: bool,

@@ -1,7 +1,8 @@
 //! Choosing the earlier versions that a transfer is coded against.
 //!
 //! The source names a few snapshots that it thinks the destination holds, and the destination takes
-//! for each disk the first that it does hold. Both pin them until the job ends.
+//! for each disk the first that it does hold. Neither pins them: a basis only saves bytes, and its
+//! snapshot may be deleted to make room for this very job.
 
 use std::collections::BTreeSet;
 
@@ -36,7 +37,6 @@ impl Cargo {
         let mut roots = description.roots();
         let mut bases = Vec::new();
         for (owner, entry) in likely_bases(flock, origin.as_ref(), to, snapshot.as_ref()) {
-            roots.extend(owner.contents(tx, entry).await?.images().map(|(_, _, image)| image.root));
             bases.push(SnapshotRef { flock: owner.key.name.clone(), id: entry.label.id.clone() });
         }
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));

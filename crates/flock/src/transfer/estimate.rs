@@ -29,26 +29,9 @@ impl Flocks {
         let when = request.when.unwrap_or_default();
         let options = MoveRequest { when, live, disks_only, force, ..MoveRequest::default() };
         super::plan(&MoveRequest { max_pause_s, within_s, timeout_s, ..options })?;
+        let request = &request;
         let write = |tx, is_folded| async move {
-            let flock = Flock::load(&tx, key).await?;
-            self.require_destination(&tx, to).await?;
-            crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
-            self.require_room(&tx, project, Usage::JOB).await?;
-            if is_move {
-                self.require_movable(&tx, &flock).await?;
-            }
-            if live {
-                super::live::require_running(&flock)?;
-            }
-            let (description, entry) = flock.state(&tx, snapshot.as_ref()).await?;
-            match &entry {
-                Some(entry) => drop(flock.whole(Some(&entry.label.name))?),
-                None => flock.require_whole()?,
-            }
-            let cargo = match entry.map(|entry| entry.label) {
-                None if !is_move => self.rehearse_copy(&tx, flock.clone(), to, is_folded).await?.0,
-                label => Cargo::pack(&tx, &flock, to, 0, label, description).await?.0,
-            };
+            let (flock, cargo) = self.trial_cargo(&tx, key, request, is_folded).await?;
             let (term, body) = (&flock.standing.term, Body::Estimate(Box::new(cargo)));
             let stays_stopped = keep_stopped && flock.mode().is_none();
             let disks_only = disks_only || flock.is_disks_only() || stays_stopped;
@@ -72,6 +55,39 @@ impl Flocks {
         let vms = self.transact(read).await?;
         let folded = self.hosts.checkpoint(&vms).await;
         Ok(Estimated { omits_latest_writes: !folded, ..ask(folded && !vms.is_empty()).await? })
+    }
+
+    /// What the job would first offer, unless this site would refuse it.
+    pub(crate) async fn trial_cargo(
+        &self,
+        tx: &Txn,
+        key: &Key,
+        request: &EstimateRequest,
+        is_folded: bool,
+    ) -> Result<(Flock, Cargo)> {
+        let (to, snapshot) = (&Name::new(&request.to)?, optional_name(request.snapshot.as_ref())?);
+        let flock = Flock::load(tx, key).await?;
+        self.require_destination(tx, to).await?;
+        crate::mend::require_undamaged(tx, key, snapshot.as_ref()).await?;
+        self.require_room(tx, &key.project, Usage::JOB).await?;
+        if request.is_move {
+            self.require_movable(tx, &flock).await?;
+        }
+        if request.live {
+            super::live::require_running(&flock)?;
+        }
+        let (description, entry) = flock.state(tx, snapshot.as_ref()).await?;
+        match &entry {
+            Some(entry) => drop(flock.whole(Some(&entry.label.name))?),
+            None => flock.require_whole()?,
+        }
+        let cargo = match entry.map(|entry| entry.label) {
+            None if !request.is_move => {
+                self.rehearse_copy(tx, flock.clone(), to, is_folded).await?.0
+            }
+            label => Cargo::pack(tx, &flock, to, 0, label, description).await?.0,
+        };
+        Ok((flock, cargo))
     }
 
     /// An estimate may take long, so a short letter finds out beside it whether anyone is there.
@@ -150,13 +166,13 @@ impl Flocks {
 /// Answers [`Body::Admit`].
 pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<()> {
     let wanted = try_offer(flocks, letter, cargo).await?;
-    if room::is_plenty(flocks, cargo.description.logical_bytes()).await? {
+    if room::is_plenty(flocks, room::bytes_max(&wanted)).await? {
         return Ok(());
     }
     let (runs, limits) = tokio::join!(flocks.catalog().list::<Run>(""), flocks.limits());
     let ahead = runs?.into_iter().filter(|(_, run)| matches!(run.queue, Some((Lane::Copies, _))));
     let must_queue = ahead.count() >= limits?.copies as usize;
-    room::foresee(flocks, letter, cargo, &wanted, must_queue).await
+    room::foresee(flocks, letter, &wanted, must_queue).await
 }
 
 /// Fails as an offer of `cargo` would, but for lack of room.

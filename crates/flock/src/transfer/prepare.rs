@@ -6,16 +6,16 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Root;
 use futures::{StreamExt, TryStreamExt, stream};
-use host::Warm;
+use host::{HostError, Warm};
 use link::{Class, LinkSource, Transfer};
 use tokio_util::sync::CancellationToken;
 
 use super::destination::Event;
 use super::figures::{Pacer, report};
 use super::{incoming, room};
-use crate::Result;
-use crate::records::{Cargo, Incoming, Job, Reached};
+use crate::records::{Cargo, Flock, Incoming, Job, Reached};
 use crate::runner::Runner;
+use crate::{Error, Flocks, Result};
 
 /// The guests are stopped when about this much of the boot set's time remains. Their shutdown, the
 /// hand-over and the first of their boots then overlap it.
@@ -132,4 +132,24 @@ pub async fn prewarm(runner: &Runner, job: &Received, transfer: &Transfer, cargo
     });
     let (hosts, warm, transfer) = (runner.flocks.hosts.clone(), warm.collect(), transfer.clone());
     tokio::spawn(async move { hosts.prewarm(warm, Some(&transfer)).await });
+}
+
+/// Why a hand-over must be refused, if the hosts have filled since the offer. The flock can still run at its
+/// source. The choice counts as load, so that two flocks do not take the same seats.
+pub async fn lack_of_seats(
+    flocks: &Flocks,
+    job: &Received,
+    flock: &Flock,
+    cargo: &Cargo,
+) -> Option<Error> {
+    // Guests that move live are on their hosts already.
+    let (off, boots) = (job.task.off(cargo), job.task.memory_bytes.is_none());
+    let specs = cargo.description.specs().filter(|vm| boots && !off.contains(&vm.name));
+    let specs = Some(Vec::from_iter(specs.cloned())).filter(|specs| !specs.is_empty())?;
+    match flocks.hosts.placing(&flock.key.path()).choose(&specs, &flock.hosts).await {
+        Err(HostError::Unavailable(cause)) => {
+            Some(Error::Conflict(format!("at site {}, {cause}", flocks.name)))
+        }
+        _ => None,
+    }
 }

@@ -1,7 +1,7 @@
 //! Admitting a transfer only if there is room for it beside those that were admitted before.
 //!
 //! A flock that runs out of room while it arrives stalls its guests, so each transfer reserves what
-//! it may still store. That starts as the flock's whole size, which costs no round trip. Only when
+//! it may still store. That starts as the size of the flock's disks, which costs no round trip. Only when
 //! the site seems short is anything measured: first the distinct data that the source adds to any
 //! bases, which costs one, then what this site lacks, and last how large that would be when stored.
 //!
@@ -109,8 +109,14 @@ async fn reserve(tx: &Txn, id: &str, bytes: u64, room: Option<u64>) -> Result<Re
     Ok(Ok(()))
 }
 
+/// A root's count of its data is no bound, since it leaves out most of what patches add.
+pub fn bytes_max(wanted: &[Wanted]) -> u64 {
+    let written = wanted.iter().filter(|it| it.root.top.is_some());
+    written.map(|it| it.root.size).fold(0, u64::saturating_add)
+}
+
 /// Reserves room for the job's first round, which has then `reached` so far, or refuses it. Later
-/// rounds bring only changes.
+/// rounds bring only changes, but for a preview that replaces an outdated one.
 pub async fn admit(
     runner: &Runner,
     transfer: &Transfer,
@@ -124,19 +130,24 @@ pub async fn admit(
     if cargo.is_held_elsewhere && runner.update(is_new_move).await? {
         circles::require_told(flocks, &transfer.from, cargo).await?;
     }
+    let is_fresh_preview = cargo.round > 1 && cargo.snapshot.is_none();
     // Says how much is left if that is too little.
     let reserve = |room: Option<u64>, bytes| {
         runner.update(move |tx, mut job: Job<Incoming>| async move {
+            if is_fresh_preview && job.task.reached == Reached::Recorded {
+                release(&tx, &job.id);
+            }
             if !is_admitted(&tx, &job.id).await?
                 && let Err(others) = reserve(&tx, &job.id, bytes, room).await?
             {
+                tx.discard_writes();
                 return Ok(room.map(|room| too_full(flocks, bytes, room, others)));
             }
             incoming::record(&tx, &mut job, None, Event::Reached(reached)).await.map(|()| None)
         })
     };
     let room = flocks.site.room().await;
-    if reserve(room, cargo.description.logical_bytes()).await?.is_none() {
+    if reserve(room, bytes_max(&cargo.wanted)).await?.is_none() {
         return Ok(());
     }
     if let Some(added) = Box::pin(ask_source(runner, transfer, &cargo.wanted)).await
@@ -179,7 +190,6 @@ pub async fn added_bytes(flocks: &Flocks, wanted: &[Wanted]) -> Result<u64> {
 pub async fn foresee(
     flocks: &Flocks,
     letter: &Letter,
-    cargo: &Cargo,
     wanted: &[Wanted],
     must_queue: bool,
 ) -> Result<()> {
@@ -187,7 +197,7 @@ pub async fn foresee(
         true => Ok(refusal_beside(flocks, bytes, 0).await),
         false => refusal(flocks, bytes).await,
     };
-    if refusal(cargo.description.logical_bytes()).await?.is_none() {
+    if refusal(bytes_max(wanted)).await?.is_none() {
         return Ok(());
     }
     let Letter { from, flock, lineage, term, .. } = letter;
@@ -214,9 +224,21 @@ pub async fn require(flocks: &Flocks, bytes: u64) -> Result<()> {
     refusal(flocks, bytes).await?.map_or(Ok(()), Err)
 }
 
-async fn refusal(flocks: &Flocks, bytes: u64) -> Result<Option<Error>> {
-    let reserved = flocks.transact(|tx| async move { reserved(&tx, "").await }).await?;
-    Ok(refusal_beside(flocks, bytes, reserved).await)
+/// Fails if all the room that is left is reserved. For work whose size is not known.
+pub async fn require_unreserved(flocks: &Flocks) -> Result<()> {
+    require(flocks, all_reserved(flocks).await?.min(1)).await
+}
+
+/// As [`require`], with the reservations as they stand.
+pub async fn refusal(flocks: &Flocks, bytes: u64) -> Result<Option<Error>> {
+    if bytes == 0 {
+        return Ok(None);
+    }
+    Ok(refusal_beside(flocks, bytes, all_reserved(flocks).await?).await)
+}
+
+pub async fn all_reserved(flocks: &Flocks) -> Result<u64> {
+    flocks.transact(|tx| async move { reserved(&tx, "").await }).await
 }
 
 async fn refusal_beside(flocks: &Flocks, bytes: u64, reserved: u64) -> Option<Error> {

@@ -1,0 +1,131 @@
+//! Which of a plan's flocks do not fit beside those before them.
+//!
+//! A dry run names them. The real run asks the same question, and holds them back until the others are
+//! through, so that those are the ones that fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use format::Name;
+use futures::{StreamExt, stream};
+use host::Mode;
+
+use super::intake::{self, Applicant, Glance, Scarce};
+use super::record::{Action, Item, PlanTask, Purpose};
+use super::send;
+use crate::protect::readiness::{self, Demand, Hindrance, Unready};
+use crate::records::Flock;
+use crate::{EstimateRequest, Estimated, Flocks, Result, Usage};
+
+/// Each folds a flock's disks, and has the destination look its pages up.
+const ESTIMATES_AT_ONCE: usize = 32;
+
+/// A move or a copy, tried by itself.
+pub struct Rehearsed {
+    flock: Flock,
+    to: Name,
+    applicant: Applicant,
+    /// At its source.
+    gain: Usage,
+    pub cost: Option<Estimated>,
+}
+
+/// One result for each item, which is `None` if nothing would be sent.
+pub async fn rehearse(
+    flocks: &Flocks,
+    task: &PlanTask,
+    items: &[Item],
+    with_costs: bool,
+) -> Vec<Result<Option<Rehearsed>>> {
+    let each = items.iter().map(|item| Box::pin(rehearse_one(flocks, task, item, with_costs)));
+    stream::iter(Vec::from_iter(each)).buffered(ESTIMATES_AT_ONCE).collect().await
+}
+
+async fn rehearse_one(
+    flocks: &Flocks,
+    task: &PlanTask,
+    item: &Item,
+    with_cost: bool,
+) -> Result<Option<Rehearsed>> {
+    if item.end.is_some() {
+        return Ok(None);
+    }
+    let (key, flock) = (&item.flock, flocks.flock(&item.flock).await?);
+    let request = &match &item.action {
+        Action::TakeOver => return Ok(None),
+        Action::Move(asked) if flock.standing.term.home.as_str() == asked.to => return Ok(None),
+        Action::Move(asked) if task.purpose == Purpose::List => asked.trial(),
+        Action::Move(asked) => send::fitted(flocks, asked, &flock, true).await?.trial(),
+        Action::Copy(copy) => EstimateRequest {
+            to: copy.to.clone(),
+            snapshot: copy.snapshot.clone(),
+            ..Default::default()
+        },
+    };
+    let cost = match with_cost {
+        true => Some(Box::pin(flocks.estimate(&key.project, &key.name, request.clone())).await?),
+        false => None,
+    };
+    let is_folded = cost.as_ref().is_some_and(|cost| !cost.omits_latest_writes);
+    let pack = |tx| async move { Box::pin(flocks.trial_cargo(&tx, key, request, is_folded)).await };
+    let (flock, cargo) = flocks.transact(pack).await?;
+    let is_new = cargo.snapshot.iter().any(|label| flock.entry_by_id(&label.id).is_none());
+    let gain = if is_new { Usage::SNAPSHOT } else { Usage::NONE };
+    let stored_bytes = cost.as_ref().map_or(0, |cost| cost.stored_bytes);
+    let applicant = Applicant::new(&flock, request, cargo, stored_bytes);
+    Ok(Some(Rehearsed { flock, to: Name::new(&request.to)?, applicant, gain, cost }))
+}
+
+/// Holds them against this site's quotas, and then against their destinations. See [`intake::ask`].
+pub async fn misfits(flocks: &Flocks, all: &[Rehearsed], in_turn: bool) -> Result<Vec<Unready>> {
+    let here = Vec::from_iter(all.iter().map(|Rehearsed { flock, gain, .. }| Demand {
+        flock,
+        gain: *gain,
+        stored_bytes: 0,
+        mode: Mode::DisksOnly,
+        vms: Ok(Vec::new()),
+    }));
+    let mut found = readiness::shortages(flocks, &here).await?;
+    let refused = BTreeSet::from_iter(found.iter().map(|it| it.flock.clone()));
+    let mut sites = BTreeMap::<_, Vec<_>>::new();
+    for it in all.iter().filter(|it| !refused.contains(&it.flock.key.path())) {
+        sites.entry(&it.to).or_default().push(&it.applicant);
+    }
+    for (to, applicants) in sites {
+        found.extend(intake::ask(flocks, to, &applicants, in_turn).await?);
+    }
+    Ok(found)
+}
+
+/// The paths of the flocks that could take a quota or room from one before them. Where neither can run short,
+/// finding out costs one round trip.
+pub async fn crowded_out(
+    flocks: &Flocks,
+    task: &PlanTask,
+    items: &[Item],
+) -> Result<BTreeSet<String>> {
+    let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
+    if open.len() < 2 || open.iter().all(|item| item.attempts > 0) {
+        return Ok(BTreeSet::new());
+    }
+    let paths = &Vec::from_iter(open.iter().map(|item| item.flock.path()));
+    let projects = open.iter().map(|item| item.flock.project.clone()).collect();
+    let (mut glance, mut found) = (Glance { projects, bytes: 0 }, Vec::new());
+    let mut scarce = glance.here(flocks).await?;
+    if task.purpose != Purpose::Failover {
+        let all = flocks.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) });
+        let sizes = all.await?.into_iter().flatten().map(|flock| flock.usage().disk_bytes);
+        glance.bytes = sizes.fold(0, u64::saturating_add);
+        for to in BTreeSet::from_iter(open.iter().filter_map(|item| item.action.destination())) {
+            scarce = scarce.max(glance.at(flocks, &Name::new(to)?).await?);
+        }
+        if let Some(scarce) = scarce {
+            let tried = rehearse(flocks, task, items, scarce == Scarce::Room).await;
+            let sound = Vec::from_iter(tried.into_iter().flatten().flatten());
+            found = misfits(flocks, &sound, false).await?;
+        }
+    } else if scarce.is_some() {
+        found = flocks.readiness(&task.from, Some(&paths.iter().cloned().collect())).await?;
+    }
+    found.retain(|it| matches!(it.kind, Hindrance::Quota | Hindrance::Room));
+    Ok(found.into_iter().map(|it| it.flock).collect())
+}
