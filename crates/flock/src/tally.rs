@@ -92,7 +92,7 @@ pub struct Tally {
     hold: Mutex<Hold>,
     waiting: Mutex<Vec<Waiting>>,
     writing: tokio::sync::Mutex<()>,
-    /// Set once the project's open imports hold more than its quota allows.
+    /// Set once the project's open imports hold more than its quota allows, or only reserved room is left.
     refusal: OnceLock<Error>,
 }
 
@@ -115,7 +115,10 @@ impl Tally {
         };
         let hold = flocks.transact(open).await?.into();
         // Its size is not known, so an import stops once only reserved room is left.
-        tokio::try_join!(room::require(flocks, 0), turnover::require_modest(flocks, project))?;
+        tokio::try_join!(
+            room::require_unreserved(flocks),
+            turnover::require_modest(flocks, project)
+        )?;
         let (waiting, writing, refusal) = Default::default();
         Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing, refusal })
     }
@@ -175,7 +178,12 @@ impl Tally {
         let mut batch = std::mem::take(&mut *self.waiting.lock());
         batch.retain(|waiting| waiting.floor == hold.floor);
         let pages = Vec::from_iter(batch.iter().flat_map(|waiting| waiting.pages.iter().copied()));
-        if self.flocks.transact(|tx| self.record(tx, &hold, &pages)).await? {
+        let record = self.flocks.transact(|tx| self.record(tx, &hold, &pages));
+        let (is_pinned, room) = tokio::join!(record, room::require_unreserved(&self.flocks));
+        if let Err(full @ Error::Full(_)) = room {
+            _ = self.refusal.set(full);
+        }
+        if is_pinned? {
             batch.drain(..).for_each(|waiting| _ = waiting.pinned.send(()));
         }
         drop((batch, turn));

@@ -310,6 +310,7 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         let is_whole = arriving.is_none();
         let entry = flock.put_snapshot(&tx, &label, description, arriving);
         OpenCut::note(&tx, &job.flock, entry, left_out)?;
+        entry.interim_of = matches!(job.task, Task::Send(_)).then(|| job.id.clone());
         job.logical_bytes = entry.logical_bytes;
         job.snapshot = Some(label.name.clone());
         if label.is_scheduled() {

@@ -9,7 +9,7 @@ use site::Hold;
 
 use super::destination::{Event, Stage};
 use super::wire::{JobLetter, Letter, Report, Want};
-use super::{incoming, live, recheck, room};
+use super::{incoming, live, prepare, recheck, room};
 use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::scheduler;
@@ -194,6 +194,7 @@ async fn apply(
         let cargo = asked.cargo.as_ref().unwrap_or(&stored);
         let networks = network::lack_of_networks(flocks, tx, &taking, &flock, cargo);
         refusal = lack_of_hosts(flocks)?.or(networks.await?);
+        refusal = refusal.or(prepare::lack_of_seats(flocks, &taking, &flock, cargo).await);
     }
     let event = Event::Letter { asked, me: &flocks.me, refusal };
     Box::pin(incoming::record(tx, &mut job, is_here.then_some(&mut flock), event)).await?;

@@ -187,8 +187,6 @@ async fn unload(
 ) -> Result<()> {
     let before = if was_whole { Some(job.cargo(tx).await?.description) } else { None };
     let wanted = cargo.unpack(tx, &flock.key, before).await?;
-    let bases = wanted.iter().filter_map(|wanted| wanted.basis).collect();
-    tx.put(&job.pin_key(), &Pin { roots: bases, covered_by: None });
     tx.put(&job.id, &Cargo { wanted, ..cargo.clone() });
     if !flock.standing.live {
         (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
@@ -246,6 +244,7 @@ async fn close(
     }
     dependents::forget(tx, job).await?;
     hold::close(tx, transfer);
+    // Releases up to 0.8.0 pinned the round's bases.
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);
     Ok(())

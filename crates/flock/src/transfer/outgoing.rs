@@ -22,6 +22,8 @@ use crate::{Result, memory, take_back, vms};
 
 /// How far last changes may overrun `--max-pause`. Going back costs the guests a second stop.
 const OVERRUN_MAX: Duration = Duration::from_secs(2);
+/// Guests that take longer to shut down keep no other move in the queue.
+const SHUTDOWN_PLACE_TIME: Duration = Duration::from_secs(10);
 
 type Sent = Job<Outgoing>;
 
@@ -131,6 +133,11 @@ async fn stop(exchange: &Exchange<'_>, moving: &Move) -> Result<()> {
             _ = exchange.ask().await;
         }
     };
+    let give_up_place = async {
+        tokio::time::sleep(SHUTDOWN_PLACE_TIME).await;
+        _ = runner.update(|tx, job: Sent| async move { job.set_lane(&tx, None).await }).await;
+        std::future::pending().await
+    };
     let halt = async {
         if let Some(live) = &moving.live {
             return live::pause(runner, live).await;
@@ -141,6 +148,7 @@ async fn stop(exchange: &Exchange<'_>, moving: &Move) -> Result<()> {
     let memory_bytes = tokio::select! {
         halted = halt => halted?,
         never = keep_in_touch => never,
+        never = give_up_place => never,
     };
     if !exchange.is_expected().await {
         return tell(runner, Event::Silence).await;

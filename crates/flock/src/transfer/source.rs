@@ -23,7 +23,12 @@ use crate::handover::{Arrival, Departure};
 use crate::records::{
     Flock, Job, Live, Move, Outcome, Outgoing, Reached, Reading, Severed, Slowed, Step,
 };
-use crate::{Error, Result, VmView, memory};
+use crate::{Error, Result, VmView, When, memory};
+
+/// A move that was held up for longer offers the flock afresh, since it may have outgrown its room.
+const PREVIEW_AGE_MAX: Duration = Duration::from_secs(1);
+/// One that is held up again and again must still end.
+const PREVIEWS_MAX: u32 = 4;
 
 const OVERRUN: &str = "what the guests wrote as they stopped twice failed to cross within --max-pause, so they \
     were started again at the source; allow a longer pause";
@@ -271,7 +276,16 @@ impl Source<'_> {
             Want::Reached(enough) if reached >= Some(enough) => enough,
             _ => return Ok(Step::Sending),
         };
-        let moving = self.moving();
+        let (round, moving) = (self.job.task.round, self.moving());
+        let is_preview = moving.when == When::Ready && moving.rounds.is_empty();
+        if is_preview
+            && enough < Reached::Committed
+            && round < PREVIEWS_MAX
+            && moving.unsent(now) > PREVIEW_AGE_MAX
+            && meter.round(&[], Duration::ZERO).has_gaps
+        {
+            return Ok(self.go_on(Next::Round));
+        }
         // Memory goes first, so that whatever rounds the disks get come close to the pause.
         let has_rounds = moving.has_rounds();
         if let Some(live @ Live { memory_bytes: 0, .. }) = &mut moving.live {
