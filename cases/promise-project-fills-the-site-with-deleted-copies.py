@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A project with a small quota cannot fill a site by copying to it and deleting faster than collection runs."""
 
 from cluster import cluster, noise

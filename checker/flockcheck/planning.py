@@ -120,7 +120,7 @@ def _list_file(client: Client, site: str, members: list[_Member]) -> str:
 
 
 async def _repeat(client: Client, command: list[str], report: Json) -> Json:
-    """Runs a plan again until it is done, or has failed with no fault. Returns one report of all runs."""
+    """Runs a plan again until it is done, or has failed with no fault. Merges the reports."""
     rows = {row["flock"]: row for row in report["flocks"]}
     had_no_fault = False
     while report["state"] != "done" and not had_no_fault:

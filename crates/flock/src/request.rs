@@ -167,6 +167,9 @@ pub struct MoveRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EstimateRequest {
+    /// Costs show what the destination holds, which may be another project's. So does the time to find them.
+    #[serde(skip)]
+    pub hides_costs: bool,
     /// The destination site.
     pub to: String,
     /// By default, the flock's present state.
@@ -204,6 +207,7 @@ impl MoveRequest {
             to: self.to.clone(),
             snapshot: None,
             is_move: true,
+            hides_costs: false,
             disks_only: self.disks_only,
             keep_stopped: self.keep_stopped,
             live: self.live,

@@ -59,6 +59,7 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         disks_only: false,
         off: Default::default(),
         is_held_elsewhere: false,
+        hides_costs: false,
         wanted: Vec::new(),
     }
 }

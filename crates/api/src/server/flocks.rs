@@ -41,11 +41,8 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(estimate))
 }
 
-fn estimate_for(caller: &Caller, mut estimated: Estimated) -> Estimated {
-    if caller.is_limited() {
-        (estimated.link_bytes, estimated.seconds) = (None, None);
-    }
-    estimated
+fn estimate_for(caller: &Caller, request: EstimateRequest) -> EstimateRequest {
+    EstimateRequest { hides_costs: caller.is_limited(), ..request }
 }
 
 trait Action {
@@ -92,10 +89,10 @@ macro_rules! action {
             Json(request): Json<$request>,
         ) -> Reply<$reply> {
             let project = &caller.project(Role::$role)?;
+            $(let request = $filter(&caller, request);)?
             let attempt = attempt(project, &flock, request.id());
             let command = || api.flocks.$method(project, &flock, request.clone());
-            let done = api.flocks.conclusively(attempt, command).await;
-            reply(done$(.map(|done| $filter(&caller, done)))?)
+            reply(api.flocks.conclusively(attempt, command).await)
         }
     )*};
 }

@@ -19,6 +19,14 @@ use crate::{EstimateRequest, Estimated, Flocks, Result, Usage};
 /// Each folds a flock's disks, and has the destination look its pages up.
 const ESTIMATES_AT_ONCE: usize = 32;
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Costs {
+    Unasked,
+    /// See [`EstimateRequest::hides_costs`].
+    Hidden,
+    Shown,
+}
+
 /// A move or a copy, tried by itself.
 pub struct Rehearsed {
     flock: Flock,
@@ -34,9 +42,9 @@ pub async fn rehearse(
     flocks: &Flocks,
     task: &PlanTask,
     items: &[Item],
-    with_costs: bool,
+    costs: Costs,
 ) -> Vec<Result<Option<Rehearsed>>> {
-    let each = items.iter().map(|item| Box::pin(rehearse_one(flocks, task, item, with_costs)));
+    let each = items.iter().map(|item| Box::pin(rehearse_one(flocks, task, item, costs)));
     stream::iter(Vec::from_iter(each)).buffered(ESTIMATES_AT_ONCE).collect().await
 }
 
@@ -44,13 +52,13 @@ async fn rehearse_one(
     flocks: &Flocks,
     task: &PlanTask,
     item: &Item,
-    with_cost: bool,
+    costs: Costs,
 ) -> Result<Option<Rehearsed>> {
     if item.end.is_some() {
         return Ok(None);
     }
     let (key, flock) = (&item.flock, flocks.flock(&item.flock).await?);
-    let request = &match &item.action {
+    let request = match &item.action {
         Action::TakeOver => return Ok(None),
         Action::Move(asked) if flock.standing.term.home.as_str() == asked.to => return Ok(None),
         Action::Move(asked) if task.purpose == Purpose::List => asked.trial(),
@@ -61,9 +69,10 @@ async fn rehearse_one(
             ..Default::default()
         },
     };
-    let cost = match with_cost {
-        true => Some(Box::pin(flocks.estimate(&key.project, &key.name, request.clone())).await?),
-        false => None,
+    let request = &EstimateRequest { hides_costs: costs == Costs::Hidden, ..request };
+    let cost = match costs {
+        Costs::Unasked => None,
+        _ => Some(Box::pin(flocks.estimate(&key.project, &key.name, request.clone())).await?),
     };
     let is_folded = cost.as_ref().is_some_and(|cost| !cost.omits_latest_writes);
     let pack = |tx| async move { Box::pin(flocks.trial_cargo(&tx, key, request, is_folded)).await };
@@ -119,7 +128,8 @@ pub async fn crowded_out(
             scarce = scarce.max(glance.at(flocks, &Name::new(to)?).await?);
         }
         if let Some(scarce) = scarce {
-            let tried = rehearse(flocks, task, items, scarce == Scarce::Room).await;
+            let costs = if scarce == Scarce::Room { Costs::Shown } else { Costs::Unasked };
+            let tried = rehearse(flocks, task, items, costs).await;
             let sound = Vec::from_iter(tried.into_iter().flatten().flatten());
             found = misfits(flocks, &sound, false).await?;
         }

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::foresight::{self, Rehearsed};
+use super::foresight::{self, Costs, Rehearsed};
 use super::order;
 use super::record::{Action, End, Item, PlanTask, Purpose};
 use super::vigil::Vigil;
@@ -63,7 +63,8 @@ impl Flocks {
         items.sort_by_key(Item::rank);
         let mut sent = Vec::new();
         if !is_refused {
-            let tried = foresight::rehearse(self, task, &items, true).await;
+            let costs = if shows_costs { Costs::Shown } else { Costs::Hidden };
+            let tried = foresight::rehearse(self, task, &items, costs).await;
             for (item, tried) in items.iter_mut().zip(tried) {
                 match tried {
                     Ok(Some(rehearsed)) => sent.push(rehearsed),

@@ -278,6 +278,9 @@ pub struct Cargo {
     /// A site other than these two may hold a copy of the flock.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_held_elsewhere: bool,
+    /// For a dry run. See [`crate::EstimateRequest::hides_costs`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hides_costs: bool,
     /// Filled in by the destination.
     pub wanted: Vec<Wanted>,
 }

@@ -58,6 +58,7 @@ impl Cargo {
                 is_held_elsewhere: holders
                     .chain(&flock.readers)
                     .any(|site| site != to && *site != flock.standing.term.home),
+                hides_costs: false,
                 wanted: Vec::new(),
             },
             roots,

@@ -11,6 +11,7 @@ use super::{begin, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::plan::third_sites::circles;
+use crate::project::turnover;
 use crate::records::{Cargo, Flock, Key, Lane, Run};
 use crate::{Error, EstimateRequest, Estimated, Flocks, MoveRequest, Result, Usage, vms};
 
@@ -87,7 +88,7 @@ impl Flocks {
             }
             label => Cargo::pack(tx, &flock, to, 0, label, description).await?.0,
         };
-        Ok((flock, cargo))
+        Ok((flock, Cargo { hides_costs: request.hides_costs, ..cargo }))
     }
 
     /// An estimate may take long, so a short letter finds out beside it whether anyone is there.
@@ -193,7 +194,8 @@ async fn try_offer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Ve
         }
         cargo.unpack(&tx, &letter.flock, None).await
     };
-    flocks.transact(unpack).await
+    let wanted = flocks.transact(unpack).await?;
+    turnover::require_modest(flocks, &letter.flock.project).await.map(|()| wanted)
 }
 
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
@@ -201,14 +203,24 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
     if letter.trial.is_some() {
         circles::require_told(flocks, &letter.from, cargo).await?;
     }
-    let estimate = flocks.link.estimate(&letter.from, &wanted).await?;
-    room::require(flocks, estimate.stored_bytes).await?;
+    let added = match cargo.hides_costs {
+        true => room::added_by(flocks, letter, &wanted).await?,
+        false => None,
+    };
+    let (stored_bytes, costs) = match added {
+        Some(bytes) if room::refusal(flocks, bytes).await?.is_none() => (bytes, None),
+        _ => {
+            let estimate = flocks.link.estimate(&letter.from, &wanted).await?;
+            room::require(flocks, estimate.stored_bytes).await?;
+            (estimate.stored_bytes, Some(estimate).filter(|_| !cargo.hides_costs))
+        }
+    };
     Ok(Estimated {
         flock: letter.flock.to_string(),
         logical_bytes: cargo.description.logical_bytes(),
-        link_bytes: Some(estimate.link_bytes),
-        seconds: estimate.seconds,
+        link_bytes: costs.as_ref().map(|it| it.link_bytes),
+        seconds: costs.and_then(|it| it.seconds),
         omits_latest_writes: false,
-        stored_bytes: estimate.stored_bytes,
+        stored_bytes,
     })
 }

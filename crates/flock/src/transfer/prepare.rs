@@ -146,7 +146,8 @@ pub async fn lack_of_seats(
     let (off, boots) = (job.task.off(cargo), job.task.memory_bytes.is_none());
     let specs = cargo.description.specs().filter(|vm| boots && !off.contains(&vm.name));
     let specs = Some(Vec::from_iter(specs.cloned())).filter(|specs| !specs.is_empty())?;
-    match flocks.hosts.placing(&flock.key.path()).choose(&specs, &flock.hosts).await {
+    // An earlier host would be kept even if it were full.
+    match flocks.hosts.placing(&flock.key.path()).choose(&specs, &Default::default()).await {
         Err(HostError::Unavailable(cause)) => {
             Some(Error::Conflict(format!("at site {}, {cause}", flocks.name)))
         }

@@ -20,6 +20,7 @@ use super::destination::Event;
 use super::incoming;
 use super::wire::{Body, Letter};
 use crate::plan::third_sites::circles;
+use crate::project::turnover;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
@@ -124,11 +125,14 @@ pub async fn admit(
     reached: Reached,
 ) -> Result<()> {
     let flocks = &runner.flocks;
-    let is_new_move = |tx: Txn, job: Job<Incoming>| async move {
-        Ok(job.task.arrival.is_some() && !is_admitted(&tx, &job.id).await?)
+    let if_new = |tx: Txn, job: Job<Incoming>| async move {
+        Ok((!is_admitted(&tx, &job.id).await?).then_some(job))
     };
-    if cargo.is_held_elsewhere && runner.update(is_new_move).await? {
-        circles::require_told(flocks, &transfer.from, cargo).await?;
+    if let Some(job) = runner.update(if_new).await? {
+        turnover::require_modest(flocks, &job.flock.project).await?;
+        if job.task.arrival.is_some() {
+            circles::require_told(flocks, &transfer.from, cargo).await?;
+        }
     }
     let is_fresh_preview = cargo.round > 1 && cargo.snapshot.is_none();
     // Says how much is left if that is too little.
@@ -178,6 +182,13 @@ async fn ask_source(runner: &Runner, transfer: &Transfer, wanted: &[Wanted]) -> 
     letter.send(&runner.flocks, &transfer.from).await.ok()?.added_bytes
 }
 
+/// As [`ask_source`], for the transfer that `letter` asks about.
+pub async fn added_by(flocks: &Flocks, letter: &Letter, wanted: &[Wanted]) -> Result<Option<u64>> {
+    let Letter { from, flock, lineage, term, .. } = letter;
+    let measure = Letter::new(flocks, flock, lineage, term, Body::Measure(wanted.into()));
+    Ok(Box::pin(measure.send(flocks, from)).await?.added_bytes)
+}
+
 /// Answers [`Body::Measure`].
 pub async fn added_bytes(flocks: &Flocks, wanted: &[Wanted]) -> Result<u64> {
     let sampled = (PAGES_PER_LEVEL / wanted.len().max(1)).max(PAGES_PER_DISK_MIN);
@@ -200,14 +211,12 @@ pub async fn foresee(
     if refusal(bytes_max(wanted)).await?.is_none() {
         return Ok(());
     }
-    let Letter { from, flock, lineage, term, .. } = letter;
-    let measure = Letter::new(flocks, flock, lineage, term, Body::Measure(wanted.into()));
-    if let Some(added) = Box::pin(measure.send(flocks, from)).await?.added_bytes
+    if let Some(added) = added_by(flocks, letter, wanted).await?
         && refusal(added).await?.is_none()
     {
         return Ok(());
     }
-    let estimate = Box::pin(flocks.link.estimate(from, wanted)).await?;
+    let estimate = Box::pin(flocks.link.estimate(&letter.from, wanted)).await?;
     let needed = estimate.stored_bytes.min(estimate.missing_bytes);
     match must_queue {
         true => refusal(needed).await?.map_or(Ok(()), Err),
