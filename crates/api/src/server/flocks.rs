@@ -41,13 +41,11 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(estimate))
 }
 
-fn estimate_for(caller: &Caller, request: EstimateRequest) -> EstimateRequest {
-    EstimateRequest { hides_costs: caller.is_limited(), ..request }
-}
-
 trait Action {
     /// `None` also for a request that changes nothing.
     fn id(&self) -> Option<&String>;
+
+    fn adapt_to(&mut self, _: &Caller) {}
 }
 
 macro_rules! with_ids {
@@ -73,6 +71,10 @@ impl Action for EstimateRequest {
     fn id(&self) -> Option<&String> {
         None
     }
+
+    fn adapt_to(&mut self, caller: &Caller) {
+        self.hides_costs = caller.is_limited();
+    }
 }
 
 /// A route that needs a role, and calls the method of the same name.
@@ -86,13 +88,14 @@ macro_rules! action {
             State(api): State<Api>,
             Extension(caller): Extension<Caller>,
             Path(flock): Path<Name>,
-            Json(request): Json<$request>,
+            Json(mut request): Json<$request>,
         ) -> Reply<$reply> {
             let project = &caller.project(Role::$role)?;
-            $(let request = $filter(&caller, request);)?
+            request.adapt_to(&caller);
             let attempt = attempt(project, &flock, request.id());
             let command = || api.flocks.$method(project, &flock, request.clone());
-            reply(api.flocks.conclusively(attempt, command).await)
+            let done = api.flocks.conclusively(attempt, command).await;
+            reply(done$(.map(|done| $filter(&caller, done)))?)
         }
     )*};
 }
@@ -121,7 +124,7 @@ action! {
     /// Queues a move to another site.
     Operator move_to "/v1/flocks/{flock}/move" MoveRequest -> JobView, job_for;
     /// Says what a copy or a move would send.
-    Backup estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated, estimate_for;
+    Backup estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated;
 }
 
 #[derive(Serialize, ToSchema)]
