@@ -9,7 +9,9 @@ from sites_by_hand import Sites, main
 
 def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.site("east", {"e1": "catalog,link,storage"})
-    path = "/dev/fd/3 3>&1 >/dev/null" if control else "/dev/stdout"
+    # The same link as /dev/stdout, which a build that replaces links would ruin for everyone.
+    (s.home / "stdout").symlink_to("/proc/self/fd/1")
+    path = "/dev/fd/3 3>&1 >/dev/null" if control else "stdout"
     line = f'set -o pipefail; "$0" site backup east {path} | cat >backup'
     if subprocess.run(["bash", "-c", line, s.program], env=s.env, cwd=s.home).returncode:
         return not control, "the backup was refused"

@@ -116,7 +116,7 @@ async fn back_up(session: &Session, site: Name, path: PathBuf) -> anyhow::Result
     let key = node::backup::PublicKey::of(&session.config()?, &site)?;
     let file = path.display().to_string();
     let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    let is_stdout = inode(&path).is_some_and(|it| Some(it) == inode("/dev/stdout".as_ref()));
+    let is_stdout = inode(&path).is_some_and(|it| Some(it) == inode("/proc/self/fd/1".as_ref()));
     let saved = node::backup::save(&session.client(&site)?, key.as_ref(), &path).await;
     let bytes = saved.with_context(|| format!("cannot back up to {file}"))?;
     let mut text = format!("Saved the catalog of {site} as {file}.");
