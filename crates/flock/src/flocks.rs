@@ -98,6 +98,7 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::power::run(flocks.clone())));
     tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
     flocks
 }
@@ -363,6 +364,7 @@ impl Flocks {
 async fn conclude(tx: &Txn) -> Result<()> {
     let flocks = tx.changes::<Flock>()?;
     let postings = ledger::postings(tx, &flocks)?;
+    protect::spread::post(tx, &flocks);
     tokio::try_join!(ledger::post(tx, postings), lock::seal(tx, flocks)).map(drop)
 }
 

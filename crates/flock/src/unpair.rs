@@ -436,7 +436,7 @@ async fn end_schedule(tx: &Txn, path: &str, other: &Name) -> Result<bool> {
     let Some((flock, Schedule { plan, .. })) = flock.zip(schedule) else { return Ok(false) };
     let Some(rule) = &plan.rule else { return Ok(false) };
     if flock.standing.live && rule.standby(&flock) == other {
-        tx.put(path, &Schedule::new(Plan::after(Some(&plan), &flock, None)));
+        Schedule::new(Plan::after(Some(&plan), &flock, None)).publish(tx, &flock);
     } else if flock.standing.term.home == *other && plan.says_deleted(&flock) {
         tx.put(path, &Schedule::new(Plan { rule: None, ..plan }));
     } else if flock.standing.term.home == *other {

@@ -210,7 +210,7 @@ impl Flocks {
         let term = flock.standing.term.clone();
         update_trace(tx, &flock.lineage, |trace| trace.note_terms(Some(&was.term), &term)).await?;
         let job = Job::new(&self.name, flock, Task::Announce(term));
-        Schedule::take_over(tx, flock).await?;
+        Schedule::take_over(tx, flock, &latest.home).await?;
         Ok(self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None))
     }
 

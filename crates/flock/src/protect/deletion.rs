@@ -50,7 +50,8 @@ pub async fn announce(tx: &Txn, flock: &Flock, copies: &[Job]) -> Result<()> {
         tx.put(&copy.id, &LastPlan(last.clone()));
     }
     let mut sites = BTreeSet::from_iter(flock.snapshots.iter().flat_map(|it| it.shared.clone()));
-    // Nothing records who holds a snapshot that was deleted here, or that an earlier home sent.
+    sites.extend(flock.readers.iter().cloned());
+    // Earlier releases did not record who holds a snapshot that was deleted here, or that an earlier home sent.
     let term = &flock.standing.term;
     let has_had_other_homes = term.moves > 0 || term.promotions > 0;
     if flock.deleted_order.is_some() || has_had_other_homes || known.is_some() || !copies.is_empty()

@@ -16,6 +16,7 @@ use crate::records::{Flock, Outcome, Rule, Schedule};
 use crate::{Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+const SECOND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// By `PROJECT/FLOCK`.
 #[derive(Default, Serialize, Deserialize)]
@@ -36,19 +37,41 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
 }
 
-/// Those that this site knows of, and those that its partners tell in time.
-pub async fn all(flocks: &Flocks) -> Result<Faults> {
-    let mut partners = flocks.catalog().list::<PairedSite>("").await?;
-    partners.retain(|(_, site)| !flocks.link.is_cut(&site.name));
-    let asks = partners.iter().map(|(_, site)| flocks.link.call(&site.name, &ListFaults, TIMEOUT));
-    let (faults, answers) = tokio::join!(own(flocks, None), join_all(Vec::from_iter(asks)));
-    let mut faults = faults?;
-    // This site has no record of a flock whose first copy it refused.
-    for Faults { failing, outrunning } in answers.into_iter().flatten().flatten() {
-        faults.failing.extend(failing.into_iter().filter(|(path, _)| is_path(path)));
-        faults.outrunning.extend(outrunning.into_iter().filter(|path| is_path(path)));
+/// Those that this site knows of and that its partners tell in time, and the partners that do not.
+pub async fn all(flocks: &Flocks) -> Result<(Faults, Vec<Name>)> {
+    let partners = flocks.catalog().list::<PairedSite>("").await?.into_iter();
+    let (mut silent, near): (Vec<_>, _) =
+        partners.map(|(_, site)| site.name).partition(|site| flocks.link.is_cut(site));
+    let mut faults = Faults::default();
+    let (own, slow) = tokio::join!(own(flocks, None), faults.ask(flocks, near, TIMEOUT));
+    faults.add(own?);
+    silent.extend(slow);
+    Ok((faults, silent))
+}
+
+impl Faults {
+    /// Gives these partners longer, and returns those that still do not tell.
+    pub async fn insist(&mut self, flocks: &Flocks, sites: Vec<Name>) -> Vec<Name> {
+        self.ask(flocks, sites, SECOND_TIMEOUT).await
     }
-    Ok(faults)
+
+    async fn ask(&mut self, flocks: &Flocks, sites: Vec<Name>, timeout: Duration) -> Vec<Name> {
+        let asks = sites.iter().map(|site| flocks.link.call(site, &ListFaults, timeout));
+        let (answers, mut silent) = (join_all(Vec::from_iter(asks)).await, Vec::new());
+        for (site, answer) in sites.into_iter().zip(answers) {
+            match answer {
+                Ok(Ok(theirs)) => self.add(theirs),
+                _ => silent.push(site),
+            }
+        }
+        silent
+    }
+
+    fn add(&mut self, Self { failing, outrunning }: Self) {
+        // This site has no record of a flock whose first copy it refused.
+        self.failing.extend(failing.into_iter().filter(|(path, _)| is_path(path)));
+        self.outrunning.extend(outrunning.into_iter().filter(|path| is_path(path)));
+    }
 }
 
 fn is_path(text: &str) -> bool {

@@ -6,9 +6,11 @@ pub mod idle;
 pub mod lateness;
 pub mod notice;
 pub mod pace;
+pub mod power;
 pub mod readiness;
 pub mod recap;
 pub mod scheduler;
+pub mod spread;
 pub mod stock;
 #[cfg(test)]
 mod tests;
@@ -29,6 +31,7 @@ use crate::records::{
     Flock, Job, Key, Label, Outcome, Plan, Priority, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
 };
 use crate::retention::Keep;
+use crate::unpair::GoneSite;
 use crate::{Error, Flocks, Result};
 
 const EVERY_MIN: Duration = Duration::from_secs(1);
@@ -112,6 +115,8 @@ impl Flocks {
             let standby = |plan: &Plan| Some(plan.rule.as_ref()?.standby(&flock).clone());
             let (before, first_term) =
                 (standby(&schedule.plan), schedule.plan.first_term().clone());
+            let terms = |rule: &Option<Rule>| rule.as_ref().map(|it| (it.every, it.keep));
+            schedule.cut.take_if(|_| terms(&schedule.plan.rule) != terms(rule));
             schedule.plan = Plan::after(Some(&schedule.plan), &flock, rule.clone());
             if before != standby(&schedule.plan) {
                 notice::post(
@@ -133,7 +138,7 @@ impl Flocks {
                     schedule.copy.take_if(|(_, job)| *job == id);
                 }
             }
-            tx.put(&key.path(), &schedule);
+            schedule.publish(&tx, &flock);
             Ok(Protected {
                 flock: key.to_string(),
                 protection: self.protection(&tx, &flock).await?,
@@ -171,6 +176,8 @@ impl Flocks {
             let known = tx.get::<Schedule>(&key.path()).await?;
             if known.as_ref().is_none_or(|known| known.plan.version < plan.version)
                 && let Some(flock) = Flock::find_of(&tx, key, lineage).await?.filter(may_yield)
+                // Giving that site up ended its schedules here, of which third sites know nothing.
+                && tx.get::<GoneSite>(&term.max(&flock.standing.term).home).await?.is_none()
             {
                 let mut plan = plan.clone();
                 if let Some(known) = &known
@@ -179,8 +186,9 @@ impl Flocks {
                 {
                     widen(&mut plan, &known.plan);
                 }
-                let (untold, early) = known.map(|it| (it.untold, it.early)).unwrap_or_default();
-                tx.put(&key.path(), &Schedule { untold, early, ..Schedule::new(plan) });
+                let (untold, early, unchanged) =
+                    known.map(|it| (it.untold, it.early, it.unchanged)).unwrap_or_default();
+                Schedule { untold, early, unchanged, ..Schedule::new(plan) }.publish(&tx, &flock);
             }
             Ok(())
         })

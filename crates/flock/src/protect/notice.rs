@@ -1,26 +1,26 @@
-//! Telling other sites what no job's letter will: that a schedule has ended, that snapshots which
-//! they count on have been deleted here, or that the flock has been launched or stopped.
+//! Telling other sites what no job's letter will: that snapshots which they count on have been deleted
+//! here, or that there is [news](super::spread) of the flock.
 //!
 //! A notice is recorded with the change, outlives the flock, and is sent until it is answered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{Record, Txn};
 use format::Name;
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use rpc::{Call, Router};
+use futures::{StreamExt, stream};
+use link::PairedSite;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::stock;
 use crate::flocks::heir;
 use crate::handover::Term;
-use crate::records::{Bulletin, Entry, Flock, Key, Plan, Schedule, random_id};
+use crate::records::{Entry, Flock, Key, News, Plan, Schedule, random_id};
 use crate::transfer::wire::{Body, Letter};
-use crate::{Flocks, Result};
+use crate::{Error, Flocks, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const TIMEOUT: Duration = Duration::from_secs(5);
 /// To one site. A failover or an evacuation posts one for every flock.
 const AT_ONCE_MAX: usize = 64;
 
@@ -34,7 +34,7 @@ struct Notice {
     lineage: String,
     term: Term,
     plan: Option<Plan>,
-    /// It tells only of the flock's bulletin, and so replaces no notice that tells more.
+    /// It tells of no deletion, and so replaces no notice that does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_bulletin: bool,
 }
@@ -83,8 +83,8 @@ pub fn post<'a>(
     }
 }
 
-/// Has `sites` told of whatever bulletin the flock has when the notice leaves.
-pub fn post_bulletin(tx: &Txn, flock: &Flock, sites: &BTreeSet<Name>) {
+/// Has `sites` told of whatever term, plan and news the flock has when the notice leaves.
+pub fn post_news<'a>(tx: &Txn, flock: &Flock, sites: impl IntoIterator<Item = &'a Name>) {
     for to in sites {
         let notice = Notice { is_bulletin: true, ..Notice::new(to, flock) };
         tx.put(&notice.key(), &notice);
@@ -116,10 +116,8 @@ pub async fn hear(flocks: &Flocks, letter: &Letter) -> Result<Option<Plan>> {
         let Some(mut flock) = Flock::find_of(&tx, &letter.flock, &letter.lineage).await? else {
             return Ok(None);
         };
-        let is_gone = |id: &String| letter.holds.as_ref().is_some_and(|holds| !holds.contains(id));
-        let gone = flock.snapshots.iter_mut().filter(|entry| is_gone(&entry.label.id));
-        if gone.map(|entry| entry.shared.remove(&letter.from)).filter(|was| *was).count() > 0 {
-            flock.save(&tx);
+        if let Some(holds) = &letter.holds {
+            stock::forget(&tx, &mut flock, &letter.from, |id| !holds.contains(id)).await?;
         }
         let plan = Schedule::find(&tx, &flock).await?.map(|schedule| schedule.plan);
         Ok(plan.filter(|plan| letter.plan.as_ref().is_none_or(|told| told.version < plan.version)))
@@ -127,29 +125,11 @@ pub async fn hear(flocks: &Flocks, letter: &Letter) -> Result<Option<Plan>> {
     flocks.transact(hear).await
 }
 
-/// A flock, its lineage and its bulletin. Unlike a letter, it has no say in where the flock lives.
-#[derive(Serialize, Deserialize)]
-struct Tell(Key, String, Bulletin);
-
-rpc::method!(Tell, "flock.bulletin.v1" -> Result<()>);
-
-pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, Tell(key, lineage, bulletin)| async move {
-        hear_bulletin(&flocks, &flocks.caller(&call).await?, &key, &lineage, &bulletin).await
-    });
-}
-
-/// Stores a bulletin from site `from`, if it is news.
-pub async fn hear_bulletin(
-    flocks: &Flocks,
-    from: &Name,
-    key: &Key,
-    lineage: &str,
-    bulletin: &Bulletin,
-) -> Result<()> {
+/// Stores whatever is new to this site.
+pub async fn hear_news(flocks: &Flocks, key: &Key, lineage: &str, news: &News) -> Result<()> {
     let hear = |tx: Txn| async move {
         if let Some(mut flock) = Flock::find_of(&tx, key, lineage).await?
-            && (flock.hear(from, bulletin) | flock.save_left_out(&tx).await?)
+            && (flock.hear(news) | flock.save_left_out(&tx).await?)
         {
             flock.save(&tx);
         }
@@ -158,51 +138,72 @@ pub async fn hear_bulletin(
     flocks.transact(hear).await
 }
 
-/// Sends the notices for each site that falls to this node.
+/// Sends the notices for each site that falls to this node. One that is silent holds up no other's.
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
     let (mut notices, mut members) =
         tokio::join!(catalog.mirror::<Notice>(""), catalog.members_loaded());
+    let mut couriers = BTreeMap::new();
     loop {
         let (now, up) = (notices.borrow_and_update().clone(), members.borrow_and_update().clone());
         let mut sites: BTreeSet<_> = now.values().map(|notice| &notice.to).collect();
         sites.retain(|site| heir(&up, site).is_some_and(|node| node.name == flocks.me));
-        let tell = async |site: &Name| {
-            let due = now.values().filter(|notice| notice.to == *site);
-            let sends = Vec::from_iter(due.map(|notice| Box::pin(send(&flocks, notice))));
-            stream::iter(sends).buffer_unordered(AT_ONCE_MAX).try_collect::<()>().await
-        };
-        let told: Result<()> = join_all(sites.into_iter().map(tell)).await.into_iter().collect();
+        couriers.retain(|site, _| sites.contains(site));
+        for site in sites {
+            let (flocks, mut notices, to) = (flocks.clone(), notices.clone(), site.clone());
+            let courier = async move {
+                loop {
+                    let now = notices.borrow_and_update().clone();
+                    let due = Vec::from_iter(now.values().filter(|it| it.to == to));
+                    if !send_all(&flocks, due).await {
+                        tokio::time::sleep(RETRY_PAUSE).await;
+                    } else if notices.changed().await.is_err() {
+                        return;
+                    }
+                }
+            };
+            couriers
+                .entry(site.clone())
+                .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(courier)));
+        }
         tokio::select! {
             Ok(()) = notices.changed() => {}
             Ok(()) = members.changed() => {}
-            () = tokio::time::sleep(RETRY_PAUSE), if told.is_err() => {}
             else => return,
         }
     }
 }
 
-async fn send(flocks: &Flocks, notice: &Notice) -> Result<()> {
-    let Notice { to, flock, lineage, term, plan, .. } = notice;
-    let now =
-        flocks.transact(|tx| async move { Flock::find_of(&tx, flock, lineage).await }).await?;
-    let held = now.iter().flat_map(|flock| &flock.snapshots).map(|entry| entry.label.id.clone());
-    let letter = Letter {
-        plan: plan.clone(),
-        holds: Some(held.collect()),
-        ..Letter::new(flocks, flock, lineage, term, Body::Notice)
-    };
-    let sent = match now.as_ref().and_then(Flock::latest_bulletin) {
-        _ if !notice.is_bulletin => letter.send(flocks, to).await.map(drop),
-        Some(bulletin) => {
-            flocks.ask(to, &Tell(flock.clone(), lineage.clone(), bulletin), TIMEOUT).await
+/// Returns whether each has been answered. They are all for one site.
+async fn send_all(flocks: &Flocks, due: Vec<&Notice>) -> bool {
+    let sends = Vec::from_iter(due.into_iter().map(|notice| Box::pin(send(flocks, notice))));
+    let (mut sends, mut is_through) = (stream::iter(sends).buffer_unordered(AT_ONCE_MAX), true);
+    while let Some(sent) = sends.next().await {
+        is_through &= sent.is_ok();
+        if let Err(Error::Unreachable(_)) = sent {
+            break;
         }
-        None => Ok(()),
+    }
+    is_through
+}
+
+async fn send(flocks: &Flocks, notice: &Notice) -> Result<()> {
+    let Notice { to, flock: key, lineage, .. } = notice;
+    let write = |tx: Txn| async move {
+        let flock = Flock::find_of(&tx, key, lineage).await?;
+        let held = flock.iter().flat_map(|it| &it.snapshots).map(|entry| entry.label.id.clone());
+        let mut letter = Letter::new(flocks, key, lineage, &notice.term, Body::Notice);
+        if !notice.is_bulletin {
+            (letter.plan, letter.holds) = (notice.plan.clone(), Some(held.collect()));
+        } else if let Some(flock) = flock {
+            letter.plan = Schedule::find(&tx, &flock).await?.map(|schedule| schedule.plan);
+            (letter.news, letter.term) = (flock.news(&flocks.name, to), flock.standing.term);
+        }
+        // Sites that pair again [recap](super::recap).
+        Ok(tx.get::<PairedSite>(to).await?.map(|_| letter))
     };
-    match sent {
-        Err(error) if error.is_transient() => return Err(error),
-        // Any other error says that the sites are no longer paired.
-        _ => {}
+    if let Some(letter) = flocks.transact(write).await? {
+        Box::pin(letter.send(flocks, to)).await?;
     }
     let told = |tx: Txn| async move {
         if tx.get::<Notice>(&notice.key()).await?.as_ref() == Some(notice) {

@@ -1,6 +1,7 @@
-//! How a site hears again what it was told of its copies, as it must once its catalog has been restored.
+//! How a site hears what it has forgotten or was never sent, as after a restore or a time without a pairing.
 //!
-//! It lists what it knows to each home, which posts [notices](super::notice) of whatever is later.
+//! It lists what it knows of its flocks to the others that hold them, which post [notices](super::notice) of
+//! whatever is later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,7 @@ use super::notice;
 use crate::flocks::heir;
 use crate::handover::{Standing, Term};
 use crate::records::{Flock, Key, Schedule};
-use crate::{Flocks, Result};
+use crate::{Flocks, Result, acquaintance, partner};
 
 /// A restore begins a new epoch, so this is only a backstop.
 const PERIOD: Duration = Duration::from_secs(600);
@@ -25,9 +26,27 @@ const LOOK_PERIOD: Duration = Duration::from_secs(5);
 const TIMEOUT: Duration = Duration::from_secs(10);
 const COPIES_PER_CALL: usize = 64;
 
-/// A copy, and the version of its bulletin.
+/// A flock, and the versions of what a site knows of it.
 #[derive(Clone, Serialize, Deserialize)]
-struct Known(Key, String, Option<(Term, u64)>);
+struct Known {
+    key: Key,
+    lineage: String,
+    term: Term,
+    bulletin: Option<(Term, u64)>,
+    plan: Option<(Term, u64)>,
+}
+
+impl Known {
+    fn of(flock: &Flock, schedule: Option<&Schedule>) -> Self {
+        Self {
+            key: flock.key.clone(),
+            lineage: flock.lineage.clone(),
+            term: flock.standing.term.clone(),
+            bulletin: flock.bulletin.as_ref().map(|it| it.version.clone()),
+            plan: schedule.map(|it| it.plan.version.clone()),
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Recap(Vec<Known>);
@@ -44,13 +63,16 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
 }
 
-async fn retell(tx: &Txn, site: &Name, Known(key, lineage, version): &Known) -> Result<()> {
+async fn retell(tx: &Txn, site: &Name, theirs: &Known) -> Result<()> {
+    let Known { key, lineage, .. } = theirs;
     if let Some(mut flock) = Flock::find_of(tx, key, lineage).await? {
-        if flock.standing.live && flock.latest_bulletin().map(|it| it.version) > *version {
-            notice::post_bulletin(tx, &flock, &[site.clone()].into());
-            if flock.readers.insert(site.clone()) {
-                flock.save(tx);
-            }
+        let own = Known::of(&flock, Schedule::find(tx, &flock).await?.as_ref());
+        if own.term > theirs.term || own.bulletin > theirs.bulletin || own.plan > theirs.plan {
+            notice::post_news(tx, &flock, [site]);
+        }
+        // A home that has not saved the flock since 0.7.0 issues its first bulletin now.
+        if flock.readers.insert(site.clone()) || (flock.live().is_ok() && own.bulletin.is_none()) {
+            flock.save(tx);
         }
     } else if let Some(Tombstone(plan)) = tx.get(lineage).await? {
         let standing = Standing::heard_of(plan.version.0.clone());
@@ -59,7 +81,7 @@ async fn retell(tx: &Txn, site: &Name, Known(key, lineage, version): &Known) -> 
     Ok(())
 }
 
-/// Asks each paired site once in each of this site's epochs and periods, while that falls to this node.
+/// Asks each paired site once in each pairing, period and epoch of this site, while that falls to this node.
 pub async fn run(flocks: Flocks) {
     let mut asked = BTreeMap::new();
     loop {
@@ -68,33 +90,36 @@ pub async fn run(flocks: Flocks) {
             continue;
         }
         let read = |tx: Txn| async move {
-            Ok((crate::partner::own_epoch(&tx).await?, tx.list::<PairedSite>("").await?))
+            let (met, sites) = tokio::try_join!(acquaintance::all(&tx), tx.list::<PairedSite>(""))?;
+            Ok((partner::own_epoch(&tx).await?, met, sites))
         };
-        let Ok((epoch, sites)) = flocks.transact(read).await else { continue };
-        asked
-            .retain(|_, (then, time): &mut (_, Instant)| *then == epoch && time.elapsed() < PERIOD);
-        for (_, PairedSite { name, .. }) in sites {
-            if !asked.contains_key(&name)
-                && !flocks.link.is_cut(&name)
-                && ask(&flocks, &name).await.is_ok()
+        let Ok((epoch, met, sites)) = flocks.transact(read).await else { continue };
+        asked.retain(|_, time: &mut Instant| time.elapsed() < PERIOD);
+        for it in met.iter().filter(|it| sites.iter().any(|(_, site)| it.is(site))) {
+            let occasion = (it.key(), it.pairing, epoch.0);
+            if !asked.contains_key(&occasion)
+                && !flocks.link.is_cut(&it.site)
+                && ask(&flocks, &it.site).await.is_ok()
             {
-                asked.insert(name, (epoch, Instant::now()));
+                asked.insert(occasion, Instant::now());
             }
         }
     }
 }
 
-async fn ask(flocks: &Flocks, home: &Name) -> Result<()> {
+async fn ask(flocks: &Flocks, site: &Name) -> Result<()> {
     let (all, schedules) = flocks.catalog().snapshot2::<Flock, Schedule>().await?;
     let (schedules, mut copies) = (BTreeMap::from_iter(schedules), Vec::new());
     for (path, flock) in all {
-        let is_deleted = schedules.get(&path).is_some_and(|it| it.plan.says_deleted(&flock));
-        if flock.standing.term.home == *home && !is_deleted {
-            copies.push(Known(flock.key, flock.lineage, flock.bulletin.map(|it| it.version)));
+        let schedule = schedules.get(&path);
+        let is_deleted = schedule.is_some_and(|it| it.plan.says_deleted(&flock));
+        let is_held_there = flock.standing.term.home == *site || flock.readers.contains(site);
+        if is_held_there && !flock.standing.live && !is_deleted {
+            copies.push(Known::of(&flock, schedule));
         }
     }
     for some in copies.chunks(COPIES_PER_CALL) {
-        flocks.ask(home, &Recap(some.to_vec()), TIMEOUT).await?;
+        flocks.ask(site, &Recap(some.to_vec()), TIMEOUT).await?;
     }
     Ok(())
 }

@@ -53,6 +53,7 @@ pub type Unchanged = watch::Receiver<Option<Timestamp>>;
 struct Followed {
     task: AbortOnDropHandle<()>,
     plan: Plan,
+    is_owed: bool,
     unchanged: watch::Sender<Option<Timestamp>>,
 }
 
@@ -71,15 +72,18 @@ pub async fn run(flocks: Flocks) {
         let count = now.values().filter(|it| has_work(it)).count();
         flocks.has_many_schedules.store(count > idle::FEW_SCHEDULES, Relaxed);
         tasks.retain(|path, it| {
-            mine.get(path).is_some_and(|now| now.plan == it.plan) && !it.task.is_finished()
+            let Some(now) = mine.get(path) else { return false };
+            let is_newly_owed = !std::mem::replace(&mut it.is_owed, now.is_owed) && now.is_owed;
+            now.plan == it.plan && !is_newly_owed && !it.task.is_finished()
         });
-        for (path, Schedule { plan, unchanged, .. }) in mine {
+        for (path, Schedule { plan, unchanged, is_owed, .. }) in mine {
             let time = unchanged.as_ref().map(|(_, time)| *time);
             let followed = tasks.entry(path.clone()).or_insert_with(|| {
                 let (unchanged, changes) = watch::channel(time);
                 let task =
                     tokio::spawn(follow(flocks.clone(), path.clone(), plan.clone(), changes));
-                Followed { task: AbortOnDropHandle::new(task), plan: plan.clone(), unchanged }
+                let task = AbortOnDropHandle::new(task);
+                Followed { task, plan: plan.clone(), is_owed: *is_owed, unchanged }
             });
             followed.unchanged.send_if_modified(|was| std::mem::replace(was, time) != time);
         }
@@ -198,7 +202,7 @@ async fn stop_sparing(tx: &Txn, path: &str, (site, term): Restore<'_>) -> Result
         let standby_since = Some(plan.first_term().clone());
         schedule.plan =
             Plan { standby_since, ..Plan::after(Some(plan), &flock, plan.rule.clone()) };
-        tx.put(path, &schedule);
+        schedule.publish(tx, &flock);
     }
     Ok(())
 }
@@ -214,7 +218,7 @@ pub(super) async fn act(
     let Some(before) = flock.zip(schedule) else { return Ok(None) };
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
-    follow_home(&mut schedule.plan, &flock);
+    schedule.plan.follow_home(&flock);
     let (mut rest, mut is_overdue) = ((None, None), false);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         let awaits_locks = prune(tx, &mut flock, &schedule, &flocks.name).await?;
@@ -247,7 +251,9 @@ pub(super) async fn act(
     if flock != before.0 {
         flock.save(tx);
     }
-    if schedule != before.1 {
+    if schedule.plan != before.1.plan {
+        schedule.publish(tx, &flock);
+    } else if schedule != before.1 {
         tx.put(path, &schedule);
     }
     Ok(Some(Rest {
@@ -258,21 +264,6 @@ pub(super) async fn act(
         is_overdue,
         restored: schedule.plan.restored,
     }))
-}
-
-/// Has a plan that came with its flock to a third site name that one, for the copies to go back to.
-fn follow_home(plan: &mut Plan, flock: &Flock) {
-    let home = &flock.standing.term.home;
-    if let Some(rule) = &mut plan.rule
-        && flock.live().is_ok()
-        && ![&rule.from, &rule.to].contains(&home)
-    {
-        if rule.is_local() {
-            rule.to = home.clone();
-        }
-        rule.from = home.clone();
-        plan.version.1 += 1;
-    }
 }
 
 /// Whether a move is sending the flock anyway, so that a cut could only delay it. One that is queued
@@ -396,7 +387,8 @@ async fn copy(
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
     let newest = unsent.find(|entry| entry.label.is_scheduled());
     let Some(entry) = newest else { return Ok(None) };
-    let was_tried = schedule.copy.as_ref().is_some_and(|(tried, _)| *tried == entry.label.id);
+    let was_tried = !schedule.is_owed
+        && schedule.copy.as_ref().is_some_and(|(tried, _)| *tried == entry.label.id);
     if was_tried && !was_refused_here(tx, schedule).await? {
         return Ok(None);
     }
@@ -413,7 +405,7 @@ async fn copy(
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
     job.task.is_unoffered = true;
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
-    schedule.copied_as = idle::manner(flock);
+    (schedule.copied_as, schedule.is_owed) = (idle::manner(flock), false);
     if let Some(refusal) = refusal {
         job.finish(tx, None, Outcome::Failed(refusal));
         return Ok(None);

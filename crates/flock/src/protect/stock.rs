@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::Txn;
+use format::Name;
 use jiff::Timestamp;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ use site::Damage;
 
 use super::notice;
 use super::scheduler::Unchanged;
-use crate::records::{Bulletin, Flock, Job, Key, Plan, Schedule};
+use crate::records::{Flock, Key, Plan, Schedule};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -28,15 +29,13 @@ struct Check {
     snapshot: String,
     /// See [`Schedule::unchanged`].
     unchanged: Option<Timestamp>,
-    bulletin: Option<Bulletin>,
 }
 
 rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    notice::serve(flocks, wan);
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
-        let (home, Check { flock, lineage, snapshot, unchanged, bulletin }) =
+        let (home, Check { flock, lineage, snapshot, unchanged }) =
             (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
             let path = &flock.path();
@@ -45,12 +44,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
                 tx.get::<Schedule>(path),
                 Flock::find_of(&tx, flock, lineage)
             );
-            let (damage, mut flock) = (damage?.unwrap_or_default(), flock?);
-            if let Some((flock, bulletin)) = flock.as_mut().zip(bulletin.as_ref())
-                && flock.hear(home, bulletin)
-            {
-                flock.save(&tx);
-            }
+            let (damage, flock) = (damage?.unwrap_or_default(), flock?);
             let whole = flock.iter().flat_map(|flock| flock.intact(&damage));
             let whole = BTreeSet::from_iter(whole.map(|entry| entry.label.id.clone()));
             let is_news = !whole.contains(snapshot) && !notice::is_due(&tx, home, lineage).await?;
@@ -101,13 +95,8 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
-    let check = Check {
-        flock,
-        lineage,
-        snapshot,
-        unchanged: unchanged.filter(|_| unchanged != *told),
-        bulletin: before.latest_bulletin(),
-    };
+    let check =
+        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };
@@ -116,18 +105,34 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let gone = counted.map(|entry| &entry.label.id).filter(|id| !whole.contains(*id));
     let gone = &BTreeSet::from_iter(gone);
     let forget = |tx: Txn| async move {
-        let Some((mut flock, mut schedule)) = find(&tx, path).await? else { return Ok(()) };
-        for entry in flock.snapshots.iter_mut().filter(|entry| gone.contains(&entry.label.id)) {
-            entry.shared.remove(standby);
-        }
-        flock.save(&tx);
-        // The schedule sends it again at once.
-        if let Some((_, job)) = schedule.copy.take_if(|(snapshot, _)| gone.contains(snapshot))
-            && tx.get::<Job>(&job).await?.is_none_or(|job| job.outcome.is_some())
-        {
-            tx.put(path, &schedule);
-        }
-        Ok(())
+        let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(()) };
+        forget(&tx, &mut flock, standby, |id| gone.contains(id)).await
     };
     flocks.transact(forget).await
+}
+
+/// Stops counting on the snapshots that `site` lacks. If it is the standby, the schedule makes up for them at once.
+pub async fn forget(
+    tx: &Txn,
+    flock: &mut Flock,
+    site: &Name,
+    is_gone: impl Fn(&String) -> bool,
+) -> Result<()> {
+    let gone = flock.snapshots.iter_mut().filter(|entry| is_gone(&entry.label.id));
+    if gone.map(|entry| entry.shared.remove(site)).filter(|was| *was).count() > 0 {
+        flock.save(tx);
+    }
+    let Some(mut schedule) = Schedule::find(tx, flock).await? else { return Ok(()) };
+    let newest = flock.history().rfind(|it| it.label.is_scheduled()).map(|it| &it.label.id);
+    let sent = schedule.copy.as_ref().map(|(snapshot, _)| snapshot).or(newest);
+    if flock.standing.live
+        && schedule.plan.rule.as_ref().is_some_and(|rule| rule.standby(flock) == site)
+        && let Some(sent) = sent.filter(|sent| is_gone(sent))
+    {
+        if flock.entry_by_id(sent).is_none() {
+            schedule.cut = None;
+        }
+        tx.put(&flock.key.path(), &Schedule { is_owed: true, ..schedule });
+    }
+    Ok(())
 }

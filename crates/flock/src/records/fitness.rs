@@ -52,7 +52,7 @@ pub struct Fork {
     promotions: u64,
     home: Name,
     pub at: Timestamp,
-    /// The snapshot's place and date. No field is left out, since calls encode them by position.
+    /// The snapshot's place and date.
     term: Option<Term>,
     order: Timestamp,
     created: Timestamp,

@@ -21,7 +21,6 @@ use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::holes::MayHaveHoles;
 use crate::plan::record::Newcomer;
-use crate::protect::notice;
 use crate::{Description, Error, Image, Result, Usage, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
@@ -96,7 +95,7 @@ pub struct Flock {
     /// The latest that this site has issued or heard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bulletin: Option<Bulletin>,
-    /// The sites that are told of each new bulletin, since they have held some of the flock.
+    /// The other sites that are known to have held some of the flock, and so are told its news.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub readers: BTreeSet<Name>,
     /// How it ran at its old home, when it was last promoted here.
@@ -160,6 +159,9 @@ pub struct Disks {
     /// The VMs that are stopped while the others are launched. Their disks are fenced and folded.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub off: BTreeSet<Name>,
+    /// The launched VMs whose guests were last [seen](crate::protect::power) to have powered themselves off.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub powered_off: BTreeSet<Name>,
     /// Takes the place of `id` for each disk that was added or replaced since, by `VM/DISK`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub later_ids: BTreeMap<String, String>,
@@ -293,7 +295,9 @@ impl Disks {
         if self.mode.is_none() {
             self.off = self.vms.iter().map(|vm| vm.name.clone()).collect();
         }
-        self.off.retain(|name| !vms.is_empty() && !vms.contains(name));
+        let is_left = |name: &Name| !vms.is_empty() && !vms.contains(name);
+        self.off.retain(is_left);
+        self.powered_off.retain(is_left);
         Ok(())
     }
 
@@ -405,11 +409,8 @@ impl Flock {
             if self.standing.term.must_be_remembered() || self.standing.term.moves > 0 {
                 tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
             }
-        } else if let Some((flock, untold)) = self.restated() {
-            notice::post_bulletin(tx, &flock, &untold);
-            tx.put(&self.key.path(), &flock);
         } else {
-            tx.put(&self.key.path(), self);
+            tx.put(&self.key.path(), self.restated().as_ref().unwrap_or(self));
         }
     }
 
@@ -520,6 +521,7 @@ impl Flock {
             mode: None,
             arriving,
             off: BTreeSet::new(),
+            powered_off: BTreeSet::new(),
             later_ids: BTreeMap::new(),
         };
         let creates = description.images().map(|(vm, disk, image)| {

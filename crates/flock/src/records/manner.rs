@@ -1,8 +1,7 @@
 //! What a copy knows of its home: how the flock runs there, and how much it matters.
 //!
 //! Every save of a flock at its home [restates](Flock::restated) the [`Bulletin`], so no command can
-//! forget to. Notices, jobs' letters and the check of a standby's copy all carry it, and a site keeps the
-//! latest. See journal/standby.md.
+//! forget to. Letters carry it as [`News`], and a site keeps the latest. See journal/standby.md.
 
 use std::collections::BTreeSet;
 
@@ -45,13 +44,13 @@ impl Priority {
 /// How a flock runs at its home.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Manner {
-    /// It is launched, or stopped only for the length of a move.
+    /// Some VM is launched, or stopped only for the length of a move.
     pub running: bool,
     /// The VMs that are launched. An older copy may have others, which have been removed since.
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub running_vms: BTreeSet<Name>,
-    /// The VMs that are stopped while the others run.
+    /// The VMs that are stopped while the others run, or whose guests have powered themselves off.
     #[schema(value_type = Vec<String>)]
     pub stopped_vms: BTreeSet<Name>,
     /// Another hypervisor runs the guests, or did until they were stopped.
@@ -80,6 +79,23 @@ pub struct Bulletin {
     pub forks: Vec<Fork>,
 }
 
+/// What a site that holds a flock passes on, beside its term and its plan.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct News {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bulletin: Option<Bulletin>,
+    /// Its [`Flock::readers`], with itself in place of the site that is told.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub readers: BTreeSet<Name>,
+}
+
+impl News {
+    pub fn version(&self) -> Option<&(Term, u64)> {
+        self.bulletin.as_ref().map(|it| &it.version)
+    }
+}
+
 impl Flock {
     /// How the flock runs at its home, as far as this site knows. A copy that a release before 0.8.0
     /// brought knows nothing until its home speaks again.
@@ -90,23 +106,30 @@ impl Flock {
         if !self.standing.live || is_between_runs {
             return told;
         }
+        let (mut running_vms, mut stopped_vms) = (BTreeSet::new(), self.off());
+        if let Some(disks) = &self.disks {
+            for vm in disks.launched().map(|vm| vm.name.clone()) {
+                match disks.powered_off.contains(&vm) {
+                    true => stopped_vms.insert(vm),
+                    false => running_vms.insert(vm),
+                };
+            }
+        }
         Some(Manner {
-            running: self.mode().is_some(),
-            running_vms: self
-                .disks
-                .iter()
-                .flat_map(|it| it.launched())
-                .map(|vm| vm.name.clone())
-                .collect(),
-            stopped_vms: self.off(),
+            running: !running_vms.is_empty(),
+            running_vms,
+            stopped_vms,
             disks_only: self.is_disks_only(),
             isolated: self.isolated,
         })
     }
 
-    /// What to tell another site.
-    pub fn latest_bulletin(&self) -> Option<Bulletin> {
-        self.bulletin.clone().or_else(|| self.issue(0))
+    /// What site `me` tells site `to`.
+    pub fn news(&self, me: &Name, to: &Name) -> News {
+        // A confirmation that has been undone leaves one of a term that no longer holds.
+        let held = self.bulletin.clone().filter(|it| it.version.0 <= self.standing.term);
+        let readers = self.readers.iter().chain([me]).filter(|site| *site != to);
+        News { bulletin: held.or_else(|| self.issue(0)), readers: readers.cloned().collect() }
     }
 
     fn issue(&self, changes: u64) -> Option<Bulletin> {
@@ -120,38 +143,31 @@ impl Flock {
         })
     }
 
-    /// The record with its bulletin brought up to date, and the sites to tell. `None` if there is no news.
-    pub(super) fn restated(&self) -> Option<(Self, BTreeSet<Name>)> {
-        let last = self.bulletin.as_ref();
-        let next = self.issue(last.map_or(0, |last| last.version.1) + 1)?;
-        // After a promotion, the old home may have issued later ones than this site has heard.
-        let stands = last.is_some_and(|last| {
-            (&last.manner, last.priority, last.version.0.promotions)
-                == (&next.manner, next.priority, next.version.0.promotions)
-                && last.displaced_from == next.displaced_from
-        });
-        let holders = self.snapshots.iter().flat_map(|entry| &entry.shared);
-        let new = BTreeSet::from_iter(holders.filter(|it| !self.readers.contains(*it)).cloned());
-        if stands && new.is_empty() {
+    /// The record with its bulletin and its readers brought up to date. `None` if they are.
+    pub(super) fn restated(&self) -> Option<Self> {
+        let changes = self.bulletin.as_ref().map_or(0, |last| last.version.1);
+        let next = self.issue(changes + 1).filter(|_| self.issue(changes) != self.bulletin);
+        let holders = || self.snapshots.iter().flat_map(|entry| &entry.shared);
+        if next.is_none() && holders().all(|site| self.readers.contains(site)) {
             return None;
         }
-        let readers = &self.readers | &new;
-        let (bulletin, untold) =
-            if stands { (self.bulletin.clone(), new) } else { (Some(next), readers.clone()) };
-        Some((Self { bulletin, readers, ..self.clone() }, untold))
+        let readers = holders().chain(&self.readers).cloned().collect();
+        Some(Self { bulletin: next.or(self.bulletin.clone()), readers, ..self.clone() })
     }
 
-    /// Takes in a bulletin that site `from` has passed on. Returns whether the flock needs saving.
-    pub fn hear(&mut self, from: &Name, bulletin: &Bulletin) -> bool {
-        let is_news = !self.standing.live
-            && self.bulletin.as_ref().is_none_or(|known| known.version < bulletin.version);
-        if is_news {
+    /// Call it after taking in the term that came with the news, since a home heeds no bulletin.
+    /// Returns whether the flock needs saving.
+    pub fn hear(&mut self, news: &News) -> bool {
+        let has_new_readers = !news.readers.is_subset(&self.readers);
+        self.readers.extend(news.readers.iter().cloned());
+        let is_later =
+            !self.standing.live && self.bulletin.as_ref().map(|it| &it.version) < news.version();
+        if let Some(bulletin) = news.bulletin.as_ref().filter(|_| is_later) {
             self.bulletin = Some(bulletin.clone());
             self.learn_forks(&bulletin.forks);
-            self.readers.insert(from.clone());
             self.follow_bulletin();
         }
-        is_news
+        is_later || has_new_readers
     }
 
     /// Sets a copy up to be launched as its home last did.

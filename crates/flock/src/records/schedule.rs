@@ -1,6 +1,6 @@
 //! A flock's schedule of snapshots, copies and pruning.
 //!
-//! The flock's home sets the [`Plan`], and every letter about a job carries it. So any site that
+//! The flock's home sets the [`Plan`], and notices and letters about jobs carry it. So any site that
 //! can become the home, by a move or a promotion, has it already. A promotion sets it anew, which
 //! outranks whatever the old home does to it before it is fenced.
 
@@ -46,6 +46,9 @@ pub struct Schedule {
     /// At the standby: the last copy [outran the link](crate::protect::pace).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub outruns: bool,
+    /// The standby has lost snapshots since the last copy began, so that one gets another try.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_owed: bool,
 }
 
 impl Record for Schedule {
@@ -95,6 +98,15 @@ impl Plan {
         }
     }
 
+    /// Has a plan that came with its flock name this site as the home. Returns whether it did not before.
+    pub fn follow_home(&mut self, flock: &Flock) -> bool {
+        let home = &flock.standing.term.home;
+        let stale = self.rule.as_mut().filter(|rule| rule.from != *home && flock.live().is_ok());
+        let is_changed = stale.map(|rule| rule.follow(home)).is_some();
+        self.version.1 += u64::from(is_changed);
+        is_changed
+    }
+
     pub fn spares(&self, label: &Label) -> bool {
         label.term.as_ref() < self.restored.values().max()
     }
@@ -119,6 +131,16 @@ impl Rule {
     /// Where the copies go. A flock that has moved there is copied back to where it came from.
     pub fn standby(&self, flock: &Flock) -> &Name {
         if flock.standing.term.home == self.to { &self.from } else { &self.to }
+    }
+
+    /// Names a new home as such, so that [`Self::standby`] is still right after the next one.
+    fn follow(&mut self, home: &Name) {
+        let left = std::mem::replace(&mut self.from, home.clone());
+        if self.to == left {
+            self.to = home.clone();
+        } else if self.to == *home {
+            self.to = left;
+        }
     }
 
     /// Whether both the flock's home and its standby hold a snapshot, as site `me` knows.
@@ -157,6 +179,7 @@ impl Schedule {
             copied_as: None,
             promoted: None,
             outruns: false,
+            is_owed: false,
         }
     }
 
@@ -171,21 +194,29 @@ impl Schedule {
     }
 
     /// Makes the plan that a promoted flock came with its new home's own, even if that is to have none.
-    pub async fn take_over(tx: &Txn, flock: &Flock) -> Result<()> {
+    pub async fn take_over(tx: &Txn, flock: &Flock, old_home: &Name) -> Result<()> {
         let (known, untold) = Self::find(tx, flock).await?.map(|it| (it.plan, it.untold)).unzip();
-        let rule = known.as_ref().and_then(|known| known.rule.clone());
+        let mut rule = known.as_ref().and_then(|known| known.rule.clone());
+        if let Some(rule) = &mut rule {
+            rule.follow(old_home);
+            rule.follow(&flock.standing.term.home);
+        }
         let mut plan = Plan::after(known.as_ref(), flock, rule);
         if site::Reprieve::holds(tx).await? {
             plan.restored.insert(flock.standing.term.home.clone(), flock.standing.term.clone());
         }
-        tx.put(
-            &flock.key.path(),
-            &Self {
-                untold: untold.unwrap_or_default(),
-                promoted: Some(Timestamp::now()),
-                ..Self::new(plan)
-            },
-        );
+        let (untold, promoted) = (untold.unwrap_or_default(), Some(Timestamp::now()));
+        Self { untold, promoted, ..Self::new(plan) }.publish(tx, flock);
+        Ok(())
+    }
+
+    /// For a flock that has just been handed over to this site.
+    pub async fn follow_move(tx: &Txn, flock: &Flock) -> Result<()> {
+        if let Some(mut schedule) = Self::find(tx, flock).await?
+            && schedule.plan.follow_home(flock)
+        {
+            schedule.publish(tx, flock);
+        }
         Ok(())
     }
 

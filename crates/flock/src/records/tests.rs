@@ -42,6 +42,7 @@ fn the_first_releases_records_open() {
         mode,
         arriving: arriving.clone(),
         off: [].into(),
+        powered_off: [].into(),
         later_ids: [].into(),
     });
     shop.snapshots.push(Entry {

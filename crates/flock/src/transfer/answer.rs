@@ -165,7 +165,7 @@ async fn apply(
         }
     };
     // Before any hand-over, after which this site would not listen.
-    if letter.bulletin.as_ref().is_some_and(|it| flock.hear(&letter.from, it)) && is_here {
+    if flock.hear(&letter.news) && is_here {
         flock.save(tx);
     }
     let Some(job) = job else {

@@ -22,7 +22,7 @@ impl West {
             epochs: None,
             plan: None,
             holds: None,
-            bulletin: None,
+            news: Default::default(),
             homes: Vec::new(),
             from: name("east"),
             flock: shop.key,

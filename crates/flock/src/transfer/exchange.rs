@@ -80,8 +80,8 @@ pub async fn letter(
         return Ok(Letter { epochs, ..Letter::with_no_term(flocks, key, lineage, body) });
     }
     let term = standing.map_or(&task.term, |standing| &standing.term);
-    let bulletin = flock.as_ref().and_then(|flock| flock.latest_bulletin());
-    Ok(Letter { plan, bulletin, epochs, ..Letter::new(flocks, key, lineage, term, body) })
+    let news = flock.as_ref().map(|flock| flock.news(&flocks.name, &task.to)).unwrap_or_default();
+    Ok(Letter { plan, news, epochs, ..Letter::new(flocks, key, lineage, term, body) })
 }
 
 fn landing(Move { landing, was, departure, .. }: &Move, flock: Option<&Flock>) -> Landing {

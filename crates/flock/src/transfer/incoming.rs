@@ -17,7 +17,7 @@ use super::{dependents, fetch, hold, room, wants, word};
 use crate::commands::launch::choose_mode;
 use crate::handover::Arrival;
 use crate::records::{
-    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Reached, Run, is_scheduled,
+    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Reached, Run, Schedule, is_scheduled,
 };
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Result, mend, vms};
@@ -224,6 +224,7 @@ async fn make_disks(tx: &Txn, job: &mut Received, flock: &mut Flock) -> Result<(
     cargo.snapshot.iter().for_each(|label| flock.retain(&label.id));
     flock.set_disks(tx, &cargo.description, arriving).await?;
     flock.set_off(job.task.off(&cargo));
+    Schedule::follow_move(tx, flock).await?;
     choose_mode(flock, job.task.disks_only, false)?;
     let launched = flock.disks.iter().flat_map(|disks| disks.launched());
     flock.owed_vms = Some(launched.map(|vm| vm.name.clone()).collect());

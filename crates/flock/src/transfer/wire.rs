@@ -23,7 +23,7 @@ use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
 use crate::records::{
-    Bulletin, Cargo, Key, Landing, Outcome, Plan, Priority, Progress, Reached, Reading,
+    Cargo, Key, Landing, News, Outcome, Plan, Priority, Progress, Reached, Reading,
 };
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
@@ -61,8 +61,8 @@ pub struct Letter {
     /// The flock's schedule, if it has ever had one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub bulletin: Option<Bulletin>,
+    #[serde(flatten)]
+    pub news: News,
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
@@ -186,6 +186,9 @@ pub struct Answer {
     /// For [`Body::Notice`], so that a site whose catalog was restored gets a later plan back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
+    /// For [`Body::Notice`], if its bulletin is later than the letter's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub news: Option<News>,
     /// The site has a later term, which it will tell only in answer to a new [`Body::Notice`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_notice: bool,
@@ -230,7 +233,7 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
-            bulletin: None,
+            news: News::default(),
             homes: Vec::new(),
         }
     }
@@ -246,7 +249,8 @@ impl Letter {
             let knock = Self::new(flocks, &self.flock, &self.lineage, &before, Body::Notice);
             Box::pin(knock.post(flocks, to)).await?;
             if let Some(term) = retraction::finalise(flocks, &self.lineage, &self.term).await? {
-                return Box::pin(Self { term, plan: None, ..self.clone() }.post(flocks, to)).await;
+                let bare = Self { term, plan: None, news: News::default(), ..self.clone() };
+                return Box::pin(bare.post(flocks, to)).await;
             }
         }
         self.post(flocks, to).await
@@ -303,6 +307,9 @@ impl Letter {
         if let (Some(term), Some(plan)) = (&answer.term, &answer.plan) {
             flocks.adopt(&self.flock, &self.lineage, term, plan).await?;
         }
+        if let Some(news) = &answer.news {
+            notice::hear_news(flocks, &self.flock, &self.lineage, news).await?;
+        }
         answer.error.take().map_or(Ok(answer), Err)
     }
 }
@@ -352,6 +359,11 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
 
 async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
     acquaintance::note_homes(flocks, &letter.lineage, &letter.homes).await?;
+    // A new home goes on from the plan that it has. Any other letter may be the first of its flock.
+    let is_hand_over = matches!(&letter.body, Body::Job(job) if matches!(job.ask, Ask::Take(_)));
+    if let Some(plan) = letter.plan.as_ref().filter(|_| is_hand_over) {
+        flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
+    }
     let mut answer = Answer::default();
     let handled = match &letter.body {
         Body::Notice => notice::hear(flocks, letter).await.map(|plan| answer.plan = plan),
@@ -379,16 +391,13 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         }
     };
     answer.error = handled.err();
-    if let Some(plan) = &letter.plan {
+    if let Some(plan) = letter.plan.as_ref().filter(|_| !is_hand_over) {
         flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(mut flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
-        if let Some(bulletin) = &letter.bulletin
-            && flock.hear(&letter.from, bulletin)
-        {
-            notice::hear_bulletin(flocks, &letter.from, &flock.key, &flock.lineage, bulletin)
-                .await?;
+        if flock.hear(&letter.news) {
+            notice::hear_news(flocks, &flock.key, &flock.lineage, &letter.news).await?;
         }
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
         // Such a letter may have been waiting here since before the link was lost.
@@ -401,6 +410,10 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         }
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
+        if letter.body == Body::Notice && stand_in.is_none() {
+            let news = flock.news(&flocks.name, &letter.from);
+            answer.news = Some(news).filter(|news| news.version() > letter.news.version());
+        }
         let term = stand_in.unwrap_or_else(|| term.clone());
         if term > letter.term && ![&flocks.name, &letter.from].contains(&&term.home) {
             answer.homes =

@@ -87,7 +87,15 @@ impl Flocks {
                 ),
             ));
         }
-        let (Faults { failing, outrunning }, unready) = (faults?, unready?);
+        let ((mut faults, mut unheard), unready) = (faults?, unready?);
+        unheard.retain(|site| !cut_off.contains(site));
+        problems.extend(faults.insist(self, unheard).await.iter().map(|site| {
+            let text = format!(
+                "site {site} did not say in time how its schedules fare; check the link, and `status` there"
+            );
+            Trouble::of("silent partner", site, text)
+        }));
+        let Faults { failing, outrunning } = faults;
         let outrunning_flocks = &outrunning & &late_flocks;
         if !outrunning_flocks.is_empty() {
             problems.push(Trouble::new("outrunning", format!(
