@@ -41,4 +41,7 @@ Only the chosen options were built.
 
 A term that is passed on can only fence. No site becomes a home by it, so [the census](census.md) still relays nothing.
 
+My first version had every copy follow every term. In a chain of sites, two cases then failed: a plain `promote` was still refused, but asked for a pairing with a
+site that the operator had never met. A copy now takes the bulletin and the plan of such a home, and not its term, unless a promotion made that.
+
 Each site's notices have a task of their own. In one loop, a lost site's timeouts would delay the news for the others.

@@ -125,6 +125,19 @@ pub async fn hear(flocks: &Flocks, letter: &Letter) -> Result<Option<Plan>> {
     flocks.transact(hear).await
 }
 
+/// Whether to take in the term of a letter or of its answer. News of a move does not make a copy follow a
+/// home that this site is not paired with, since it could neither hear from that nor fail over from it.
+pub async fn heeds(flocks: &Flocks, letter: &Letter, term: &Term) -> Result<bool> {
+    let read = |tx: Txn| async move {
+        let flock = Flock::find_of(&tx, &letter.flock, &letter.lineage).await?;
+        let Some(Flock { standing, .. }) = flock else { return Ok(false) };
+        Ok(standing.live
+            || term.promotions > standing.term.promotions
+            || tx.get::<PairedSite>(&term.home).await?.is_some())
+    };
+    Ok(!letter.is_news || flocks.transact(read).await?)
+}
+
 /// Stores whatever is new to this site.
 pub async fn hear_news(flocks: &Flocks, key: &Key, lineage: &str, news: &News) -> Result<()> {
     let hear = |tx: Txn| async move {
@@ -193,6 +206,7 @@ async fn send(flocks: &Flocks, notice: &Notice) -> Result<()> {
         let flock = Flock::find_of(&tx, key, lineage).await?;
         let held = flock.iter().flat_map(|it| &it.snapshots).map(|entry| entry.label.id.clone());
         let mut letter = Letter::new(flocks, key, lineage, &notice.term, Body::Notice);
+        letter.is_news = notice.is_bulletin;
         if !notice.is_bulletin {
             (letter.plan, letter.holds) = (notice.plan.clone(), Some(held.collect()));
         } else if let Some(flock) = flock {

@@ -23,6 +23,7 @@ impl West {
             plan: None,
             holds: None,
             news: Default::default(),
+            is_news: false,
             homes: Vec::new(),
             from: name("east"),
             flock: shop.key,

@@ -63,6 +63,9 @@ pub struct Letter {
     pub plan: Option<Plan>,
     #[serde(flatten)]
     pub news: News,
+    /// Nobody has asked for this exchange, so either side [may pass over](notice::heeds) the other's term.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_news: bool,
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
@@ -234,6 +237,7 @@ impl Letter {
             plan: None,
             holds: None,
             news: News::default(),
+            is_news: false,
             homes: Vec::new(),
         }
     }
@@ -300,7 +304,9 @@ impl Letter {
             let notice = Self::new(flocks, &self.flock, &self.lineage, &self.term, Body::Notice);
             Box::pin(notice.post(flocks, to)).await?;
         }
-        if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
+        if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term)
+            && notice::heeds(flocks, self, term).await?
+        {
             acquaintance::note_homes(flocks, &self.lineage, &answer.homes).await?;
             flocks.learn(&self.flock, &self.lineage, term).await?;
         }
@@ -395,7 +401,9 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
-    if let Some(mut flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
+    let is_heeded = notice::heeds(flocks, letter, &letter.term).await?;
+    let told = if is_heeded { &letter.term } else { &Term::none() };
+    if let Some(mut flock) = flocks.learn(&letter.flock, &letter.lineage, told).await? {
         if flock.hear(&letter.news) {
             notice::hear_news(flocks, &flock.key, &flock.lineage, &letter.news).await?;
         }
