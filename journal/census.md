@@ -53,8 +53,7 @@ The model does not drive the transactions themselves. It leaves out `site unpair
 ## What it costs, and what stays
 
 - A claim takes three round trips where it took one. Each letter reads two more records.
-- A promotion no longer fences a home that is not paired with the promoted site. Its job says so and waits.
+- A promotion fences a home that is not paired with the promoted site only [by way of another holder](standby.md#copies-converge). Its job waits for a pairing all the same.
 - A restored site learns of later pairings from most of the backup's nodes, and from the newer ones that those can reach. If only some other node knew, the flock is stopped again when that node reports.
-- A `promote --force` in the moment between a census's last answer and its commit can lose to that claim. Its writes are kept as `fenced-…`.
 
 [Hearsay](hearsay.md) and [the canvass](canvass.md) describe what this replaced. Their code is in commit 4d407d2.

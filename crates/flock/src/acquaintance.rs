@@ -124,11 +124,7 @@ pub async fn with_homes(tx: &Txn, key: &Key, lineage: &str) -> Result<Vec<Acquai
 /// Whether an earlier release may have heard of this copy's home from another site than that.
 fn may_be_second_hand(flock: &Flock, met: &[Acquaintance]) -> bool {
     let home = &flock.standing.term.home;
-    let holders = BTreeSet::from_iter(flock.snapshots.iter().flat_map(|entry| &entry.shared));
-    !flock.knows_home
-        && flock.disks.is_none()
-        && met.iter().any(|it| it.site != *home)
-        && holders != [home].into()
+    !flock.knows_home && flock.disks.is_none() && met.iter().any(|it| it.site != *home)
 }
 
 /// The sites that a term may mean by `home`, for whoever is told of that term to [`note_homes`].

@@ -26,6 +26,9 @@ pub struct Trace {
     pub was_blank: bool,
     /// How many second rounds have reached this site.
     pub claims: u64,
+    /// The most promotions that a term may have which one of those has led to.
+    #[serde(default)]
+    pub claimed: u64,
 }
 
 impl Trace {
@@ -53,9 +56,9 @@ impl Trace {
         }
     }
 
-    /// The most promotions that the site has heard of in terms which it did not keep.
+    /// The most promotions that the site has heard of in claims, and in terms which it did not keep.
     pub fn promotions(&self) -> u64 {
-        self.rivals.values().copied().max().unwrap_or(0)
+        self.rivals.values().copied().fold(self.claimed, Ord::max)
     }
 
     fn note_rival(&mut self, term: &Term) {

@@ -46,7 +46,8 @@ struct Question {
     epochs: Epochs,
     flock: Key,
     lineage: String,
-    is_second: bool,
+    /// In a second round: the most promotions that the asking site's term may have afterwards.
+    claim: Option<u64>,
 }
 
 rpc::method!(Question, "flock.census.v1" -> Result<Option<Answer>>);
@@ -200,13 +201,16 @@ impl Inquiry<'_> {
             let (me, epochs) = (flocks.name.clone(), epochs.clone());
             let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs };
             let mut second = first.clone();
-            let silent = self.ask_all(&mut first, &own, false).await;
+            let silent = self.ask_all(&mut first, &own, None).await;
             let verdict = match judge(&first) {
                 Ok(verdict) => verdict,
                 Err(obstacle) => return Err(self.explain(obstacle, silent).await),
             };
             if !needs_one_round(&verdict) {
-                self.ask_all(&mut second, &own, true).await;
+                let terms = first.replies.values().flat_map(|reply| &reply.term);
+                let heard = terms.map(|it| it.promotions).fold(own.trace.promotions(), Ord::max);
+                let next = flocks.transact(|tx| async move { Ok(tx.next_number(heard).await?) });
+                self.ask_all(&mut second, &own, Some(next.await?)).await;
             }
             if needs_one_round(&verdict) || second == first {
                 return Ok(Finding { verdict, own });
@@ -220,10 +224,10 @@ impl Inquiry<'_> {
         &self,
         census: &mut Census,
         own: &View,
-        is_second: bool,
+        claim: Option<u64>,
     ) -> BTreeMap<Name, Error> {
         let replies =
-            join_all(Vec::from_iter(own.paired.keys().map(|it| self.ask(it, is_second)))).await;
+            join_all(Vec::from_iter(own.paired.keys().map(|it| self.ask(it, claim)))).await;
         let mut silent = BTreeMap::new();
         for (site, reply) in own.paired.keys().cloned().zip(replies) {
             match reply {
@@ -236,10 +240,10 @@ impl Inquiry<'_> {
         silent
     }
 
-    async fn ask(&self, site: &Name, is_second: bool) -> Result<Answer> {
+    async fn ask(&self, site: &Name, claim: Option<u64>) -> Result<Answer> {
         let Self { flocks, key, lineage } = *self;
         let question =
-            |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), is_second };
+            |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), claim };
         partner::call(flocks, site, question, TIMEOUT).await
     }
 
@@ -298,25 +302,30 @@ impl Inquiry<'_> {
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, answer);
+    wan.handle_with(flocks, |flocks, call: Call, question: Question| async move {
+        answer(&flocks, &flocks.caller(&call).await?, &question).await
+    });
 }
 
-async fn answer(flocks: Flocks, call: Call, question: Question) -> Result<Option<Answer>> {
-    let (from, Question { epochs, flock, lineage, is_second }) =
-        (&flocks.caller(&call).await?, &question);
+async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Option<Answer>> {
+    let Question { epochs, flock, lineage, claim } = question;
     // First, so that the reply names every partner that the nodes have reported.
     let recovery = recover::recovery(flocks.catalog(), epochs.to).await?;
     let read = |tx: Txn| async move {
         let (is_admitted, view) =
             tokio::try_join!(partner::admits(&tx, from, *epochs), View::read(&tx, flock, lineage))?;
-        if is_admitted && *is_second {
-            update_trace(&tx, lineage, |trace| trace.note_claim(from)).await?;
+        if let Some(promotions) = claim.filter(|_| is_admitted) {
+            let note = |trace: &mut Trace| {
+                trace.note_claim(from);
+                trace.claimed = trace.claimed.max(promotions);
+            };
+            update_trace(&tx, lineage, note).await?;
         }
         Ok(is_admitted.then_some((Reply { recovery, ..view.reply }, view.known)))
     };
     let reply = flocks.transact(read).await?;
     if let Some((Reply { term: Some(term), .. }, _)) = &reply
-        && retraction::finalise(&flocks, lineage, term).await?.is_some()
+        && retraction::finalise(flocks, lineage, term).await?.is_some()
     {
         return Err(changed(flock));
     }
@@ -371,7 +380,7 @@ mod tests {
     #[tokio::test]
     async fn a_copy_that_an_earlier_release_made_of_a_copy_takes_no_site_for_its_home() {
         for (knows_home, sender, is_taken) in
-            [(false, "south", false), (false, "east", true), (true, "south", true)]
+            [(false, "south", false), (false, "east", false), (true, "south", true)]
         {
             let west = West::start().await;
             let store = |tx: Txn| async move {
@@ -398,6 +407,23 @@ mod tests {
                 "{sender}"
             );
         }
+    }
+
+    #[tokio::test]
+    async fn a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer() {
+        let (west, Flock { key, lineage, .. }) = (West::start().await, flock("shop"));
+        let store = |tx: Txn| async move {
+            let mut shop = flock("shop");
+            shop.standing.live = false;
+            shop.put_snapshot(&tx, &label("s1"), &cargo(0, None).description, None);
+            shop.save(&tx);
+            Ok(())
+        };
+        west.flocks.transact(store).await.unwrap();
+        let last = Question { epochs: Epochs::default(), flock: key, lineage, claim: Some(700) };
+        answer(&west.flocks, &name("east"), &last).await.unwrap().unwrap();
+        west.promote().await;
+        assert!(west.shop().await.standing.term.promotions > 700);
     }
 
     #[tokio::test]

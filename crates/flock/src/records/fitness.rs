@@ -91,13 +91,14 @@ impl Flock {
     pub fn graded(&self, damage: &Damage) -> Vec<(&Entry, Fitness)> {
         let is_last_examined = |it: &Entry| damage.newest_examined.as_ref() == Some(&it.label.name);
         let examined = self.snapshots.iter().position(is_last_examined);
+        let forks = self.all_forks();
         let grade = |at, entry: &Entry| match () {
             () if entry.arriving.is_some() => Fitness::Arriving,
             () if entry.label.saves_writes() => Fitness::SavedWrites,
             () if damage.snapshots.contains(&entry.label.name) => Fitness::Damaged,
             () if entry.missing_bytes > 0 => Fitness::Holed,
             () if damage.present_state && Some(at) > examined => Fitness::Unexamined,
-            () if self.fork_before(&entry.label).is_some() => Fitness::Overruled,
+            () if forks.iter().any(|it| it.leaves_out(&entry.label)) => Fitness::Overruled,
             () if entry.interim_of.is_some() => Fitness::Interim,
             () => Fitness::Sound,
         };
@@ -117,7 +118,9 @@ impl Flock {
         // An overruled one has all the work up to its fork, so nothing from before that is better.
         let fork = intact.and_then(|at| self.fork_before(&graded[at].0.label));
         let at = last(|it| matches!(it, Fitness::Sound | Fitness::Interim))
-            .filter(|at| fork.is_some_and(|fork| fork.order == graded[*at].0.label.order()))
+            .filter(|at| {
+                fork.as_ref().is_some_and(|fork| fork.order == graded[*at].0.label.order())
+            })
             .or(intact)
             .or_else(|| last(|it| it == Fitness::Unexamined))
             .or_else(|| last(|it| it == Fitness::Holed))?;
@@ -127,8 +130,40 @@ impl Flock {
     }
 
     /// The promotion that left this snapshot's last writes out, if one has.
-    pub fn fork_before(&self, label: &Label) -> Option<&Fork> {
-        self.forks.iter().find(|fork| fork.leaves_out(label))
+    pub fn fork_before(&self, label: &Label) -> Option<Fork> {
+        self.all_forks().into_iter().find(|fork| fork.leaves_out(label))
+    }
+
+    /// With the promotions that overruled this site and have no record, as before 0.9.0. Each went on from
+    /// a snapshot that had left here, and may have been made as soon as that was.
+    fn all_forks(&self) -> Vec<Fork> {
+        let (mut forks, now) = (self.forks.clone(), &self.standing.term);
+        let mut tenures = self.snapshots.chunk_by(|a, b| a.label.term == b.label.term).peekable();
+        while let Some(tenure) = tenures.next() {
+            let Some(term) = &tenure[0].label.term else { continue };
+            let next = tenures.peek().and_then(|it| it[0].label.term.as_ref()).unwrap_or(now);
+            let is_known = self.forks.iter().any(|fork| {
+                let base = fork.term.as_ref().map_or(0, |it| it.promotions);
+                (base..fork.promotions).contains(&term.promotions)
+            });
+            let is_own = self.standing.live && term.home == now.home;
+            let was_fenced = tenure.iter().any(|it| it.label.is_fenced() && it.shared.is_empty())
+                || (is_own && next.home != term.home && next.moves == 0);
+            if next.promotions > term.promotions && was_fenced && !is_known {
+                let base =
+                    tenure.iter().rfind(|it| !it.shared.is_empty() && !it.label.saves_writes());
+                let created = base.unwrap_or(&tenure[0]).label.created;
+                forks.push(Fork {
+                    promotions: next.promotions,
+                    home: next.home.clone(),
+                    at: created,
+                    term: Some(term.clone()),
+                    order: base.map_or(Timestamp::MIN, |it| it.label.order()),
+                    created,
+                });
+            }
+        }
+        forks
     }
 
     /// The snapshot that was [taken to have crossed](Self::crossed), if a promotion has left it out after all.

@@ -79,6 +79,10 @@ impl Label {
         self.was_made_for(Rescue::Salvaged.purpose())
     }
 
+    pub fn is_fenced(&self) -> bool {
+        self.was_made_for(Rescue::Fenced.purpose())
+    }
+
     pub fn is_of_copy(&self) -> bool {
         self.was_made_for("copy")
     }
