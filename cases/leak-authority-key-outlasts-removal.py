@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A removed machine cannot get back into its site with what it could read while it was a member."""
 
 import shutil

@@ -105,7 +105,22 @@ class Sites:
 
     def rejoin(self, name: str, token: str | None = None, **more):
         token = token or self.token(self.nodes[name]["site"])
-        return self.run("node", "join", "--token", token, *self.options(name), **more)
+        words = ["node", "join", "--token", token, *self.options(name)]
+        try:
+            return self.run(*words, **more)
+        except Refused as error:
+            if not (step := re.search(r"`flockshift (node admit .+?)`", str(error))):
+                raise
+        self.run(*step[1].split(), "--dir", self.home / self.fellow(name) / "node")
+        return self.run(*words, **more)
+
+    def fellow(self, name: str) -> str:
+        """Another node of the same site that is running."""
+        site = self.nodes[name]["site"]
+        started = (
+            it for it, node in self.nodes.items() if node["site"] == site and node["process"]
+        )
+        return next(it for it in started if it != name and self.exit_status(it) is None)
 
     def token(self, site: str) -> str:
         return self.run("node", "token", site)["token"]

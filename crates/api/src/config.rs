@@ -103,6 +103,7 @@ impl Config {
         Ok(Access {
             site: site.to_owned(),
             urls: entry.urls.clone(),
+            known_nodes: Some(ca.with_extension("nodes.json")),
             ca_pem: std::fs::read_to_string(&ca).map_err(|e| ConfigError::NoAuthority(ca, e))?,
             token: entry.token.clone(),
         })
@@ -119,6 +120,9 @@ pub struct Access {
     pub site: String,
     pub urls: Vec<String>,
     pub ca_pem: String,
+    /// Where the client notes the keys of the nodes that it has used.
+    #[serde(skip)]
+    pub known_nodes: Option<PathBuf>,
     pub token: String,
 }
 

@@ -6,6 +6,7 @@
 mod client;
 mod dump;
 mod epoch;
+pub mod keys;
 mod node;
 mod protocol;
 pub mod reach;
@@ -17,9 +18,10 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
-    Enrolment, EpochError, Taken, Takeover, Vouchers, can_serve_without, forget_epochs, keepers,
-    partners, take_epoch,
+    EpochError, Taken, Takeover, Vouchers, can_serve_without, forget_epochs, keepers, partners,
+    take_epoch,
 };
+pub use keys::Enrolment;
 pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};

@@ -232,15 +232,14 @@ pub struct Refresh {
 
 rpc::method!(Refresh, "catalog.refresh.v1" -> Answer<Result<Delta, Expired>>);
 
-/// The node is up until these stop or their connection closes.
+/// The caller is up until these stop or their connection closes.
 #[derive(Serialize, Deserialize)]
 pub struct Heartbeat {
-    pub name: Name,
     pub voters_revision: u64,
 }
 
 impl Method for Heartbeat {
-    const NAME: &'static str = "catalog.heartbeat.v1";
+    const NAME: &'static str = "catalog.heartbeat.v2";
     /// The voters, if the sender's are out of date.
     type Reply = Result<Option<Voters>, NotLeader>;
 }

@@ -14,6 +14,7 @@ use crate::text::{bytes, table, word};
 #[derive(clap::Subcommand)]
 pub enum Command {
     Join(Box<node::cli::Join>),
+    Admit(node::cli::Admit),
     Run(node::cli::Run),
     /// Print a token with which machines can join a site
     Token {
@@ -72,6 +73,7 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Join(command) => command.run(session.json()).await,
+            Self::Admit(command) => command.run(session.json()).await,
             Self::Run(command) => {
                 session.keep_to_json_lines();
                 command.run(session.json()).await

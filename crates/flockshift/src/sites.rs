@@ -46,6 +46,7 @@ pub enum SiteCommand {
     },
     /// Print a new backup_key, for a configuration that lacks one. It changes nothing
     BackupKey,
+    BrowserCa(node::cli::BrowserCa),
 }
 
 #[derive(clap::Subcommand)]
@@ -81,6 +82,7 @@ impl SiteCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Init(command) => command.run(session.json(), session.config_path()).await,
+            Self::BrowserCa(command) => command.run(session.json()).await,
             Self::Recover(command) => command.run(session.json()).await,
             Self::Plan(command) => command.run(session).await,
             Self::Restore(command) => command.run(session.json(), session.config_path()).await,

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
-use catalog::{Catalog, Node, Record};
+use catalog::{Catalog, Dump, Node, Record};
+use jiff::Timestamp;
 use rpc::{Authority, Endpoint, Identity};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -48,16 +49,34 @@ impl SiteAuthority {
         self.0.issue_by(&issuer.identity(), &node.name, &hosts, public_pem)
     }
 
-    /// For the key in `folder`, which is made if there is none.
-    pub fn identify(&self, node: &Node, folder: &Folder) -> anyhow::Result<Identity> {
-        let key = folder.key()?;
+    /// For the key in `folder`, which is made if there is none. It counts from no earlier than the
+    /// last deed in the site's `records`, in case this machine's clock is behind.
+    pub fn identify(
+        &self,
+        node: &Node,
+        folder: &Folder,
+        records: &Dump,
+    ) -> anyhow::Result<Identity> {
+        let (key, hosts) = (folder.key()?, https_hosts(node.api_address.as_deref()));
+        let deeds = records.list::<api::AuditEntry>()?.into_iter();
+        let now = deeds.map(|(_, deed)| deed.at).fold(Timestamp::now(), Timestamp::max);
         Ok(Identity {
             name: node.name.clone(),
-            cert_pem: self.issue(node, &key.public_pem)?,
+            cert_pem: self.0.issue_at(now.as_second(), &node.name, &hosts, &key.public_pem)?,
             key_pem: key.key_pem,
             ca_pem: self.0.cert_pem.clone(),
         })
     }
+}
+
+/// See [`Authority::limited_to`]. It covers the link nodes that the site has now.
+pub(crate) async fn for_browsers(folder: &Folder) -> anyhow::Result<String> {
+    let catalog = folder.connect_as_node()?;
+    let nodes = catalog.list::<Node>("").await?;
+    let hosts =
+        Vec::from_iter(nodes.iter().flat_map(|it| https_hosts(it.1.api_address.as_deref())));
+    let SiteAuthority(authority) = SiteAuthority::load(&catalog).await?;
+    Ok(authority.limited_to(&folder.required_settings()?.site, &hosts)?)
 }
 
 /// The certificate that the API presents, which renewal replaces.

@@ -4,6 +4,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use format::Name;
+use rpc::KeyId;
 use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 
@@ -79,6 +80,34 @@ impl Join {
     }
 }
 
+/// Let a machine join a site that has locks. Run it on one of the site's nodes
+///
+/// The machine's refused `node join` prints this command. The key can then do all that a node can.
+#[derive(Debug, clap::Args)]
+pub struct Admit {
+    node: Name,
+    #[arg(value_parser = key_id)]
+    key: KeyId,
+    /// The folder of this machine's own node
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+fn key_id(text: &str) -> Result<KeyId, &'static str> {
+    let is_hash = text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    is_hash.then(|| KeyId(text.to_lowercase())).ok_or("give the 64 digits that `node join` printed")
+}
+
+impl Admit {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let Self { node, key, dir } = self;
+        crate::admit(&Folder::new(dir), &node, &key).await?;
+        let text = format!("Node {node} is admitted. Repeat `node join` on it.");
+        report(json, json!({ "node": node, "key": key }), text);
+        Ok(())
+    }
+}
+
 /// Run this machine's node until it is stopped. With --json, it logs one JSON object a line
 ///
 /// A node that was removed from its site exits with status 3.
@@ -109,6 +138,24 @@ impl Run {
             tracing::error!("{error:#}");
         }
         ended
+    }
+}
+
+/// Print a CA certificate for browsers, which vouches only for the site's link nodes
+///
+/// Run it on one of the site's nodes, and again after adding a link node.
+#[derive(Debug, clap::Args)]
+pub struct BrowserCa {
+    /// The node's own folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+impl BrowserCa {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let ca_pem = crate::certificate::for_browsers(&Folder::new(self.dir)).await?;
+        report(json, json!({ "ca_pem": ca_pem }), ca_pem.trim_end().into());
+        Ok(())
     }
 }
 

@@ -2,13 +2,15 @@
 
 use api::{Access, Code, Problem};
 pub(crate) use catalog::Enrolment;
-use catalog::{Catalog, CatalogError, Node, Role, Txn, keepers};
+use catalog::{Catalog, CatalogError, Node, Role, Txn, keepers, keys};
+use format::Name;
 use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::admission::Roll;
 use crate::certificate::SiteAuthority;
-use crate::revoke::Revoked;
+use crate::revoke::{self, Revoked};
 use crate::{Folder, Options, Settings, data};
 
 /// A joining node that is told this makes a new key by itself, unless its release is too old to.
@@ -36,6 +38,7 @@ struct Request {
 struct Welcome {
     cert_pem: String,
     seeds: Vec<Peer>,
+    roll: Roll,
     /// Whether the node's record in the catalog is new or different.
     changed: bool,
 }
@@ -64,6 +67,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     };
     // Only now, so that a join that was refused can be tried under another name.
     data::claim(&settings, &access.ca_pem)?;
+    folder.save_roll(&welcome.roll)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     folder.save_place(&node)?;
     if settings.has(Role::Host) {
@@ -110,7 +114,10 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     }
     seeds.sort();
     seeds.dedup();
-    Ok(serde_json::json!(Welcome { cert_pem, seeds, changed }))
+    // Without the revoked keys, since the node has yet to hear which they are.
+    let keys = catalog.transact(keys::enrolled).await?;
+    let roll = Roll { keys, ..catalog.transact(Roll::in_catalog).await? };
+    Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, changed }))
 }
 
 /// The node may be running as it was, so its new addresses and roles wait for its next start.
@@ -122,6 +129,25 @@ fn until_next_start(mut node: Node, known: Node) -> Node {
         node.next_address = Some(std::mem::replace(&mut node.address, known.address));
     }
     node
+}
+
+async fn require_may_enrol(tx: &Txn, name: &Name, key: &KeyId) -> Result<(), Problem> {
+    // Or the removal of either name would shut both nodes out.
+    let holder = keys::enrolled(tx.clone()).await?.iter().find(|(_, known)| known == key);
+    if let Some((other, _)) = holder {
+        return Err(Code::KeyRevoked.because(format!(
+            "node {other} has this node's key; delete key.pem in this one's folder and join again"
+        )));
+    }
+    // A node can write any record, so a token that could make one could end any lock.
+    if flock::Pledge::any_binds(tx).await? {
+        return Err(Code::Forbidden.because(format!(
+            "the site has locks, so a token alone adds no node; run `flockshift node admit {name} \
+             {}` on one of its nodes, and join again",
+            key.0
+        )));
+    }
+    Ok(())
 }
 
 /// Returns false if the catalog has the node as it is.
@@ -151,7 +177,10 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
             return Ok(false);
         }
     } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
-        Revoked::record(&tx, &old);
+        revoke::end(&tx, name, &old);
+    }
+    if !keys::is_enrolled(&tx, name, key).await? {
+        require_may_enrol(&tx, name, key).await?;
     }
     tx.put(name, &node);
     tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });

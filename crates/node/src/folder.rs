@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flock::{Pledge, Withdrawal};
 use format::Name;
-use rpc::{Identity, NodeKey, Peer};
+use rpc::{Identity, KeyId, NodeKey, Peer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Settings;
+use crate::admission::{Doorman, Roll};
 use crate::revoke::Refused;
 
 const LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -24,6 +25,7 @@ const KEY: &str = "key.pem";
 const CERTIFICATE: &str = "cert.pem";
 const AUTHORITY: &str = "ca.pem";
 const REFUSED: &str = "revoked-keys.json";
+const ROLL: &str = "enrolled-keys.json";
 const PAIRED: &str = "paired-sites.json";
 const SEEDS: &str = "catalog-nodes.json";
 const SPARES: &str = "catalog-spares.json";
@@ -81,11 +83,17 @@ impl Folder {
 
     /// A client of the node's site, under the node's identity.
     pub fn connect(&self) -> anyhow::Result<site::Site> {
+        let catalog = self.connect_as_node()?;
+        Ok(site::Site::connect(catalog.clone(), catalog.endpoint().clone()))
+    }
+
+    pub(crate) fn connect_as_node(&self) -> anyhow::Result<catalog::Catalog> {
         let endpoint = rpc::Endpoint::new(self.identity(&self.required_settings()?)?)?;
-        Ok(site::Site::connect(
-            catalog::Catalog::connect(endpoint.clone(), self.seeds()?),
-            endpoint,
-        ))
+        endpoint.set_revoked(self.refused()?.here);
+        let catalog =
+            catalog::Catalog::connect(endpoint, self.seeds()?).also_asking(self.spares()?);
+        Doorman::start(self, &catalog, &rpc::Router::new())?;
+        Ok(catalog)
     }
 
     /// The node's key, made on first use. It is saved before anyone hears of it, so that a join
@@ -95,6 +103,10 @@ impl Folder {
             return NodeKey::from_pem(&pem).with_context(|| self.invalid(KEY));
         }
         self.new_key()
+    }
+
+    pub(crate) fn key_id(&self) -> anyhow::Result<KeyId> {
+        Ok(KeyId::of_pem(&self.key()?.public_pem)?)
     }
 
     pub(crate) fn new_key(&self) -> anyhow::Result<NodeKey> {
@@ -177,6 +189,20 @@ impl Folder {
 
     pub(crate) fn add_locks(&self, seen: &BTreeMap<String, Pledge>) -> anyhow::Result<()> {
         self.update(LOCKS, |kept| Pledge::remember(kept, seen))
+    }
+
+    /// `None` in a folder of release 0.8.0, until the node has reached the catalog.
+    pub(crate) fn roll(&self) -> anyhow::Result<Option<Roll>> {
+        self.json_or_default(ROLL)
+    }
+
+    pub(crate) fn save_roll(&self, roll: &Roll) -> anyhow::Result<()> {
+        self.update(ROLL, |known: &mut Option<Roll>| known.get_or_insert_default().update(roll))
+    }
+
+    /// Does nothing if there is none.
+    pub(crate) fn change_roll(&self, change: impl FnOnce(&mut Roll)) -> anyhow::Result<()> {
+        self.update(ROLL, |known: &mut Option<Roll>| _ = known.as_mut().map(change))
     }
 
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {

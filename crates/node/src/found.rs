@@ -11,6 +11,7 @@ use catalog::{Dump, Role};
 use format::Name;
 use rpc::{Authority, Endpoint};
 
+use crate::admission::Roll;
 use crate::backup::{Backup, Keys, new_key};
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
@@ -51,6 +52,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&token.key, &Credential::first_admin());
 
     let clients = with_site(config, &settings, token.secret, new_key())?;
+    folder.save_roll(&Roll::in_records(&records)?)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     // Only now, or a folder that holds an old catalog would get the new site's label.
     data::claim(&settings, &authority.0.cert_pem)?;
@@ -81,7 +83,7 @@ pub async fn init_from_backup(
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
     with_site(config, &settings, Token::generate().secret, backup_key.clone())?;
-    let identity = authority.identify(&node, &folder)?;
+    let identity = authority.identify(&node, &folder, &dump)?;
     let (cert_pem, endpoint) = (identity.cert_pem.clone(), Endpoint::new(identity)?);
     data::check(&settings, ca_pem)?;
     let own_log = if losses.force { None } else { data::records_in(&settings.data_dir)? };

@@ -4,6 +4,7 @@
 //! it stores, and any of them may come back old or empty at any start.
 
 mod address;
+mod admission;
 pub mod backup;
 mod certificate;
 pub mod cli;
@@ -25,6 +26,7 @@ mod run;
 mod settings;
 mod usage;
 
+pub use admission::admit;
 pub use data::{DataFolder, mount_point};
 pub use enrol::{Joined, join};
 pub use folder::Folder;

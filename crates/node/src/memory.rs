@@ -1,4 +1,4 @@
-//! The facts that no restore may undo: locks, revocations, withdrawn rights and pairings.
+//! The facts that no restore may undo: locks, revocations, withdrawn rights, pairings and nodes' keys.
 //!
 //! Every node keeps them in its own folder, and a command that adds one is confirmed only once enough
 //! do. A restore gathers them from the nodes that it has fenced, so the restored catalog has them before
@@ -18,6 +18,7 @@ use rpc::{Endpoint, KeyId, Peer, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
+use crate::admission::Roll;
 use crate::revoke::{self, Refused, Revoked};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,6 +27,8 @@ const ASKED_AT_ONCE: usize = 32;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Memory {
+    /// Only in what a node recites, and in a log.
+    roll: Roll,
     refused: Refused,
     revoked_credentials: BTreeSet<String>,
     withdrawals: BTreeMap<String, Withdrawal>,
@@ -41,7 +44,7 @@ type Tables =
 #[derive(Serialize, Deserialize)]
 struct Recite;
 
-rpc::method!(Recite, "node.recite.v1" -> Result<String, String>);
+rpc::method!(Recite, "node.recite.v1" -> Result<String, String>, Rebuilder);
 
 /// Adds to a node's memory. The answer says whether that is on its disk.
 #[derive(Serialize, Deserialize)]
@@ -83,7 +86,13 @@ pub(crate) fn revoked<'a>(
 
 impl Memory {
     pub fn in_folder(folder: &Folder) -> anyhow::Result<Self> {
+        let mut roll = Roll::default();
+        roll.extend(folder.roll()?.unwrap_or_default());
+        if let Some(settings) = folder.settings()? {
+            roll.keys.extend([(settings.name, folder.key_id()?)]);
+        }
         Ok(Self {
+            roll,
             refused: folder.refused()?,
             revoked_credentials: folder.revoked_credentials()?,
             withdrawals: folder.withdrawals()?,
@@ -96,6 +105,7 @@ impl Memory {
     pub fn in_log(log: &Dump) -> Result<Self, CatalogError> {
         let mut memory =
             Self::in_tables((log.list()?, log.list()?, log.list()?, log.list()?, log.list()?));
+        memory.roll = Roll::in_records(log)?;
         // These were removed, and their keys were about to be revoked.
         for (name, enrolment) in log.list::<Enrolment>()? {
             if log.get::<Node>(&name)?.is_none() {
@@ -113,6 +123,7 @@ impl Memory {
 
     fn in_tables((keys, credentials, withdrawals, locks, sites): Tables) -> Self {
         Self {
+            roll: Roll::default(),
             refused: Refused::of(BTreeMap::from_iter(keys).iter()),
             revoked_credentials: revoked(&BTreeMap::from_iter(credentials)).collect(),
             withdrawals: BTreeMap::from_iter(withdrawals),
@@ -161,6 +172,7 @@ impl Memory {
     }
 
     pub fn repeat_in_backup(&self, dump: &mut Dump) -> Result<(), CatalogError> {
+        self.roll.repeat_in_backup(dump)?;
         self.withdrawals.values().try_for_each(|it| it.repeat_in_backup(dump))?;
         self.locks.iter().try_for_each(|(key, pledge)| pledge.repeat_in_backup(key, dump))?;
         for (key, revoked) in self.refused.records() {

@@ -11,6 +11,7 @@ use rpc::Endpoint;
 use serde::Serialize;
 use tokio::time::timeout;
 
+use crate::admission::rebuilding::{self, Condition};
 use crate::logs::{Logs, audit_entry, listed};
 use crate::memory::Memory;
 use crate::refound::Refounded;
@@ -58,7 +59,11 @@ pub async fn recover(
         "{} is this node; leave it out of --lost, even if its disk was lost",
         settings.name
     );
-    let logs = Logs::new(folder, &settings, &endpoint, &Dump::new(), stopped.is_some())?;
+    let none = Dump::new();
+    let known = refounded.as_ref().map_or(&none, |it| &it.records);
+    let condition = rebuilding::claim(folder, &endpoint, known).await?;
+    ensure!(condition == Condition::Down, needless(&settings.name));
+    let logs = Logs::new(folder, &settings, &endpoint, &none, stopped.is_some())?;
     let survey = logs.survey(lost).await?;
     if let Some(refounded) = &refounded {
         require_needed(&endpoint, &survey).await?;
@@ -110,10 +115,13 @@ async fn require_needed(endpoint: &Endpoint, survey: &Survey) -> anyhow::Result<
     let catalog = Catalog::connect(endpoint.clone(), survey.found().collect());
     ensure!(
         !matches!(timeout(2 * ELECTION_WAIT, catalog.tick()).await, Ok(Ok(_))),
-        "the catalog serves without this node; `node remove --force` {}, and join it again",
-        endpoint.name()
+        needless(endpoint.name())
     );
     Ok(())
+}
+
+fn needless(node: &Name) -> String {
+    format!("the catalog serves without this node; `node remove --force` {node}, and join it again")
 }
 
 /// Returns once the voters that are left have committed.
@@ -171,7 +179,7 @@ async fn begin_epoch(
     records.put(&key, &entry);
     let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
     let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
-    let done = restore::rebuild(&memories, settings, logs, records, listing, taken)?;
+    let done = restore::rebuild(folder, &memories, settings, logs, records, listing, taken)?;
     folder.save_seeds(&[settings.peer()])?;
     Ok((survey, done.token))
 }

@@ -6,6 +6,7 @@ use anyhow::Context;
 use catalog::{Dump, Node};
 use rpc::Identity;
 
+use crate::admission::Roll;
 use crate::certificate::SiteAuthority;
 use crate::{DataFolder, Folder, Options, Settings, data};
 
@@ -38,7 +39,7 @@ impl Refounded {
         let known: Node = records.get(&name)?.with_context(lacks)?;
         let authority: SiteAuthority = records.get(SiteAuthority::KEY)?.with_context(lacks)?;
         let (settings, node) = Options::of(known, folder.path(), data).resolve(site, None)?;
-        Ok(Self { identity: authority.identify(&node, folder)?, settings, records, node })
+        Ok(Self { identity: authority.identify(&node, folder, &records)?, settings, records, node })
     }
 
     /// The node can run from now on, if only to answer for its log.
@@ -46,6 +47,7 @@ impl Refounded {
         let nodes = self.records.list::<Node>()?;
         let seeds = nodes.iter().filter(|(_, it)| it.can_vote()).map(|(_, it)| it.peer());
         let Identity { cert_pem, ca_pem, .. } = &self.identity;
+        folder.save_roll(&Roll::in_records(&self.records)?)?;
         folder.save_place(&self.node)?;
         folder.save_spares(seeds.collect())?;
         folder.save(&self.settings, cert_pem, ca_pem, &[self.settings.peer()])

@@ -1,6 +1,7 @@
 //! What a node keeps of the catalog in its own folder, for the day that the catalog is lost.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use api::Credential;
@@ -14,20 +15,26 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::Folder;
+use crate::admission::Doorman;
 use crate::enrol::{self, Enrolment};
 use crate::memory::{self, Memory};
-use crate::revoke::{Refused, Revoked};
+use crate::revoke::{self, Refused, Revoked};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What the node has failed to write in its folder, and goes on trying to.
 pub(crate) type Unwritten = BTreeSet<&'static str>;
 
-pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) -> watch::Receiver<Unwritten> {
+pub(crate) fn start(
+    folder: &Folder,
+    catalog: &Catalog,
+    doorman: Arc<Doorman>,
+    me: Peer,
+) -> watch::Receiver<Unwritten> {
     let scribe = Scribe { folder: folder.clone(), unwritten: watch::Sender::default() };
     let unwritten = scribe.unwritten.subscribe();
     tokio::spawn(follow_whereabouts(catalog.clone(), me.clone()));
-    tokio::spawn(scribe.run(catalog.clone(), me.name));
+    tokio::spawn(scribe.run(catalog.clone(), doorman, me.name));
     unwritten
 }
 
@@ -39,7 +46,7 @@ struct Scribe {
 impl Scribe {
     /// Besides its [`Memory`], a node keeps the voters, so that it finds them after losing its data
     /// folder. A catalog may be restored on a node that had no vote, so it keeps the spares too.
-    async fn run(self, catalog: Catalog, me: Name) {
+    async fn run(self, catalog: Catalog, doorman: Arc<Doorman>, me: Name) {
         tokio::join!(
             self.keep("the voters", async { catalog.voters() }, |folder, voters| {
                 let is_news = !voters.is_empty() && folder.seeds().ok().as_ref() != Some(voters);
@@ -51,6 +58,7 @@ impl Scribe {
                 let lacks_place = folder.place().ok().flatten().is_none();
                 members.get(&me).filter(|_| lacks_place).map_or(Ok(()), |it| folder.save_place(it))
             }),
+            self.keep("the nodes' keys", doorman.follow(), Folder::save_roll),
             self.keep("the paired sites", catalog.mirror::<PairedSite>(""), |folder, sites| {
                 folder.add_paired(sites.values().map(|site| site.name.clone()))
             }),
@@ -171,7 +179,7 @@ async fn enrol_again(tx: Txn, me: &Name, own: &Enrolment) -> Result<(), CatalogE
     if let Some(known) = tx.get::<Enrolment>(me).await?.filter(|it| it.public_pem != own.public_pem)
         && !enrol::is_revoked(&tx, Some(own)).await?
     {
-        Revoked::record(&tx, &known);
+        revoke::end(&tx, me, &known);
         tx.put(me, own);
         flock::ForgottenSite::note_new_machine(&tx, me).await?;
     }

@@ -2,7 +2,7 @@
 //!
 //! Each part of the system edits the backup to allow for what may have happened since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -16,6 +16,8 @@ use rpc::{Endpoint, KeyId};
 use serde::Serialize;
 use store::Store;
 
+use crate::admission::Roll;
+use crate::admission::rebuilding::{self, Condition};
 use crate::backup::{Backup, Keys};
 use crate::enrol::Enrolment;
 use crate::logs::{Dropped, Logs, audit_entry};
@@ -101,6 +103,14 @@ pub(crate) async fn pass_over_logs(
 ) -> anyhow::Result<Restoration> {
     let (mut dump, lost) = (backup.clone(), BTreeSet::from_iter(losses.lost.clone()));
     edit(&mut dump)?;
+    ensure!(
+        rebuilding::claim(folder, endpoint, &backup).await? < Condition::Works,
+        "site {} still works, so a backup alone lets no new machine in; run `site restore` on one \
+         of its nodes, or `node admit {} {}` there and repeat this",
+        settings.site,
+        settings.name,
+        folder.key_id()?.0
+    );
     let logs = Logs::new(folder, settings, endpoint, &backup, true)?;
     let survey = logs.survey(&lost).await?;
     if !losses.force {
@@ -119,7 +129,7 @@ pub(crate) async fn pass_over_logs(
     memories.extend(newer.as_ref().map(Memory::in_log).transpose()?);
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
-    let done = rebuild(&memories, settings, &logs, dump, listing, taken)?;
+    let done = rebuild(folder, &memories, settings, &logs, dump, listing, taken)?;
     Ok(Restoration { dropped, unread: survey.silent(&lost), ..done })
 }
 
@@ -162,9 +172,7 @@ pub(crate) fn enrol(folder: &Folder, dump: &mut Dump, mut node: Node) -> anyhow:
         node.state = known.state;
     }
     if let Some(lost) = dump.get::<Enrolment>(&name)?.filter(|it| it.public_pem != public_pem) {
-        let keys = BTreeSet::from([KeyId::of_pem(&lost.public_pem)?]);
-        let refused = Refused { here: keys.clone(), anywhere: keys };
-        refused.records().for_each(|(key, revoked)| dump.put(key, &revoked));
+        dump.put(&KeyId::of_pem(&lost.public_pem)?.0, &Revoked { by_this_site: true });
     }
     dump.put(&name, &node);
     dump.put(&name, &Enrolment { public_pem });
@@ -192,11 +200,14 @@ pub(crate) async fn take_epoch(
         peers: survey.found().chain(folder.spares()?).collect(),
         stores: settings.has(Role::Storage),
     };
-    Ok(catalog::take_epoch(endpoint, folder.path(), records, takeover).await?)
+    let taken = catalog::take_epoch(endpoint, folder.path(), records, takeover).await?;
+    rebuilding::succeed(endpoint, &taken).await?;
+    Ok(taken)
 }
 
 /// Creates the catalog in the node's data folder.
 pub(crate) fn rebuild(
+    folder: &Folder,
     memories: &[Memory],
     settings: &Settings,
     logs: &Logs,
@@ -210,6 +221,12 @@ pub(crate) fn rebuild(
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
     ever_paired.extend(paired_sites(&dump)?);
     let (credentials, token) = revoke_again(memories, &mut dump, listing != Listing::CatalogNode)?;
+    let (roll, own) = (Roll::in_records(&dump)?, folder.key_id()?);
+    for (_, key) in roll.keys.iter().filter(|(name, key)| *name == settings.name && *key != own) {
+        dump.put(&key.0, &Revoked { by_this_site: true });
+    }
+    folder.add_refused(Refused::of(BTreeMap::from_iter(dump.list()?).iter()))?;
+    folder.save_roll(&roll)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let adjust = |dump: &mut Dump, floor| {

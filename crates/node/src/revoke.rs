@@ -1,15 +1,13 @@
 //! Refusing the key of a node that was removed, here and at paired sites.
-//!
-//! The list names keys that are refused rather than keys that are let in. A voter that was away
-//! must admit nodes that it has never heard of, or the catalog might never meet again.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Node, Record, Txn};
+pub(crate) use catalog::keys::Revoked;
+use catalog::{Catalog, CatalogError, Node, Txn};
+use format::Name;
 use futures::future::join_all;
-use link::PairedSite;
-use rpc::{Endpoint, KeyId, Router};
+use rpc::{Endpoint, KeyId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -18,36 +16,10 @@ use crate::enrol::Enrolment;
 
 /// Long enough for a heartbeat to bring news of the voters.
 const SETTLE: Duration = Duration::from_secs(2);
-const RETRY: Duration = Duration::from_secs(20);
-/// Makes up for news that was missed, or lost when a site was restored from a backup.
 const REPEAT: Duration = Duration::from_hours(1);
 
-/// Keyed by the [`KeyId`], and never deleted.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Revoked {
-    /// A paired site's word counts only at the port that faces paired sites.
-    by_this_site: bool,
-}
-
-impl Record for Revoked {
-    const TABLE: &'static str = "revoked";
-}
-
-impl Revoked {
-    pub fn record(tx: &Txn, enrolment: &Enrolment) {
-        if let Ok(key) = KeyId::of_pem(&enrolment.public_pem) {
-            tx.put(&key.0, &Self { by_this_site: true });
-        }
-    }
-
-    /// Whether this adds to what is `known` of its key.
-    pub fn adds_to(&self, known: Option<Self>) -> bool {
-        known.is_none_or(|known| self.by_this_site && !known.by_this_site)
-    }
-
-    pub async fn includes(tx: &Txn, key: &KeyId) -> Result<bool, CatalogError> {
-        Ok(tx.get::<Self>(&key.0).await?.is_some_and(|revoked| revoked.by_this_site))
-    }
+pub(crate) fn end(tx: &Txn, name: &Name, enrolment: &Enrolment) {
+    enrolment.key().iter().for_each(|key| Revoked::record(tx, name, key));
 }
 
 /// What a node keeps in its own folder, since it answers calls before it has reached the catalog.
@@ -90,16 +62,9 @@ pub(crate) async fn follow(folder: Folder, catalog: Catalog, wan: Option<Endpoin
     }
 }
 
-/// A link node's part: it revokes keys, and exchanges them with paired sites.
-pub(crate) fn start(catalog: &Catalog, wan: Endpoint, wan_router: &Router) {
-    tokio::spawn(revoke_removed(catalog.clone()));
-    tokio::spawn(tell_paired_sites(catalog.clone(), wan));
-    wan_router.handle_with(catalog, |catalog, _, Revocations(keys)| hear(catalog, keys));
-}
-
-/// This follows a removal instead of being part of it, because a removed voter must go on voting
+/// A link node's task. It follows a removal instead of being part of it, because a removed voter must go on voting
 /// until the others have agreed to do without it.
-async fn revoke_removed(catalog: Catalog) {
+pub(crate) async fn revoke_removed(catalog: Catalog) {
     let (mut members, mut voters) = (catalog.members_loaded().await, catalog.voters());
     loop {
         let known = Vec::from_iter(members.borrow().nodes().map(|node| node.name.clone()));
@@ -143,7 +108,7 @@ async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
             if let (None, Some(enrolment)) =
                 tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?
             {
-                Revoked::record(&tx, &enrolment);
+                Name::new(name).iter().for_each(|name| end(&tx, name, &enrolment));
                 tx.delete::<Enrolment>(name);
             }
             Ok::<_, CatalogError>(())
@@ -151,48 +116,6 @@ async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
         catalog.transact(revoke).await?;
     }
     Ok(())
-}
-
-/// The keys that the calling site has revoked. The reply says whether they were recorded.
-#[derive(Serialize, Deserialize)]
-struct Revocations(BTreeSet<KeyId>);
-
-rpc::method!(Revocations, "node.revocations.v1" -> bool);
-
-async fn tell_paired_sites(catalog: Catalog, wan: Endpoint) {
-    let (mut records, mut pairs) =
-        tokio::join!(catalog.mirror::<Revoked>(""), catalog.mirror::<PairedSite>(""));
-    loop {
-        let news = Revocations(Refused::of(records.borrow_and_update().iter()).here);
-        let sites = pairs.borrow_and_update().clone();
-        let tell = async |site: &PairedSite| {
-            for peer in &site.link_nodes {
-                let call = async { wan.connect(peer).await?.call(&news).await };
-                if timeout(RETRY, call).await == Ok(Ok(true)) {
-                    return true;
-                }
-            }
-            false
-        };
-        let told = news.0.is_empty() || !join_all(sites.values().map(tell)).await.contains(&false);
-        tokio::select! {
-            Ok(()) = records.changed() => {}
-            Ok(()) = pairs.changed() => {}
-            () = sleep(if told { REPEAT } else { RETRY }) => {}
-        }
-    }
-}
-
-async fn hear(catalog: Catalog, keys: BTreeSet<KeyId>) -> bool {
-    let keys = &keys;
-    let record = |tx: Txn| async move {
-        let known = Refused::of(tx.list::<Revoked>("").await?.iter().map(|(key, r)| (key, r)));
-        for key in keys.difference(&known.anywhere) {
-            tx.put(&key.0, &Revoked { by_this_site: false });
-        }
-        Ok::<_, CatalogError>(())
-    };
-    catalog.transact(record).await.is_ok()
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::address::{advertised, bind_address};
+use crate::admission::{Doorman, partners};
 use crate::certificate::{Presented, Renewal};
 use crate::{Folder, Settings, data, enrol, fitness, memory, publish, remember, revoke, usage};
 
@@ -77,6 +78,7 @@ async fn leave(settings: &Settings, endpoint: &Endpoint) -> Removed {
 struct Node {
     settings: Settings,
     site: Site,
+    doorman: Arc<Doorman>,
     router: Router,
     stop: CancellationToken,
     /// Tasks that the node cannot do without.
@@ -97,6 +99,8 @@ async fn serve(
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
+    let doorman = Doorman::start(&folder, &catalog, &router)?;
+    partners::give_references(&endpoint, &router);
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
     memory::serve(&folder, &router);
@@ -113,9 +117,9 @@ async fn serve(
             data::keeper(&folder, &settings).run(catalog.clone(), router.clone(), stop.clone());
         vital.spawn(async move { kept.await.context("this node's catalog has stopped") });
     }
-    let unwritten = remember::start(&folder, &catalog, settings.peer());
+    let unwritten = remember::start(&folder, &catalog, doorman.clone(), settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
-    let mut node = Node { settings, site, router, stop, vital };
+    let mut node = Node { settings, site, doorman, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
     let disks =
@@ -262,7 +266,7 @@ impl Node {
         link: Link,
         certificate: Arc<Presented>,
     ) -> anyhow::Result<Endpoint> {
-        let Self { settings, site, router, stop, vital } = self;
+        let Self { settings, site, doorman, router, stop, vital } = self;
         let (api_address, wan_address) = link_addresses(settings)?;
         let listener = bind(api_address)?;
         let wan = Endpoint::between_sites(site.catalog().endpoint().identity())?;
@@ -270,6 +274,8 @@ impl Node {
         let stop = stop.child_token();
         let on_failure = stop.clone().drop_guard();
         let (me, wan_router) = (&settings.name, Router::new());
+        let guard = partners::guard(doorman, &wan, &wan_router);
+        tokio::spawn(stop.clone().run_until_cancelled_owned(guard));
         link::start(
             &settings.site,
             me.clone(),
@@ -288,7 +294,7 @@ impl Node {
             &wan_router,
             stop.clone(),
         );
-        revoke::start(site.catalog(), wan.clone(), &wan_router);
+        tokio::spawn(revoke::revoke_removed(site.catalog().clone()));
         listen(&wan, wan_address, &wan_router).await?;
 
         let [catalog, records] = [(); 2].map(|()| site.catalog().clone());

@@ -63,13 +63,13 @@ pub struct Options {
     /// Where a host keeps its disks' sockets [default: a private folder under /tmp]
     #[arg(long, value_name = "DIR")]
     pub run_dir: Option<PathBuf>,
-    /// What a host runs, with FLOCK VM URI..., once a --disks-only VM's disks are served
+    /// What a host runs, with PROJECT/FLOCK VM URI..., once a --disks-only VM's disks are served
     #[arg(long, value_name = "PROGRAM")]
     pub start_hook: Option<PathBuf>,
-    /// What a host runs, with FLOCK VM URI..., to shut a --disks-only VM down
+    /// What a host runs, with PROJECT/FLOCK VM URI..., to shut a --disks-only VM down
     #[arg(long, value_name = "PROGRAM")]
     pub stop_hook: Option<PathBuf>,
-    /// What a host runs, with FLOCK VM URI..., to print whether a --disks-only VM is `on` or `off`. A start hook needs one
+    /// What a host runs, with PROJECT/FLOCK VM URI..., to print whether a --disks-only VM is `on` or `off`. A start hook needs one
     #[arg(long, value_name = "PROGRAM")]
     pub status_hook: Option<PathBuf>,
     /// What a host runs in place of those three, to start a --disks-only VM's QEMU so that it can move live

@@ -1,9 +1,12 @@
 //! A site's certificate authority, and the identities that it issues to nodes.
 
+use std::net::IpAddr;
+
 use format::Name;
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose,
+    GeneralSubtree, IsCa, Issuer, KeyPair, KeyUsagePurpose, NameConstraints, PublicKeyData,
+    SubjectPublicKeyInfo,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer};
@@ -54,18 +57,37 @@ impl NodeKey {
         Ok(Self::of(&KeyPair::from_pem(key_pem)?))
     }
 
+    pub fn sign(&self, message: &[u8]) -> Result<Vec<u8>, CertificateError> {
+        Ok(rcgen::SigningKey::sign(&KeyPair::from_pem(&self.key_pem)?, message)?)
+    }
+
+    /// Whether [`Self::sign`] made `signature`, with the key whose public half is given.
+    pub fn has_signed(public_pem: &str, message: &[u8], signature: &[u8]) -> bool {
+        let check = || {
+            let der = SubjectPublicKeyInfoDer::from_pem_slice(public_pem.as_bytes()).ok()?;
+            let key = webpki::RawPublicKeyEntity::try_from(&der).ok()?;
+            let mut kinds = webpki::ALL_VERIFICATION_ALGS.iter();
+            kinds.find_map(|kind| key.verify_signature(*kind, message, signature).ok())
+        };
+        check().is_some()
+    }
+
     fn of(key: &KeyPair) -> Self {
         Self { key_pem: key.serialize_pem(), public_pem: key.public_key_pem() }
     }
 }
 
 /// The BLAKE3 hash of a public key, in hex. Renewing a certificate does not change it.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct KeyId(pub String);
 
 impl KeyId {
     pub fn of_pem(public_pem: &str) -> Result<Self, CertificateError> {
         Ok(Self::of(&SubjectPublicKeyInfoDer::from_pem_slice(public_pem.as_bytes())?))
+    }
+
+    pub fn in_certificate(der: &CertificateDer) -> Option<Self> {
+        Some(Self::of(&webpki::EndEntityCert::try_from(der).ok()?.subject_public_key_info()))
     }
 
     /// The key in an authority's certificate. None unless the certificate's own signature holds.
@@ -90,11 +112,29 @@ pub struct Authority {
 impl Authority {
     pub fn generate(site: &Name) -> Result<Self, CertificateError> {
         let key = KeyPair::generate_for(KEY_KIND)?;
-        let end = OffsetDateTime::now_utc() + AUTHORITY_LIFE;
-        let mut params = params(Vec::new(), title(site), end)?;
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let params = authority_params(site)?;
         Ok(Self { cert_pem: params.self_signed(&key)?.pem(), key_pem: key.serialize_pem() })
+    }
+
+    /// A second certificate of this authority, which vouches only for nodes at these `hosts`. A browser
+    /// takes a trusted authority's word for every website.
+    pub fn limited_to(&self, site: &Name, hosts: &[String]) -> Result<String, CertificateError> {
+        let subtree = |host: &String| match host.parse::<IpAddr>() {
+            Ok(ip) => subnet(ip, if ip.is_ipv4() { 32 } else { 128 }),
+            Err(_) => GeneralSubtree::DnsName(host.clone()),
+        };
+        let mut permitted_subtrees = vec![GeneralSubtree::DnsName(NODE_SUFFIX[1..].into())];
+        permitted_subtrees.extend(hosts.iter().map(subtree));
+        // A kind of name that the list lacks would have no limit.
+        permitted_subtrees.push(subnet([0u8; 4].into(), 32));
+        let mut params = authority_params(site)?;
+        params.name_constraints =
+            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // Browsers refuse two certificates of one issuer and serial number.
+        params.serial_number =
+            Some((OffsetDateTime::now_utc().unix_timestamp_nanos() as u64).into());
+        Ok(params.self_signed(&KeyPair::from_pem(&self.key_pem)?)?.pem())
     }
 
     /// Whether it was generated for a site of this name.
@@ -114,7 +154,23 @@ impl Authority {
         hosts: &[String],
         public_pem: &str,
     ) -> Result<String, CertificateError> {
-        self.issue_until(name, hosts, public_pem, OffsetDateTime::now_utc() + NODE_LIFE)
+        self.issue_at(OffsetDateTime::now_utc().unix_timestamp(), name, hosts, public_pem)
+    }
+
+    /// As [`Self::issue`], for a caller that knows the time better than its clock does.
+    pub fn issue_at(
+        &self,
+        unix_s: i64,
+        name: &Name,
+        hosts: &[String],
+        public_pem: &str,
+    ) -> Result<String, CertificateError> {
+        self.issue_until(
+            name,
+            hosts,
+            public_pem,
+            OffsetDateTime::UNIX_EPOCH.saturating_add(Duration::seconds(unix_s) + NODE_LIFE),
+        )
     }
 
     /// A new certificate for the same key.
@@ -175,6 +231,17 @@ impl Authority {
             ca_pem: self.cert_pem.clone(),
         })
     }
+}
+
+fn authority_params(site: &Name) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = params(Vec::new(), title(site), OffsetDateTime::now_utc() + AUTHORITY_LIFE)?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(params)
+}
+
+fn subnet(ip: IpAddr, prefix: u8) -> GeneralSubtree {
+    GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, prefix))
 }
 
 fn title(site: &Name) -> String {

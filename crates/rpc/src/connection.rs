@@ -7,18 +7,18 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use format::Name;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::frame::{self, Frame, Header, PAYLOAD_BYTES_MAX, Sink};
+use crate::gate::{Door, Refusals};
 use crate::outbox::Outbox;
 use crate::records::Session;
-use crate::tls::{Revoked, Tls};
+use crate::tls::Tls;
 use crate::wire::{Meter, Metered};
-use crate::{Method, Peer, RpcError, Traffic, quic};
+use crate::{Holder, Method, Peer, RpcError, Traffic, quic};
 
 /// Callers wait while this much is queued on a connection.
 const QUEUED_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (1 << 20);
@@ -31,7 +31,7 @@ type Waiting = Mutex<Option<BTreeMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
 pub struct Connection(Arc<Inner>);
 
 struct Inner {
-    peer: Name,
+    peer: Holder,
     outbox: Outbox,
     room: Arc<Semaphore>,
     quic: Arc<quic::Path>,
@@ -39,18 +39,17 @@ struct Inner {
     next_call: AtomicU32,
     meter: Arc<Meter>,
     closed: CancellationToken,
-    /// Cancelled when the peer says that this node's key is revoked.
-    shut_out: CancellationToken,
+    refusals: Arc<Refusals>,
     _close_on_drop: DropGuard,
 }
 
 impl Connection {
     pub(crate) fn spawn(
-        peer: Name,
+        peer: Holder,
         session: Session<Metered>,
         meter: Arc<Meter>,
         closed: CancellationToken,
-        shut_out: CancellationToken,
+        refusals: Arc<Refusals>,
     ) -> Self {
         let Session { reader, sealer, writer, .. } = session;
         let (outbox, drain) = Outbox::new(sealer, writer);
@@ -78,14 +77,14 @@ impl Connection {
             meter,
             _close_on_drop: closed.clone().drop_guard(),
             closed,
-            shut_out,
+            refusals,
         }))
     }
 
     /// From now on calls take QUIC whenever it is up. It ends with this connection.
-    pub(crate) fn keep_quic(&self, peer: Peer, tls: Arc<ArcSwap<Tls>>, revoked: Revoked) {
+    pub(crate) fn keep_quic(&self, peer: Peer, tls: Arc<ArcSwap<Tls>>, door: Door) {
         let (path, closed) = (self.0.quic.clone(), self.0.closed.clone());
-        tokio::spawn(async move { path.keep(&peer, &tls, &revoked, closed).await });
+        tokio::spawn(async move { path.keep(&peer, &tls, &door, closed).await });
     }
 
     /// Waits for as long as the connection lasts. Dropping the future forgets the reply, but does
@@ -119,12 +118,16 @@ impl Connection {
             frame::ANSWERED => Ok(payload),
             frame::UNKNOWN_METHOD => Err(refused("the node is still starting, or lacks that role")),
             frame::REVOKED => {
-                self.0.shut_out.cancel();
+                self.0.refusals.as_removed.cancel();
                 Err(refused("this node was removed from its site"))
+            }
+            frame::STRANGER => {
+                self.0.refusals.as_stranger.notify_waiters();
+                Err(refused("this node's key is not known there"))
             }
             frame::MALFORMED => Err(refused("the request is malformed")),
             frame::TOO_LARGE => Err(refused("the reply is too large")),
-            _ => Err(RpcError::Lost(peer.clone())),
+            _ => Err(RpcError::Lost(peer.name.clone())),
         }
     }
 
@@ -138,7 +141,7 @@ impl Connection {
             reply = stream.exchange(frame, &self.0.meter) => reply.ok(),
             () = self.watch_quic() => None,
         };
-        reply.ok_or_else(|| RpcError::Lost(self.0.peer.clone()))
+        reply.ok_or_else(|| RpcError::Lost(self.0.peer.name.clone()))
     }
 
     /// Returns once later calls take TCP.
@@ -164,7 +167,7 @@ impl Connection {
         frame: Frame<impl Fn(&mut Sink)>,
     ) -> Result<(u32, Vec<u8>), RpcError> {
         let Inner { peer, outbox, room, waiting, .. } = &*self.0;
-        let unsent = || RpcError::Unreachable(format!("{peer}: the connection is closed"));
+        let unsent = || RpcError::Unreachable(format!("{}: the connection is closed", peer.name));
         let (sender, reply) = oneshot::channel();
         waiting.lock().as_mut().ok_or_else(unsent)?.insert(call, sender);
         let _forget = Forget { waiting, call };
@@ -172,11 +175,15 @@ impl Connection {
         if !outbox.send(&|sink| frame.write(sink), room.expect("never closed")) {
             return Err(unsent());
         }
-        reply.await.map_err(|_| RpcError::Lost(peer.clone()))
+        reply.await.map_err(|_| RpcError::Lost(peer.name.clone()))
     }
 
     fn refused(&self, method: &str, why: &str) -> RpcError {
-        RpcError::Refused(format!("{method} to {} failed: {why}", self.0.peer))
+        RpcError::Refused(format!("{method} to {} failed: {why}", self.0.peer.name))
+    }
+
+    pub fn peer(&self) -> &Holder {
+        &self.0.peer
     }
 
     pub fn close(&self) {

@@ -14,13 +14,14 @@ use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::gate::{Door, Refusals};
 use crate::network::LongTcp;
 use crate::server::{self, HANDSHAKE_TIME_MAX};
-use crate::tls::{OtherSite, Revoked, Tls};
+use crate::tls::{OtherSite, Tls};
 use crate::wire::Metered;
 use crate::{
-    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Router, RpcError, Tcp,
-    certificate, quic, records,
+    CertificateError, Connection, Gate, Holder, Identity, KeyId, Method, Network, Peer, Router,
+    RpcError, Standing, Tcp, certificate, quic, records,
 };
 
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
@@ -40,6 +41,8 @@ struct Ways {
     elsewhere: Vec<Peer>,
     /// See [`Endpoint::set_last_addresses`].
     last: Option<Peer>,
+    /// The least that whoever answers must be.
+    wanted: Standing,
 }
 
 #[derive(Clone)]
@@ -50,8 +53,8 @@ struct Inner {
     tls: Arc<ArcSwap<Tls>>,
     /// Held while `tls` is rebuilt, or a renewal could undo a change of trust made meanwhile.
     rebuilding: Mutex<()>,
-    revoked: Revoked,
-    shut_out: CancellationToken,
+    door: Door,
+    refusals: Arc<Refusals>,
     network: Arc<dyn Network>,
     has_quic: bool,
     whereabouts: Mutex<BTreeSet<Peer>>,
@@ -89,8 +92,8 @@ impl Endpoint {
             name: identity.name.clone(),
             tls: Arc::new(ArcSwap::from_pointee(Tls::new(identity, Vec::new())?)),
             rebuilding: Mutex::default(),
-            revoked: Revoked::default(),
-            shut_out: CancellationToken::new(),
+            door: Door::default(),
+            refusals: Arc::default(),
             network,
             has_quic,
             whereabouts: Mutex::default(),
@@ -126,7 +129,25 @@ impl Endpoint {
 
     /// From now on, no call is taken from the holders of these keys and none of them is dialled.
     pub fn set_revoked(&self, keys: BTreeSet<KeyId>) {
-        self.0.revoked.set(keys);
+        self.0.door.set_revoked(keys);
+    }
+
+    pub fn revoked_keys(&self) -> BTreeSet<KeyId> {
+        self.0.door.revoked_keys()
+    }
+
+    pub fn is_revoked(&self, key: &KeyId) -> bool {
+        self.0.door.is_revoked(key)
+    }
+
+    /// From now on, `gate` judges every caller and every node that is dialled. Call it only once.
+    pub fn set_gate(&self, gate: Arc<dyn Gate>) {
+        self.0.door.set_gate(gate);
+    }
+
+    /// What this endpoint would take such a caller for.
+    pub async fn standing(&self, holder: &Holder) -> Standing {
+        self.0.door.standing(holder, Standing::Enrolled).await
     }
 
     /// Sets further addresses to try whenever these nodes are dialled. A wrong one does no harm,
@@ -142,14 +163,19 @@ impl Endpoint {
 
     /// Returns once a peer has refused a call because this endpoint's own key is revoked.
     pub async fn revoked(&self) {
-        self.0.shut_out.cancelled().await;
+        self.0.refusals.as_removed.cancelled().await;
+    }
+
+    /// Returns when a peer next refuses a call because it does not know this endpoint's key.
+    pub async fn taken_for_stranger(&self) {
+        self.0.refusals.as_stranger.notified().await;
     }
 
     /// Answers calls at `address` until [`Self::close`]. Returns the address that was bound.
     pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
         // Gives that pool its first thread before there can be a shortage of them.
         crate::spawn_background(|| ());
-        let Inner { tls, revoked, closed, has_quic, .. } = &*self.0;
+        let Inner { tls, door, closed, has_quic, .. } = &*self.0;
         let mut picks_left = if address.ends_with(":0") { PORT_PICKS_MAX } else { 1 };
         let (listener, bound) = loop {
             let listener = self.0.network.listen(address).await?;
@@ -158,20 +184,13 @@ impl Endpoint {
                 break (listener, bound);
             }
             picks_left -= 1;
-            match quic::listen(bound, tls.clone(), revoked.clone(), router.clone(), closed.clone())
-            {
+            match quic::listen(bound, tls.clone(), door.clone(), router.clone(), closed.clone()) {
                 Ok(()) => break (listener, bound),
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse && picks_left > 0 => {}
                 Err(error) => return Err(error),
             }
         };
-        tokio::spawn(server::accept(
-            listener,
-            tls.clone(),
-            revoked.clone(),
-            router,
-            closed.clone(),
-        ));
+        tokio::spawn(server::accept(listener, tls.clone(), door.clone(), router, closed.clone()));
         Ok(bound.to_string())
     }
 
@@ -258,7 +277,10 @@ impl Endpoint {
         let answers = |address: &String| {
             let (peer, address) =
                 (Peer { address: address.clone(), ..peer.clone() }, address.clone());
-            let dial = self.dial(Ways { peer, elsewhere: Vec::new(), last: None }, false);
+            let dial = self.dial(
+                Ways { peer, elsewhere: Vec::new(), last: None, wanted: Standing::Enrolled },
+                false,
+            );
             dial.map_ok(|_| address).map_err(io::Error::other).boxed()
         };
         found.first()?;
@@ -274,22 +296,27 @@ impl Endpoint {
         self.dial(self.ways_to(peer), false).await
     }
 
+    /// As [`Self::connect`], for a gate's own inquiries. Whoever answers may be a stranger.
+    pub async fn connect_to_anyone(&self, peer: &Peer) -> Result<Connection, RpcError> {
+        self.dial(Ways { wanted: Standing::Stranger, ..self.ways_to(peer) }, false).await
+    }
+
     fn ways_to(&self, peer: &Peer) -> Ways {
         let is_elsewhere = |known: &&Peer| known.name == peer.name && *known != peer;
         let elsewhere = self.0.whereabouts.lock().iter().filter(is_elsewhere).cloned().collect();
         let last = self.0.last_addresses.lock().get(&peer.name).cloned();
         let last = last.map(|address| Peer { name: peer.name.clone(), address });
-        Ways { peer: peer.clone(), elsewhere, last }
+        Ways { peer: peer.clone(), elsewhere, last, wanted: Standing::Enrolled }
     }
 
     fn dial(
         &self,
-        Ways { peer, elsewhere, last }: Ways,
+        Ways { peer, elsewhere, last, wanted }: Ways,
         with_quic: bool,
     ) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let (closed, renewed) = (self.0.closed.child_token(), self.0.tls.clone());
-        let (revoked, shut_out) = (self.0.revoked.clone(), self.0.shut_out.clone());
+        let (door, refusals) = (self.0.door.clone(), self.0.refusals.clone());
         async move {
             let handshake = async |peer: &Peer| {
                 if closed.is_cancelled() {
@@ -300,25 +327,25 @@ impl Endpoint {
                 let stream = Metered::new(network.connect(&peer.address).await?);
                 let meter = Arc::clone(&stream.meter);
                 let session = records::connect(stream, tls.client.clone(), name).await?;
-                revoked.admit(session.chain.as_deref())?;
-                Ok((session, meter))
+                let (holder, site) = tls.holder(session.chain.as_deref())?;
+                door.admit(&holder, &peer.name, wanted).await?;
+                Ok((session, meter, holder, site))
             };
             let tries = [&peer].into_iter().chain(&elsewhere).map(|at| Box::pin(handshake(at)));
             let first = select_ok(Vec::from_iter(tries)).map_ok(|(first, _)| first);
             let last = last.as_ref().map(|at| Box::pin(handshake(at)));
             match timeout(HANDSHAKE_TIME_MAX, with_fallback(first, last)).await {
-                Ok(Ok((session, meter))) => {
-                    if let Some(site) = tls.authority_of(session.chain.as_deref()) {
+                Ok(Ok((session, meter, holder, site))) => {
+                    if let Some(site) = site {
                         let closed = closed.clone();
                         tokio::spawn(async move {
                             OtherSite::while_trusted(Some(&site), closed.cancelled()).await;
                             closed.cancel();
                         });
                     }
-                    let name = peer.name.clone();
-                    let connection = Connection::spawn(name, session, meter, closed, shut_out);
+                    let connection = Connection::spawn(holder, session, meter, closed, refusals);
                     if with_quic {
-                        connection.keep_quic(peer, renewed, revoked);
+                        connection.keep_quic(peer, renewed, door);
                     }
                     Ok(connection)
                 }

@@ -26,6 +26,7 @@ pub(crate) const MALFORMED: u32 = 2;
 pub(crate) const TOO_LARGE: u32 = 3;
 pub(crate) const FAILED: u32 = 4;
 pub(crate) const REVOKED: u32 = 5;
+pub(crate) const STRANGER: u32 = 6;
 
 pub(crate) fn method_tag(name: &str) -> u32 {
     xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32

@@ -27,10 +27,17 @@ pub fn requests(bytes: &[u8]) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     for input in [bytes, &frame] {
         let caller = Name::new("caller").unwrap();
-        let call = Call::new(caller, None, Default::default());
+        let call = Call::new(
+            crate::Holder { name: caller, key: crate::KeyId(String::new()), authority: None },
+            Default::default(),
+        );
         runtime.block_on(async {
             let route = || Route::Quic(tokio::sync::oneshot::channel().0);
-            assert!(server::dispatch(input, route, router.clone(), call, || false).await.is_err());
+            assert!(
+                server::dispatch(input, route, router.clone(), call, Default::default())
+                    .await
+                    .is_err()
+            );
             tokio::task::yield_now().await;
         });
     }

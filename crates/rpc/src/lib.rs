@@ -14,6 +14,7 @@ mod endpoint;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod gate;
 mod lobby;
 pub mod metrics;
 mod network;
@@ -35,6 +36,7 @@ pub use connection::Connection;
 pub use endpoint::Endpoint;
 use format::Name;
 pub use frame::{PAYLOAD_BYTES_MAX, in_place};
+pub use gate::{Gate, Holder, Standing};
 pub use lobby::{Lobby, Place};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use protocol::{OtherProtocol, PROTOCOL};
@@ -49,15 +51,18 @@ pub use wire::Traffic;
 pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique and versioned, as in `site.put.v1`.
     const NAME: &'static str;
+    /// The least that a caller must be.
+    const CALLERS: Standing = Standing::Enrolled;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Makes a type a [`Method`], as in `method!(Ping, "host.ping.v1" -> ())`.
+/// Makes a type a [`Method`], as in `method!(Ping, "host.ping.v1" -> ())`. A [`Standing`] may follow.
 #[macro_export]
 macro_rules! method {
-    ($request:ty, $name:literal -> $reply:ty) => {
+    ($request:ty, $name:literal -> $reply:ty $(, $callers:ident)?) => {
         impl $crate::Method for $request {
             const NAME: &'static str = $name;
+            $(const CALLERS: $crate::Standing = $crate::Standing::$callers;)?
             type Reply = $reply;
         }
     };

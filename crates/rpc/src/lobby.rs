@@ -42,6 +42,11 @@ impl Default for Lobby {
 }
 
 impl Lobby {
+    /// Whether half of the places are taken.
+    pub(crate) fn is_crowded(&self) -> bool {
+        2 * self.waiting.lock().by_arrival.len() >= self.places
+    }
+
     /// `close` is cancelled if the place is needed for a later connection.
     pub fn enter(&self, close: CancellationToken) -> Place {
         let mut waiting = self.waiting.lock();

@@ -11,16 +11,16 @@ use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame;
+use crate::gate::Door;
 use crate::metrics::WIRE;
-use crate::{Method, Reply};
+use crate::{Holder, Method, Reply, Standing};
 
 /// Where a request came from.
 #[derive(Debug, Clone)]
 pub struct Call {
     /// The name in the caller's certificate.
     pub caller: Name,
-    /// The certificate of the authority that signed the caller's, if that is another site's.
-    authority: Option<Arc<str>>,
+    pub holder: Arc<Holder>,
     /// Unique among this process's connections.
     pub connection: u64,
     /// Cancelled when the connection ends. A handler that may wait for long should watch it.
@@ -30,24 +30,24 @@ pub struct Call {
 impl Call {
     /// Whether the caller is a node of the other site that has this authority.
     pub fn is_signed_by(&self, ca_pem: &str) -> bool {
-        self.authority.as_deref() == Some(ca_pem)
+        self.holder.authority.as_deref() == Some(ca_pem)
     }
 
-    pub(crate) fn new(
-        caller: Name,
-        authority: Option<Arc<str>>,
-        closed: CancellationToken,
-    ) -> Self {
+    pub(crate) fn new(holder: Holder, closed: CancellationToken) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-        Self { caller, authority, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
+        let (caller, holder) = (holder.name.clone(), Arc::new(holder));
+        Self { caller, holder, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
     }
 }
 
 /// Takes the request's payload.
 type Handler = Arc<dyn Fn(Call, Vec<u8>, Reply<()>) -> BoxFuture<'static, ()> + Send + Sync>;
 
+/// With [`Method::NAME`] and [`Method::CALLERS`].
+type Served = (&'static str, Standing, Handler);
+
 #[derive(Clone, Default)]
-pub struct Router(Arc<RwLock<HashMap<u32, (&'static str, Handler)>>>);
+pub struct Router(Arc<RwLock<HashMap<u32, Served>>>);
 
 impl Router {
     pub fn new() -> Self {
@@ -85,8 +85,8 @@ impl Router {
                 Err(_) => Box::pin(async { reply.refuse(frame::MALFORMED) }),
             }
         });
-        if let Some((name, _)) =
-            self.0.write().insert(frame::method_tag(M::NAME), (M::NAME, erased))
+        if let Some((name, ..)) =
+            self.0.write().insert(frame::method_tag(M::NAME), (M::NAME, M::CALLERS, erased))
         {
             assert_eq!(name, M::NAME, "two method names have the same hash");
         }
@@ -111,10 +111,25 @@ impl Router {
         self.0.write().clear();
     }
 
-    pub(crate) async fn answer(&self, call: Call, tag: u32, payload: Vec<u8>, reply: Reply<()>) {
-        let handler = self.0.read().get(&tag).map(|(_, handler)| handler.clone());
-        match handler {
-            Some(handler) => handler(call, payload, reply).await,
+    /// The caller is judged for each request, so that a revocation reaches open connections and the
+    /// caller learns the cause.
+    pub(crate) async fn answer(
+        &self,
+        door: &Door,
+        call: Call,
+        tag: u32,
+        payload: Vec<u8>,
+        reply: Reply<()>,
+    ) {
+        let method = self.0.read().get(&tag).cloned();
+        let wanted = method.as_ref().map_or(Standing::Enrolled, |(_, callers, _)| *callers);
+        match door.standing(&call.holder, wanted).await {
+            Standing::Removed => return reply.refuse(frame::REVOKED),
+            found if found < wanted => return reply.refuse(frame::STRANGER),
+            _ => WIRE.requests.inc(),
+        };
+        match method {
+            Some((.., handler)) => handler(call, payload, reply).await,
             None => reply.refuse(frame::UNKNOWN_METHOD),
         }
     }

@@ -10,14 +10,14 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{self, Header, PAYLOAD_BYTES_MAX};
-use crate::metrics::WIRE;
+use crate::frame::{Header, PAYLOAD_BYTES_MAX};
+use crate::gate::Door;
 use crate::outbox::Outbox;
 use crate::records::{self, Session};
 use crate::reply::{Reply, Route};
-use crate::tls::{OtherSite, Revoked, Tls};
+use crate::tls::{OtherSite, Tls};
 use crate::wire::Metered;
-use crate::{Call, Listener, Lobby, Place, Router, Stream, certificate};
+use crate::{Call, Listener, Lobby, Place, Router, Stream};
 
 pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A connection is not read while its unanswered requests add up to this much.
@@ -30,7 +30,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub(crate) async fn accept(
     listener: Box<dyn Listener>,
     tls: Arc<ArcSwap<Tls>>,
-    revoked: Revoked,
+    door: Door,
     router: Router,
     stop: CancellationToken,
 ) {
@@ -39,9 +39,9 @@ pub(crate) async fn accept(
         match accepted {
             Ok(stream) => {
                 let (tls, router, closed) = (tls.load_full(), router.clone(), stop.child_token());
-                let (revoked, place) = (revoked.clone(), lobby.enter(closed.clone()));
+                let (door, place) = (door.clone(), lobby.enter(closed.clone()));
                 tokio::spawn(async move {
-                    let served = serve(stream, place, tls, revoked, router, closed.clone());
+                    let served = serve(stream, place, tls, door, router, closed.clone());
                     if let Some(Err(error)) = closed.run_until_cancelled(served).await {
                         tracing::debug!(%error, "a caller's connection ended");
                     }
@@ -60,7 +60,7 @@ async fn serve(
     stream: Box<dyn Stream>,
     place: Place,
     tls: Arc<Tls>,
-    revoked: Revoked,
+    door: Door,
     router: Router,
     closed: CancellationToken,
 ) -> io::Result<()> {
@@ -68,16 +68,15 @@ async fn serve(
     let Session { chain, reader, sealer, writer } =
         timeout(HANDSHAKE_TIME_MAX, handshake).await??;
     drop(place);
-    let (caller, key) = certificate::holder(chain.as_deref())?;
-    let site = tls.authority_of(chain.as_deref());
-    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), closed);
+    let (holder, site) = tls.holder(chain.as_deref())?;
+    let call = Call::new(holder, closed);
     let (outbox, drain) = Outbox::new(sealer, writer);
     let route = || Route::Tcp(outbox.clone());
     let served = async {
         tokio::select! {
             biased;
             ended = drain => ended,
-            ended = dispatch(reader, route, router, call, || revoked.includes(&key)) => ended,
+            ended = dispatch(reader, route, router, call, door) => ended,
         }
     };
     OtherSite::while_trusted(site.as_ref(), served).await.unwrap_or(Ok(()))
@@ -88,13 +87,13 @@ pub(crate) async fn dispatch(
     route: impl Fn() -> Route,
     router: Router,
     call: Call,
-    is_revoked: impl Fn() -> bool,
+    door: Door,
 ) -> io::Result<()> {
     let unanswered = Unanswered::default();
     loop {
         let request = unanswered.read(&mut reader).await?;
         let header = request.header;
-        tokio::spawn(request.answer(route(), router.clone(), call.clone(), is_revoked()));
+        tokio::spawn(request.answer(route(), router.clone(), call.clone(), door.clone()));
         header.make_way().await;
     }
 }
@@ -126,14 +125,8 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    /// Revocation is judged for each request, so that it reaches open connections and the caller
-    /// learns the cause.
-    pub async fn answer(self, route: Route, router: Router, call: Call, revoked: bool) {
+    pub async fn answer(self, route: Route, router: Router, call: Call, door: Door) {
         let reply = Reply::new(self.header.call, route, self.room);
-        if revoked {
-            return reply.refuse(frame::REVOKED);
-        }
-        WIRE.requests.inc();
-        router.answer(call, self.header.tag, self.payload, reply).await
+        router.answer(&door, call, self.header.tag, self.payload, reply).await
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
@@ -13,29 +12,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 use tokio_util::sync::CancellationToken;
 
-use crate::{CertificateError, Identity, KeyId, certificate, protocol};
-
-/// Keys that are refused although their certificates are good.
-#[derive(Clone, Default)]
-pub(crate) struct Revoked(Arc<ArcSwap<BTreeSet<KeyId>>>);
-
-impl Revoked {
-    pub fn set(&self, keys: BTreeSet<KeyId>) {
-        self.0.store(Arc::new(keys));
-    }
-
-    pub fn includes(&self, key: &KeyId) -> bool {
-        self.0.load().contains(key)
-    }
-
-    /// Checks the node that was dialled.
-    pub fn admit(&self, chain: Option<&[CertificateDer]>) -> io::Result<()> {
-        match self.includes(&certificate::holder(chain)?.1) {
-            true => Err(io::Error::other("it was removed from its site")),
-            false => Ok(()),
-        }
-    }
-}
+use crate::{CertificateError, Holder, Identity, certificate, protocol};
 
 #[derive(Clone)]
 pub(crate) struct OtherSite {
@@ -66,9 +43,19 @@ pub(crate) struct Tls {
 }
 
 impl Tls {
+    /// Who has finished a handshake with this chain, and their site unless it is this node's own.
+    pub fn holder(
+        &self,
+        chain: Option<&[CertificateDer]>,
+    ) -> io::Result<(Holder, Option<OtherSite>)> {
+        let ((name, key), site) = (certificate::holder(chain)?, self.authority_of(chain));
+        let authority = site.as_ref().map(|site| site.ca_pem.clone());
+        Ok((Holder { name, key, authority }, site))
+    }
+
     /// Which other site's authority signed a peer's certificate. Names prove nothing, since any
     /// authority can use another's.
-    pub fn authority_of(&self, chain: Option<&[CertificateDer]>) -> Option<OtherSite> {
+    fn authority_of(&self, chain: Option<&[CertificateDer]>) -> Option<OtherSite> {
         let (own, rest) = chain?.split_first()?;
         let mut others = self.others.iter();
         let now = UnixTime::now();

@@ -1,10 +1,18 @@
 //! What an operator does to a node.
 
+use std::time::Duration;
+
+use catalog::keys::{KnownKey, Revoked};
 use catalog::{CatalogError, Node, NodeState, Role, Txn};
 use format::Name;
+use futures::future::join_all;
+use rpc::Peer;
+use tokio::time::timeout;
 
 use crate::layout::{COPIES, Layout};
 use crate::{NewerNode, Site, leaving};
+
+const KNOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
@@ -89,7 +97,38 @@ impl Site {
         force: bool,
         working_links: &[Name],
     ) -> Result<(), AdminError> {
-        if self.catalog().transact(|tx| remove_if_left_out(tx, name, force)).await? {
+        self.remove_if(name, force, working_links, |_| std::future::ready(Ok(()))).await
+    }
+
+    /// Whether the node may keep data, and is up or answers a call. One that a restored backup lacks
+    /// may not have found the catalog.
+    pub async fn stores_and_runs(&self, tx: &Txn, name: &Name) -> Result<bool, CatalogError> {
+        let (node, newer) = futures::try_join!(tx.get::<Node>(name), tx.get::<NewerNode>(name))?;
+        if newer.is_none() && !node.as_ref().is_some_and(|it| it.has(Role::Storage)) {
+            return Ok(false);
+        }
+        let remembered = KnownKey::of(tx, name).await?.into_iter().flat_map(|it| it.addresses);
+        let mut places = Vec::from_iter(node.iter().flat_map(Node::whereabouts));
+        places.extend(remembered.map(|address| Peer { name: name.clone(), address }));
+        let knock = |at| timeout(KNOCK_TIMEOUT, self.catalog().endpoint().connect_to_anyone(at));
+        let answers = join_all(Vec::from_iter(places.iter().map(knock))).await;
+        let is_up = self.catalog().members_loaded().await.borrow().is_running(name);
+        Ok(is_up || answers.iter().any(|it| matches!(it, Ok(Ok(_)))))
+    }
+
+    /// As [`Self::remove`], provided that `may_go` succeeds in the transaction that removes the node.
+    pub async fn remove_if<F: Future<Output = Result<(), AdminError>>>(
+        &self,
+        name: &Name,
+        force: bool,
+        working_links: &[Name],
+        may_go: impl Fn(Txn) -> F + Copy,
+    ) -> Result<(), AdminError> {
+        let remove_unlisted = |tx: Txn| async move {
+            may_go(tx.clone()).await?;
+            remove_if_left_out(tx, name, force).await
+        };
+        if self.catalog().transact(remove_unlisted).await? {
             return Ok(());
         }
         let votes =
@@ -147,6 +186,8 @@ impl Site {
                     "{name} still votes in the catalog; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
+            may_go(tx.clone()).await?;
+            Revoked::record_others(&tx, name).await?;
             crate::loss::note_emptied(&tx, name).await?;
             tx.delete::<leaving::Departure>(name);
             catalog::keepers::forget(&tx, name).await?;
@@ -194,6 +235,9 @@ impl Site {
 /// Returns whether the site knew the node only as one that its backup lacked.
 async fn remove_if_left_out(tx: Txn, name: &Name, force: bool) -> Result<bool, AdminError> {
     let (node, newer) = futures::try_join!(tx.get::<Node>(name), tx.get::<NewerNode>(name))?;
+    if newer.is_none() && node.is_none() {
+        return Ok(Revoked::record_others(&tx, name).await?);
+    }
     if newer.is_none() || node.as_ref().is_some_and(|node| force || node.has(Role::Storage)) {
         return Ok(false);
     }
@@ -202,6 +246,7 @@ async fn remove_if_left_out(tx: Txn, name: &Name, force: bool) -> Result<bool, A
             "{name} is newer than the backup, and may have the last copies of some chunks; join it again, or use --force if it is lost for good"
         )));
     }
+    Revoked::record_others(&tx, name).await?;
     catalog::keepers::forget(&tx, name).await?;
     tx.delete::<NewerNode>(name);
     Ok(true)

@@ -4,7 +4,9 @@
 //! node is pinged while it waits. When the node falls silent, the request goes to another one
 //! under the same request id, so it takes effect once.
 
+mod channel;
 mod nodes;
+pub(crate) mod vetting;
 
 use std::fs::File;
 use std::io;
@@ -20,7 +22,9 @@ use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::channel::Anchor;
 use self::nodes::{Node, Nodes, root_cause};
+use self::vetting::Vetting;
 use crate::{
     Access, Code, Credential, CredentialRequest, Empty, NewCredential, PairRequest, Problem, Role,
     SiteInfo, Urls,
@@ -98,19 +102,9 @@ impl Client {
         let mut bearer = HeaderValue::try_from(format!("Bearer {}", access.token.trim()))
             .map_err(|_| "the token holds characters that no token has; copy it again")?;
         bearer.set_sensitive(true);
-        let authorities = reqwest::Certificate::from_pem_bundle(access.ca_pem.as_bytes())
-            .ok()
-            .filter(|found| !found.is_empty())
-            .ok_or("`ca` does not name a PEM certificate")?;
-        let http = reqwest::Client::builder()
-            .tls_certs_only(authorities)
-            .https_only(true)
-            .http1_only()
-            .pool_idle_timeout(crate::server::IDLE_MAX / 2)
-            .no_proxy()
-            .build()
-            .map_err(|error| root_cause(&error))?;
-        let nodes = Arc::new(Nodes::new(http, &access.urls)?);
+        let anchor = Anchor::new(&access.ca_pem).ok_or("`ca` does not name a PEM certificate")?;
+        let vetting = Vetting::new(anchor, &access.urls, access.known_nodes.clone());
+        let nodes = Arc::new(Nodes::new(vetting.into(), &access.urls)?);
         Ok(Self { site: access.site.clone(), nodes, bearer, project: None, request_id: None })
     }
 
@@ -291,6 +285,8 @@ impl Client {
     async fn attempt(&self, node: &Node, request: &Request<'_>) -> Result<Bytes, Failure> {
         let mut builder = node
             .request(request.method.clone(), request.path)
+            .await
+            .map_err(Failure::NotSent)?
             .header(AUTHORIZATION, &self.bearer)
             .header(CONTENT_TYPE, request.content_type)
             .body(request.body.clone());

@@ -1,6 +1,7 @@
 //! Which of a site's API nodes answer, and which one gets the next request.
 
 use std::ops::Deref;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,8 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 
+use super::channel::Channel;
+use super::vetting::Vetting;
 use crate::protocol;
 
 /// A node that was heard from this recently needs no ping.
@@ -27,7 +30,8 @@ pub(super) struct Nodes {
 }
 
 pub(super) struct Node {
-    http: reqwest::Client,
+    vetting: Arc<Vetting>,
+    channel: Mutex<Arc<Channel>>,
     url: String,
     in_flight: AtomicUsize,
     seen: Mutex<Seen>,
@@ -40,25 +44,28 @@ struct Seen {
     failure: Option<(Instant, String)>,
     /// Doubles whenever it runs out, so that a slow network is not taken for a dead node forever.
     ping_timeout: Duration,
+    slowest_ping: Duration,
 }
 
 /// A node with one more request counted against it.
 pub(super) struct Chosen<'a>(&'a Node);
 
 impl Nodes {
-    pub fn new(http: reqwest::Client, urls: &[String]) -> Result<Self, String> {
+    pub fn new(vetting: Arc<Vetting>, urls: &[String]) -> Result<Self, String> {
         if urls.is_empty() {
             return Err("`urls` is empty; list at least one API node".into());
         }
         let node = |url: &String| match reqwest::Url::parse(url) {
             Ok(parsed) if parsed.scheme() == "https" => Ok(Node {
-                http: http.clone(),
+                vetting: vetting.clone(),
+                channel: Mutex::new(vetting.anchor.channel().into()),
                 url: url.trim_end_matches('/').to_owned(),
                 in_flight: AtomicUsize::new(0),
                 seen: Mutex::new(Seen {
                     heard: None,
                     failure: None,
                     ping_timeout: PING_TIMEOUT_MIN,
+                    slowest_ping: Duration::ZERO,
                 }),
                 pinging: tokio::sync::Mutex::new(()),
             }),
@@ -73,7 +80,7 @@ impl Nodes {
     pub fn widened(&self, urls: &[String]) -> Option<Self> {
         let is_direct = self.all.iter().all(|node| urls.contains(&node.url));
         let is_wider = is_direct && urls.len() > self.all.len();
-        is_wider.then(|| Self::new(self.all[0].http.clone(), urls).ok()).flatten()
+        is_wider.then(|| Self::new(self.all[0].vetting.clone(), urls).ok()).flatten()
     }
 
     /// Returns `None` when no node answers.
@@ -157,10 +164,35 @@ impl Nodes {
 }
 
 impl Node {
-    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        self.http
-            .request(method, format!("{}{path}", self.url))
-            .header(protocol::HEADER, rpc::PROTOCOL)
+    /// A request that may carry the token. Fails, with the cause, if the node is not to have it.
+    pub async fn request(&self, method: Method, path: &str) -> Result<RequestBuilder, String> {
+        let (channel, asked) = (self.channel(), Instant::now());
+        let vet = || async {
+            // Requests that wait together share a failure too.
+            if let Some((_, cause)) = self.seen.lock().failure.clone().filter(|it| it.0 > asked) {
+                return Err(cause);
+            }
+            if channel.key().is_none() {
+                self.ping().await?;
+            }
+            let (key, took) = (channel.key().ok_or("no answer")?, self.seen.lock().slowest_ping);
+            Ok(self.vetting.check(&self.url, key, took).await)
+        };
+        channel.vetted.get_or_try_init(vet).await?.clone()?;
+        Ok(self.request_on(&channel, method, path))
+    }
+
+    fn request_on(&self, channel: &Channel, method: Method, path: &str) -> RequestBuilder {
+        let request = channel.http.request(method, format!("{}{path}", self.url));
+        request.header(protocol::HEADER, rpc::PROTOCOL)
+    }
+
+    fn channel(&self) -> Arc<Channel> {
+        let mut channel = self.channel.lock();
+        if channel.is_outdated() {
+            *channel = self.vetting.anchor.channel().into();
+        }
+        channel.clone()
     }
 
     pub fn heard(&self) {
@@ -202,7 +234,8 @@ impl Node {
     /// Carries no token, so a live node refuses it at once, without asking its catalog.
     async fn ping(&self) -> Result<(), String> {
         let (sent, timeout) = (Instant::now(), self.seen.lock().ping_timeout);
-        let cause = match self.request(Method::GET, "/v1/whoami").timeout(timeout).send().await {
+        let ping = self.request_on(&self.channel(), Method::GET, "/v1/whoami");
+        let cause = match ping.timeout(timeout).send().await {
             // A proxy's own error says nothing of the node behind it.
             Ok(reply)
                 if !reply.status().is_server_error()
@@ -212,6 +245,8 @@ impl Node {
             }
             Ok(_) => {
                 self.heard();
+                let mut seen = self.seen.lock();
+                seen.slowest_ping = seen.slowest_ping.max(sent.elapsed());
                 return Ok(());
             }
             Err(error) if error.is_timeout() => {

@@ -2,6 +2,7 @@
 
 use axum::Extension;
 use axum::extract::State;
+use catalog::Txn;
 use format::Name;
 use serde::Deserialize;
 use serde_json::Value;
@@ -69,15 +70,25 @@ async fn change_node(
                 disk::journal::ok_to_forget(&api.site, &node).await?;
                 api.site.remove(&node, false, &api.link.working_nodes().await).await
             }
-            NodeAction::ForceRemove => {
-                api.flocks.require_may_discard(&node).await?;
-                api.site.remove(&node, true, &api.link.working_nodes().await).await
-            }
+            NodeAction::ForceRemove => remove_by_force(&api, &node).await,
         }?)
     };
     let done = once(&api, request_id.as_deref(), ("node", &node, action), change).await;
     let removes = matches!(action, NodeAction::Remove | NodeAction::ForceRemove);
     if removes { api.lasting(done).await } else { done }
+}
+
+/// Removing storage nodes by force would destroy locked snapshots, so it takes more than a token.
+async fn remove_by_force(api: &Api, node: &Name) -> Result<(), AdminError> {
+    let may_go = |tx: Txn| async move {
+        if flock::Pledge::any_binds(&tx).await? && api.site.stores_and_runs(&tx, node).await? {
+            return Err(AdminError::Refused(format!(
+                "{node} is running, and may hold locked snapshots; drain it, or stop it first"
+            )));
+        }
+        Ok(())
+    };
+    api.site.remove_if(node, true, &api.link.working_nodes().await, may_go).await
 }
 
 /// Succeeds if the site would lose nothing by a node's machine stopping now, and otherwise says why not.

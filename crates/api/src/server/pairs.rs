@@ -3,6 +3,7 @@
 use axum::Extension;
 use axum::extract::State;
 use catalog::Node;
+use catalog::keys::{self, PartnerKeys};
 use flock::Unpaired;
 use format::Name;
 use link::PairedSite;
@@ -38,7 +39,8 @@ async fn site_info(
         .filter(|(_, node)| node.has(catalog::Role::Link))
         .filter_map(|(_, node)| Some(Peer { name: node.name, address: node.wan_address? }))
         .collect();
-    Ok(SiteInfo { name: api.name.clone(), ca_pem: api.ca_pem.clone(), link_nodes }.into())
+    let keys = Some(api.site.catalog().transact(keys::enrolled).await?);
+    Ok(SiteInfo { name: api.name.clone(), ca_pem: api.ca_pem.clone(), link_nodes, keys }.into())
 }
 
 /// Makes this site trust another. Pairing takes one such request at each.
@@ -50,7 +52,7 @@ async fn pair(
     Json(request): Json<PairRequest>,
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
-    let (SiteInfo { name, ca_pem, link_nodes }, replace) = (&request.site, request.replace);
+    let (SiteInfo { name, ca_pem, link_nodes, keys }, replace) = (&request.site, request.replace);
     if *name == api.name {
         return Err(Code::Invalid.because(format!("both sites are named {name}; pair two sites")));
     }
@@ -61,7 +63,13 @@ async fn pair(
     }
     let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
     let site = PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s: None };
-    let record = async { Ok(api.flocks.pair(&site, replace).await?) };
+    let record = async {
+        api.flocks.pair(&site, replace).await?;
+        Ok(match keys.clone().map(|keys| PartnerKeys { ca_pem: site.ca_pem.clone(), keys }) {
+            Some(keys) => api.site.catalog().put(name, &keys).await,
+            None => api.site.catalog().delete::<PartnerKeys>(name).await,
+        }?)
+    };
     let what = ("pair", name, &site.ca_pem, replace);
     api.lasting(once(&api, request.request_id.as_deref(), what, record).await).await
 }

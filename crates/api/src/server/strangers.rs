@@ -1,5 +1,7 @@
 //! Keeps each connection in a [`Lobby`] until a request on it has had a working token.
 
+pub mod keys;
+
 use std::collections::HashMap;
 use std::future::{Ready, ready};
 use std::io::{self, IoSlice};
@@ -18,6 +20,7 @@ use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 #[derive(Clone, Default)]
 pub struct Strangers {
     lobby: Arc<Lobby>,
+    keys: Arc<keys::Keys>,
     places: Arc<Mutex<HashMap<SocketAddr, Place>>>,
 }
 

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use format::Name;
 use rpc::Connection;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -72,15 +71,15 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
 }
 
 /// Heartbeats take no detour. A node that the leader's machine cannot reach is no place for new work.
-pub async fn beat(route: Arc<Route>, name: Name) {
+pub async fn beat(route: Arc<Route>) {
     let mut last = None;
     loop {
         let leader = route.current().await;
-        tracing::debug!(%name, leader = %leader.peer.name, leader.ballot.term, "sending heartbeats");
+        tracing::debug!(leader = %leader.peer.name, leader.ballot.term, "sending heartbeats");
         tokio::select! {
             biased;
             () = route.changed_from(Some(&leader)) => {}
-            _ = beat_to(&route, &leader, &name, &mut last) => route.doubt(&leader).await,
+            _ = beat_to(&route, &leader, &mut last) => route.doubt(&leader).await,
         }
     }
 }
@@ -90,14 +89,9 @@ pub async fn beat(route: Arc<Route>, name: Name) {
 ///
 /// The `last` connection stays open until this one has carried a beat. It may lead to the same
 /// node, elected again, which would take its closing for this node's death.
-async fn beat_to(
-    route: &Route,
-    leader: &Leader,
-    name: &Name,
-    last: &mut Option<Connection>,
-) -> Option<()> {
+async fn beat_to(route: &Route, leader: &Leader, last: &mut Option<Connection>) -> Option<()> {
     let connection = answered(route, leader, route.endpoint.connect(&leader.peer)).await?.ok()?;
-    let mut beat = Heartbeat { name: name.clone(), voters_revision: 0 };
+    let mut beat = Heartbeat { voters_revision: 0 };
     loop {
         if let Some(voters) = answered(route, leader, connection.call(&beat)).await?.ok()?.ok()? {
             beat.voters_revision = voters.revision;

@@ -95,15 +95,26 @@ impl Catalog {
         self
     }
 
-    /// Sends `request` to the leader, and again to each successor. Never returns.
+    /// Sends `request` to the leader, with no detour, and again to each successor. Never returns.
     pub(crate) async fn tell_each_leader(
         &self,
         request: impl Method<Reply = Result<(), NotLeader>>,
     ) {
         loop {
             let leader = self.route.current().await;
-            if self.route.call(&request).await.is_ok() {
-                self.route.changed_from(Some(&leader)).await;
+            let tell = async {
+                while !matches!(
+                    self.route.attempt(&leader, None, &request, route::FIND_TIMEOUT).await,
+                    Ok(Ok(()))
+                ) {
+                    self.route.doubt(&leader).await;
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.route.changed_from(Some(&leader)) => {}
+                () = tell => {}
             }
         }
     }
@@ -213,13 +224,14 @@ impl Catalog {
         members
     }
 
-    /// Spawns a task that keeps `name` up until `stop`, when it goes down at once.
+    /// Spawns a task that keeps this node, `name`, up until `stop`, when it goes down at once.
     pub fn heartbeat(&self, name: Name, stop: CancellationToken) {
+        assert_eq!(name, *self.endpoint().name(), "the leader goes by the certificate");
         // Following the members keeps the list of catalog nodes fresh between beats.
         let (route, members) = (self.route.clone(), self.members());
         tokio::spawn(stop.run_until_cancelled_owned(async move {
             let _following = members;
-            members::beat(route, name).await;
+            members::beat(route).await;
         }));
     }
 

@@ -108,14 +108,6 @@ impl Route {
         });
     }
 
-    /// Sends a request that is safe to repeat until a leader answers it.
-    pub async fn call<M, T>(&self, request: &M) -> Result<T, CatalogError>
-    where
-        M: Method<Reply = Result<T, NotLeader>>,
-    {
-        self.send(request, PATIENCE, Instant::now() + DEADLINE, &mut false).await
-    }
-
     /// Keeps a long poll open until it is answered, however long the catalog is away.
     pub async fn poll<M, T>(&self, request: &M) -> T
     where

@@ -4,7 +4,6 @@
 //! leader logs a commit only after enough storage nodes have vouched for its epoch since the request
 //! came. A restore first takes a higher epoch from so many that the rest are not enough.
 
-mod enrolment;
 pub mod keepers;
 pub(crate) mod lease;
 #[cfg(test)]
@@ -18,7 +17,6 @@ pub(crate) mod rounds;
 mod takeover;
 pub(crate) mod witness;
 
-pub use enrolment::Enrolment;
 pub use pledge::forget_epochs;
 pub use roster::Vouchers;
 pub use takeover::{EpochError, Taken, Takeover, can_serve_without, take_epoch};

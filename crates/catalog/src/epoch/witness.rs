@@ -57,16 +57,16 @@ pub struct Promise {
 }
 
 // With the node's key. `None` if its disk fails.
-rpc::method!(Promise, "catalog.promise.v1" -> Option<(u64, Pledge)>);
+rpc::method!(Promise, "catalog.promise.v1" -> Option<(u64, Pledge)>, Rebuilder);
 
 /// Tells each leader where a node listens. Recording a new address may take this node's own vouching.
 #[derive(Serialize, Deserialize)]
 pub struct Announce {
-    pub peer: Peer,
+    pub address: String,
     pub key: u64,
 }
 
-rpc::method!(Announce, "catalog.announce.v1" -> Result<(), NotLeader>);
+rpc::method!(Announce, "catalog.announce.v2" -> Result<(), NotLeader>);
 
 pub struct Witness {
     dir: PathBuf,
@@ -121,7 +121,7 @@ impl Catalog {
         tokio::spawn(stop.run_until_cancelled_owned(async move {
             tokio::join!(
                 biased;
-                catalog.tell_each_leader(Announce { peer: me, key }),
+                catalog.tell_each_leader(Announce { address: me.address, key }),
                 catalog.keep_rosters(),
                 catalog.keep_restores(),
             )

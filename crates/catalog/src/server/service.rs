@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::watch::WatchReceiver;
-use rpc::{Call, Router, RpcError};
+use rpc::{Call, Method, Router, RpcError};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Voter;
@@ -16,7 +16,8 @@ use super::vouching::CouldServe;
 use crate::client::turns::{Place, Turns};
 use crate::protocol::{
     Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
-    NotLeader, Presence, PresenceDelta, Relay, Sighting, Turn, Voters, Watch,
+    NotLeader, Presence, PresenceDelta, Read, Refresh, Relay, Sighting, Submit, Turn, Voters,
+    Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -26,6 +27,9 @@ const COALESCE: Duration = Duration::from_millis(50);
 const TURN_WAIT_MAX: Duration = Duration::from_millis(300);
 
 const RELAY_LANE: u8 = 33;
+/// A relayed call arrives under this node's name, so it must be one that means the same from any.
+const RELAYED: [&str; 6] =
+    [Find::NAME, Read::NAME, Submit::NAME, Watch::NAME, Refresh::NAME, Presence::NAME];
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
@@ -46,7 +50,9 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
     router.handle_with(voter, |voter, _, CouldServe| async move { voter.could_serve().await });
-    router.handle_with(voter, |voter, _, request| async move { voter.announce(request) });
+    router.handle_with(voter, |voter, call, request| async move {
+        voter.announce(call.caller, request)
+    });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
@@ -106,6 +112,9 @@ impl Voter {
     }
 
     async fn relay(&self, Relay { leader, method, request }: Relay) -> Result<Bytes, RpcError> {
+        if !RELAYED.contains(&method.as_str()) {
+            return Err(RpcError::Refused(format!("{method} is not passed on")));
+        }
         let connection = self.endpoint.pooled(RELAY_LANE, &leader).await?;
         let reply = timeout(2 * LONG_POLL, connection.call_raw(&method, &request)).await;
         let silent = |_| {
@@ -182,7 +191,7 @@ impl Voter {
     ) -> Result<Option<Voters>, NotLeader> {
         METRICS.heartbeats.inc();
         let (first, ballot) =
-            self.attend(|all| (all.beat(beat.name.clone(), call.connection), all.ballot))?;
+            self.attend(|all| (all.beat(call.caller.clone(), call.connection), all.ballot))?;
         let voters = {
             let metrics = self.raft.server_metrics();
             let metrics = metrics.borrow_watched();
@@ -196,7 +205,7 @@ impl Voter {
                 tokio::select! {
                     biased;
                     () = self.deposed(ballot) => {}
-                    () = call.closed.cancelled() => { let _ = self.attend(|all| all.lost(&beat.name, Some(call.connection))); }
+                    () = call.closed.cancelled() => { let _ = self.attend(|all| all.lost(&call.caller, Some(call.connection))); }
                 }
             });
         }

@@ -36,7 +36,7 @@ type Rows = Vec<(Key, Packed)>;
 #[derive(Serialize, Deserialize)]
 struct Inquire;
 
-rpc::method!(Inquire, "catalog.inquire.v1" -> Account);
+rpc::method!(Inquire, "catalog.inquire.v1" -> Account, Rebuilder);
 
 #[derive(Serialize, Deserialize)]
 struct Account {
@@ -79,7 +79,7 @@ fn no_log() -> (Report, Vec<Peer>) {
 #[derive(Serialize, Deserialize)]
 struct GiveUp(BTreeSet<Id>);
 
-rpc::method!(GiveUp, "catalog.give-up.v1" -> ());
+rpc::method!(GiveUp, "catalog.give-up.v1" -> (), Rebuilder);
 
 /// Asks for the records as of the end of a node's log, whether or not that was committed.
 #[derive(Serialize, Deserialize)]
@@ -90,7 +90,7 @@ struct Fetch {
 }
 
 // The revision and the next rows, of which the last page has none. `None` if the copy is gone.
-rpc::method!(Fetch, "catalog.fetch.v1" -> Option<(u64, Rows)>);
+rpc::method!(Fetch, "catalog.fetch.v1" -> Option<(u64, Rows)>, Rebuilder);
 
 /// The copy that is being fetched.
 pub struct Outgoing {

@@ -70,8 +70,12 @@ impl Voter {
         self.panel(client, &vouchers).ask(client, &vouchers).await
     }
 
-    pub(super) fn announce(&self, Announce { peer, key }: Announce) -> Result<(), NotLeader> {
-        self.vouching.announced.lock().insert(peer.name, (peer.address, key));
+    pub(super) fn announce(
+        &self,
+        node: Name,
+        Announce { address, key }: Announce,
+    ) -> Result<(), NotLeader> {
+        self.vouching.announced.lock().insert(node, (address, key));
         self.leading().map(drop)
     }
 

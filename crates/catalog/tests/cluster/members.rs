@@ -48,7 +48,8 @@ async fn a_node_that_is_up_without_its_copy_of_the_catalog_is_unready() {
     let name = cluster.peer(wiped).name;
     cluster.wipe(wiped).await;
     let stop = CancellationToken::new();
-    catalog.heartbeat(name.clone(), stop.clone());
+    Catalog::connect(cluster.endpoint(&name), cluster.seeds())
+        .heartbeat(name.clone(), stop.clone());
     soon(unready_are(&[&name])).await;
     stop.cancel();
 
@@ -62,9 +63,27 @@ async fn a_node_that_is_up_without_its_copy_of_the_catalog_is_unready() {
         assert_eq!(catalog.unready_voters().await, Ok(Vec::new()));
         let (endpoint, _router, spare) = cluster.listen(name).await;
         catalog.put(name, &Node::new(spare.clone(), [Role::Catalog])).await.unwrap();
-        catalog.heartbeat(spare.name.clone(), CancellationToken::new());
+        Catalog::connect(endpoint.clone(), cluster.seeds())
+            .heartbeat(spare.name.clone(), CancellationToken::new());
         soon(catalog.members().wait_for(|now| now.is_up(&spare.name))).await.unwrap();
         spares.push((spare.name, endpoint));
     }
     soon(unready_are(&[&spares[0].0, &spares[1].0])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_relays_no_call_that_goes_by_its_callers_name() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Relay(rpc::Peer, String, Vec<u8>);
+    rpc::method!(Relay, "catalog.relay.v1" -> Result<Vec<u8>, rpc::RpcError>);
+
+    let cluster = Cluster::start(1).await;
+    let relay = async |method: &str| {
+        let (voter, endpoint) = (cluster.peer(0), cluster.endpoint("host"));
+        let request = Relay(voter.clone(), method.into(), vec![0]);
+        endpoint.call(&voter, &request, Duration::from_secs(20)).await.unwrap()
+    };
+    assert!(relay("catalog.find.v1").await.is_ok());
+    let refusal = relay("catalog.heartbeat.v2").await.unwrap_err().to_string();
+    assert!(refusal.contains("not passed on"), "{refusal}");
 }

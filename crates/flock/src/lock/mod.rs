@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use catalog::{Changed, Role, Txn};
+use catalog::{CatalogError, Changed, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -76,7 +76,8 @@ impl Locks {
             None => (Timestamp::now() < end.date).then_some(end.date),
         });
         let project = self.policy.as_ref().and_then(|it| date(it.end_ms(entry.came_ms)?));
-        own.max(project).filter(|_| entry.is_finished())
+        // Only a whole snapshot gets a lock of its own, but a restored backup may list it as arriving.
+        own.max(project.filter(|_| entry.is_finished()))
     }
 
     fn require_none(&self, flock: &Key, entry: &Entry) -> Result<()> {
@@ -101,6 +102,18 @@ pub async fn spare(tx: &Txn, flock: &Flock, doomed: &mut BTreeSet<String>) -> Re
     Ok(())
 }
 
+/// For the end of a job that will bring no more. A snapshot that waits for it and is locked had come
+/// before the site was restored, so it stays, like any other that a backup lists.
+pub async fn outlast(tx: &Txn, flock: &mut Flock, job: &str) -> Result<()> {
+    for entry in Vec::from_iter(flock.snapshots.iter().filter(|it| it.waits_for(job)).cloned()) {
+        if Locks::of(tx, &flock.key).await?.until(&entry).is_some() {
+            let description = flock.contents(tx, &entry).await?;
+            flock.put_snapshot(tx, &entry.label, &description, None);
+        }
+    }
+    Ok(())
+}
+
 /// The length in seconds of each project's lock.
 pub async fn of_projects(tx: &Txn) -> Result<BTreeMap<String, u64>> {
     let mut lengths = BTreeMap::new();
@@ -116,17 +129,22 @@ pub async fn of_projects(tx: &Txn) -> Result<BTreeMap<String, u64>> {
 pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
     for Changed { before, after } in changes {
         let (old, new) = (finished(before.as_ref()), finished(after.as_ref()));
-        let lost = Vec::from_iter(old.iter().filter(|(id, _)| !new.contains_key(*id)));
-        let has_more = new.len() + lost.len() > old.len();
+        let left = BTreeSet::from_iter(entries(after.as_ref()).map(|it| &*it.label.id));
+        let stays = |it: &Entry| match it.is_finished() {
+            true => new.contains_key(&*it.label.id),
+            false => left.contains(&*it.label.id),
+        };
+        let lost = Vec::from_iter(entries(before.as_ref()).filter(|it| !stays(it)));
+        let has_more = new.keys().any(|id| !old.contains_key(id));
         let flock = before.as_ref().or(after.as_ref());
         let Some(Flock { key, .. }) = flock.filter(|_| has_more || !lost.is_empty()) else {
             continue;
         };
         let mut locks = Locks::of(tx, key).await?;
         let count = locks.own.snapshots.len();
-        for (id, entry) in lost {
+        for entry in lost {
             locks.require_none(key, entry)?;
-            locks.own.snapshots.remove(*id);
+            locks.own.snapshots.remove(&entry.label.id);
         }
         if locks.own.snapshots.len() < count {
             locks.own.save(tx, &key.path());
@@ -144,9 +162,20 @@ pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
     Ok(())
 }
 
+fn entries(flock: Option<&Flock>) -> impl Iterator<Item = &Entry> {
+    flock.into_iter().flat_map(|flock| &flock.snapshots)
+}
+
 fn finished(flock: Option<&Flock>) -> HashMap<&str, &Entry> {
-    let entries = flock.into_iter().flat_map(|flock| &flock.snapshots);
-    entries.filter(|it| it.is_finished()).map(|it| (&*it.label.id, it)).collect()
+    entries(flock).filter(|it| it.is_finished()).map(|it| (&*it.label.id, it)).collect()
+}
+
+impl Pledge {
+    /// Whether the site has a lock.
+    pub async fn any_binds(tx: &Txn) -> Result<bool, CatalogError> {
+        let now_ms = Clock::read(tx).await?.unwrap_or_default().now_ms;
+        Ok(tx.list::<Self>("").await?.iter().any(|(_, pledge)| pledge.binds(now_ms)))
+    }
 }
 
 impl Flocks {
@@ -191,22 +220,6 @@ impl Flocks {
             Ok(Locked { flock: key.to_string(), snapshot: name.to_string(), locked_until })
         })
         .await
-    }
-
-    /// Removing storage nodes by force would destroy locked snapshots, so it takes more than a token.
-    pub async fn require_may_discard(&self, node: &Name) -> Result<()> {
-        let members = self.catalog().members_loaded().await.borrow().clone();
-        let any_binds = |tx: Txn| async move {
-            let now_ms = Clock::read(&tx).await?.unwrap_or_default().now_ms;
-            Ok(tx.list::<Pledge>("").await?.iter().any(|(_, pledge)| pledge.binds(now_ms)))
-        };
-        let stores = members.get(node).is_some_and(|it| it.has(Role::Storage));
-        if stores && members.is_running(node) && self.transact(any_binds).await? {
-            return Err(Error::Conflict(format!(
-                "{node} is running, and may hold locked snapshots; drain it, or stop it first"
-            )));
-        }
-        Ok(())
     }
 
     pub(crate) async fn lock_project(&self, tx: &Txn, project: &Name, length_s: u64) -> Result<()> {

@@ -20,13 +20,14 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{HEADER_BYTES, Header};
+use crate::gate::Door;
 use crate::metrics::WIRE;
 use crate::network::{KEEPALIVE_AFTER, SILENCE_MAX, resolve};
 use crate::reply::Route;
 use crate::server::{HANDSHAKE_TIME_MAX, Unanswered};
-use crate::tls::{OtherSite, Revoked, Tls};
+use crate::tls::{OtherSite, Tls};
 use crate::wire::Meter;
-use crate::{Call, Peer, Router, certificate, protocol};
+use crate::{Call, Lobby, Peer, Router, Standing, certificate, protocol};
 
 /// Further calls wait for a stream.
 const CALLS_MAX: u32 = 4096;
@@ -50,13 +51,13 @@ impl Path {
         &self,
         peer: &Peer,
         tls: &ArcSwap<Tls>,
-        revoked: &Revoked,
+        door: &Door,
         closed: CancellationToken,
     ) {
         let redial = async {
             let mut warned = false;
             loop {
-                match dial(peer, &tls.load_full(), revoked).await {
+                match dial(peer, &tls.load_full(), door).await {
                     Ok(connection) => {
                         self.0.store(Some(Arc::new(connection.clone())));
                         connection.closed().await;
@@ -128,7 +129,7 @@ impl Stream {
     }
 }
 
-async fn dial(peer: &Peer, tls: &Tls, revoked: &Revoked) -> io::Result<quinn::Connection> {
+async fn dial(peer: &Peer, tls: &Tls, door: &Door) -> io::Result<quinn::Connection> {
     let crypto = QuicClientConfig::try_from(tls.client.clone()).expect("the suite is QUIC's");
     let mut config = quinn::ClientConfig::new(Arc::new(crypto));
     config.transport_config(transport());
@@ -140,7 +141,8 @@ async fn dial(peer: &Peer, tls: &Tls, revoked: &Revoked) -> io::Result<quinn::Co
     let name = certificate::tls_name(&peer.name);
     let dialling = bind(local, None)?.connect_with(config, address, &name);
     let connection = timeout(HANDSHAKE_TIME_MAX, dialling.map_err(io::Error::other)?).await??;
-    revoked.admit(chain(&connection).as_deref())?;
+    let (holder, _) = tls.holder(chain(&connection).as_deref())?;
+    door.admit(&holder, &peer.name, Standing::Enrolled).await?;
     require_protocol(&connection)?;
     Ok(connection)
 }
@@ -154,21 +156,30 @@ fn require_protocol(connection: &quinn::Connection) -> io::Result<()> {
 pub(crate) fn listen(
     address: SocketAddr,
     tls: Arc<ArcSwap<Tls>>,
-    revoked: Revoked,
+    door: Door,
     router: Router,
     stop: CancellationToken,
 ) -> io::Result<()> {
     let endpoint = bind(address, Some(server_config(&tls.load())))?;
+    let lobby = Lobby::default();
     tokio::spawn(async move {
         while let Some(Some(incoming)) = stop.run_until_cancelled(endpoint.accept()).await {
+            // Or packets with forged senders would cost a signature each, and push callers out.
+            if lobby.is_crowded() && incoming.may_retry() {
+                _ = incoming.retry();
+                continue;
+            }
             // Certificates and trust change while the node runs.
             let tls = tls.load_full();
             let dialled = incoming.accept_with(Arc::new(server_config(&tls)));
-            let (revoked, router, closed) = (revoked.clone(), router.clone(), stop.child_token());
+            let (door, router, closed) = (door.clone(), router.clone(), stop.child_token());
+            let place = lobby.enter(closed.clone());
             tokio::spawn(async move {
                 let _closing = closed.clone().drop_guard();
-                let connection = timeout(HANDSHAKE_TIME_MAX, dialled?).await??;
-                serve(connection, tls, revoked, router, closed).await
+                let handshake = closed.run_until_cancelled(timeout(HANDSHAKE_TIME_MAX, dialled?));
+                let connection = handshake.await.ok_or(io::ErrorKind::ConnectionAborted)???;
+                drop(place);
+                serve(connection, tls, door, router, closed).await
             });
         }
         endpoint.close(0u32.into(), b"");
@@ -179,23 +190,22 @@ pub(crate) fn listen(
 async fn serve(
     connection: quinn::Connection,
     tls: Arc<Tls>,
-    revoked: Revoked,
+    door: Door,
     router: Router,
     closed: CancellationToken,
 ) -> io::Result<()> {
-    let (caller, key) = certificate::holder(chain(&connection).as_deref())?;
+    let (holder, site) = tls.holder(chain(&connection).as_deref())?;
     require_protocol(&connection)?;
-    let site = tls.authority_of(chain(&connection).as_deref());
-    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), closed);
+    let call = Call::new(holder, closed);
     let unanswered = Unanswered::default();
     while let Some(stream) = OtherSite::while_trusted(site.as_ref(), connection.accept_bi()).await {
         let (mut send, mut receive) = stream?;
         let (unanswered, router, call) = (unanswered.clone(), router.clone(), call.clone());
-        let is_revoked = revoked.includes(&key);
+        let door = door.clone();
         tokio::spawn(async move {
             let request = unanswered.read(&mut receive).await?;
             let (route, reply) = oneshot::channel();
-            request.answer(Route::Quic(route), router, call, is_revoked).await;
+            request.answer(Route::Quic(route), router, call, door).await;
             let (reply, _room) = reply.await.map_err(io::Error::other)?;
             WIRE.sent.inc_by(reply.len() as u64);
             io::Result::Ok(send.write_chunk(reply.into()).await?)

@@ -1,0 +1,217 @@
+//! Only an enrolled key is a node. See journal/enrolled-keys.md.
+//!
+//! A node judges by its [`Roll`]. About any other key it asks the catalog, or without one the nodes that
+//! it knows. The authority's signature alone counts only for [`rebuilding`] a site that does not work.
+
+pub(crate) mod partners;
+pub(crate) mod rebuilding;
+mod roll;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use catalog::keys::{self, KnownKey};
+use catalog::{Catalog, CatalogError, Node, Txn};
+use format::Name;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rpc::{Endpoint, Gate, Holder, KeyId, Method, Peer, Router, Standing};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::roll::Roll;
+use crate::Folder;
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A catalog that serves has answered by then.
+const ASK_PEERS_AFTER: Duration = Duration::from_millis(200);
+/// How many nodes are asked besides the voters. Each time they are the next ones.
+const OTHERS_ASKED: usize = 16;
+
+/// Asks whether a node's roll has this key under this name.
+#[derive(Serialize, Deserialize)]
+struct Knows(Name, KeyId);
+
+// Two nodes that were away at different times may each have to ask about the other.
+rpc::method!(Knows, "node.knows.v1" -> bool, Stranger);
+
+pub(crate) struct Doorman {
+    folder: Folder,
+    catalog: Catalog,
+    me: Holder,
+    /// Release 0.8.0 kept none. Until the catalog gives one, every certificate counts, as it did then.
+    roll: ArcSwapOption<Roll>,
+    inquiries: AtomicUsize,
+    claims: rebuilding::Claims,
+}
+
+impl Doorman {
+    /// Call it before the catalog's endpoint is used.
+    pub fn start(folder: &Folder, catalog: &Catalog, router: &Router) -> anyhow::Result<Arc<Self>> {
+        let name = catalog.endpoint().name().clone();
+        let doorman = Arc::new(Self {
+            me: Holder { name, key: folder.key_id()?, authority: None },
+            roll: ArcSwapOption::from_pointee(folder.roll()?),
+            folder: folder.clone(),
+            catalog: catalog.clone(),
+            inquiries: AtomicUsize::new(0),
+            claims: rebuilding::Claims::default(),
+        });
+        catalog.endpoint().set_gate(doorman.clone());
+        router.handle_with(&doorman, |it, _, Knows(name, key)| async move {
+            it.knows(&Holder { name, key, authority: None })
+        });
+        rebuilding::serve(&doorman, router);
+        Ok(doorman)
+    }
+
+    /// Judges by the catalog's roll from now on. Returns that, to be written in the folder.
+    pub async fn follow(self: Arc<Self>) -> watch::Receiver<Roll> {
+        let roll = Roll::follow(&self.catalog).await;
+        let mut news = roll.clone();
+        news.mark_changed();
+        tokio::spawn(async move {
+            while news.changed().await.is_ok() {
+                self.change(|roll| roll.update(&news.borrow()));
+            }
+        });
+        roll
+    }
+
+    fn change(&self, edit: impl Fn(&mut Roll)) {
+        self.roll.rcu(|roll| {
+            let mut roll = roll.as_deref().cloned().unwrap_or_default();
+            edit(&mut roll);
+            Some(Arc::new(roll))
+        });
+    }
+
+    fn endpoint(&self) -> &Endpoint {
+        self.catalog.endpoint()
+    }
+
+    fn roll(&self) -> Arc<Roll> {
+        self.roll.load_full().unwrap_or_default()
+    }
+
+    fn knows(&self, holder: &Holder) -> bool {
+        self.roll().has(holder) && !self.endpoint().is_revoked(&holder.key)
+    }
+
+    /// The voters, and some other nodes.
+    fn witnesses(&self) -> Vec<Peer> {
+        let (roll, mut asked) = (self.roll(), self.catalog.voters().borrow().clone());
+        let first = self.inquiries.fetch_add(OTHERS_ASKED, Relaxed) % roll.peers.len().max(1);
+        asked.extend(roll.peers.iter().cycle().skip(first).take(OTHERS_ASKED).cloned());
+        asked.retain(|peer| peer.name != self.me.name);
+        asked.sort();
+        asked.dedup();
+        asked
+    }
+
+    async fn is_known_to_a_peer(&self, holder: &Holder) -> bool {
+        let question = &Knows(holder.name.clone(), holder.key.clone());
+        any(self.witnesses().into_iter().map(|peer| async move {
+            let answer = ask(self.endpoint(), &peer, question, ASK_TIMEOUT, ASK_TIMEOUT).await;
+            answer.is_some_and(|(witness, knows)| knows && self.knows(&witness))
+        }))
+        .await
+    }
+
+    /// `None` if the catalog does not answer.
+    async fn ask_catalog(&self, Holder { name, key, .. }: &Holder) -> Option<Standing> {
+        let read = self.catalog.transact(|tx: Txn| async move {
+            if keys::is_enrolled(&tx, name, key).await? {
+                return Ok(Standing::Enrolled);
+            }
+            let has_left =
+                tx.get::<Node>(name).await?.is_none() && !KnownKey::of(&tx, name).await?.is_empty();
+            Ok::<_, CatalogError>(if has_left { Standing::Removed } else { Standing::Stranger })
+        });
+        let found = timeout(ASK_TIMEOUT, read).await.ok()?.ok()?;
+        if found == Standing::Removed {
+            // That stops the caller, so it takes a catalog that no restore has overruled.
+            timeout(ASK_TIMEOUT, self.catalog.tick()).await.ok()?.ok()?;
+        }
+        Some(found)
+    }
+
+    async fn find_out(&self, holder: &Holder) -> Standing {
+        // A command on this machine may have added to it.
+        let folder = self.folder.clone();
+        let stored = rpc::joined(rpc::spawn_blocking(move || folder.roll())).await;
+        if stored.is_ok_and(|roll| roll.is_some_and(|roll| roll.has(holder))) {
+            return Standing::Enrolled;
+        }
+        let by_peers = sleep(ASK_PEERS_AFTER).then(|()| self.is_known_to_a_peer(holder));
+        let found = tokio::select! {
+            Some(found) = self.ask_catalog(holder) => found,
+            true = by_peers => Standing::Enrolled,
+            else => Standing::Stranger,
+        };
+        if found == Standing::Stranger && self.accept_missed_rebuild(holder).await {
+            return Standing::Enrolled;
+        }
+        found
+    }
+}
+
+impl Gate for Doorman {
+    fn standing(&self, holder: &Holder) -> Standing {
+        if self.roll.load().as_ref().is_none_or(|roll| roll.has(holder)) || *holder == self.me {
+            Standing::Enrolled
+        } else if self.claims.epoch_at(holder).is_some() {
+            Standing::Rebuilder
+        } else {
+            Standing::Stranger
+        }
+    }
+
+    fn inquire(self: Arc<Self>, holder: Holder) -> BoxFuture<'static, Standing> {
+        Box::pin(async move {
+            let found = self.find_out(&holder).await;
+            if found == Standing::Stranger {
+                let Holder { name, key: KeyId(key), .. } = holder;
+                tracing::warn!(
+                    "refused a key that is not known to be enrolled; if that machine is yours, run \
+                     `node admit {name} {key}` here"
+                );
+            }
+            found
+        })
+    }
+}
+
+/// The answer of whoever is at the peer's address, and who that is.
+async fn ask<M: Method>(
+    endpoint: &Endpoint,
+    peer: &Peer,
+    question: &M,
+    to_connect: Duration,
+    to_answer: Duration,
+) -> Option<(Holder, M::Reply)> {
+    let connection = timeout(to_connect, endpoint.connect_to_anyone(peer)).await.ok()?.ok()?;
+    let answer = timeout(to_answer, connection.call(question)).await.ok()?.ok()?;
+    Some((connection.peer().clone(), answer))
+}
+
+/// Makes the checks side by side, until one holds.
+fn any<F: Future<Output = bool>>(checks: impl Iterator<Item = F>) -> impl Future<Output = bool> {
+    FuturesUnordered::from_iter(checks).any(std::future::ready)
+}
+
+/// Lets a key in on the word of the node in `folder`, which need not be running.
+pub async fn admit(folder: &Folder, name: &Name, key: &KeyId) -> anyhow::Result<()> {
+    folder.require_own()?;
+    let catalog = folder.connect_as_node()?;
+    folder.change_roll(|roll| roll.keys.extend([(name.clone(), key.clone())]))?;
+    let known = KnownKey::new(name, key);
+    anyhow::Context::context(
+        catalog.put(&known.path(), &known).await,
+        "only this node admits the key so far; repeat this once the catalog serves",
+    )
+}

@@ -1,0 +1,11 @@
+# A restore unlocked a snapshot that was arriving in the backup
+
+**Found by** a tester (a model) of restores. After the restore, `rm` deleted it with its flock.
+
+**Cause.** Locks passed over every snapshot that was listed as arriving.
+
+**Fix.** A snapshot's own lock holds however it is listed, since only one that has come can get one. A job that ends leaves such a snapshot as an ordinary one, which the survey after the restore checks like the rest.
+
+**Test.** The case of this name.
+
+**Left.** A project's lock does not record which snapshots had come, so it cannot keep one that was arriving in the backup.
