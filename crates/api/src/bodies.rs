@@ -69,6 +69,10 @@ pub struct SiteInfo {
     /// Each link node's `name`, and the `address` at which other sites reach it.
     #[schema(value_type = Vec<Object>)]
     pub link_nodes: Vec<Peer>,
+    /// The hashes of its nodes' keys, by the nodes' names. No other key speaks for it.
+    #[serde(default)]
+    #[schema(value_type = Option<Object>)]
+    pub keys: Option<catalog::keys::NodeKeys>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

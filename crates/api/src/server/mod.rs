@@ -187,6 +187,7 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn_with_state(api.clone(), auth::recent));
     bulk.merge(control)
         .layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX))
+        .layer(from_fn_with_state(api.clone(), strangers::keys::answer))
         .layer(from_fn(crate::protocol::require_of_client))
         .with_state(api)
 }

@@ -240,6 +240,7 @@ async fn close(
 ) -> Result<()> {
     if let Some(flock) = flock {
         pass_on(tx, job, flock).await?;
+        crate::lock::outlast(tx, flock, &job.id).await?;
         flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id));
         flock.drop_rounds(tx, &job.id, job.part() == Some(Outcome::Done));
     }
