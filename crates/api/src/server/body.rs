@@ -5,6 +5,8 @@
 //! would hide a request's names from the audit log. The check is here and not on the types, since
 //! stored records share some of them and must let a later release add keys.
 
+use std::collections::HashSet;
+
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -13,6 +15,11 @@ use serde_json::Value;
 
 use super::Api;
 use crate::{Code, Once, Problem};
+
+const TEXT_BYTES_MAX: usize = 4096;
+const REPEATS_MAX: usize = 32;
+/// VMs have limits of their own, and only a site's admin describes another site.
+const BOUNDED_ELSEWHERE: [&str; 2] = ["description", "site"];
 
 pub struct Json<T>(pub T);
 
@@ -67,7 +74,27 @@ fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8], sent: &Value) -> Result<
             "the body has a bare value for an object, or an object for a word; see openapi.json",
         ));
     }
-    Ok(value)
+    require_lean("", sent).map(|()| value)
+}
+
+/// Receipts, jobs and refusals keep parts of a request for a week, so padding would fill the catalog.
+fn require_lean(key: &str, sent: &Value) -> Result<(), Problem> {
+    match sent {
+        Value::String(text) if text.len() > TEXT_BYTES_MAX => {
+            Err(Code::Invalid.because(format!("`{key}` may have at most {TEXT_BYTES_MAX} bytes")))
+        }
+        Value::Array(items) => {
+            let names = Vec::from_iter(items.iter().filter_map(Value::as_str));
+            if names.len() > HashSet::<_>::from_iter(&names).len() + REPEATS_MAX {
+                return Err(Code::Invalid.because(format!("`{key}` repeats names; give each once")));
+            }
+            items.iter().try_for_each(|item| require_lean(key, item))
+        }
+        Value::Object(fields) if !BOUNDED_ELSEWHERE.contains(&key) => {
+            fields.iter().try_for_each(|(key, value)| require_lean(key, value))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn has_other_shape(sent: &Value, understood: &Value) -> bool {

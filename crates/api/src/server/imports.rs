@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use flock::{Addition, Begun, Committed, Description, ImportPlan, ImportRequest, Tally};
+use flock::{Begun, Committed, Description, ImportPlan, ImportRequest, Tally};
 use format::{Branch, Name};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -49,14 +49,12 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
     Ok(Signer::of(api).await?.within(&("pinned import", project, id)))
 }
 
-/// Whether the caller may commit these VMs, whatever is on their disks.
-async fn check(
+/// Whether the caller may use these VMs' networks.
+async fn require_granted(
     api: &Api,
     caller: &Caller,
     description: &Description,
-    addition: Option<Addition>,
-) -> Result<(), Problem> {
-    wire::check(description, addition)?;
+) -> flock::Result<()> {
     if let Some(project) = &caller.credential.project {
         let networks = api.flocks.networks().await?;
         description.vms.iter().try_for_each(|vm| networks.require_granted(project, &vm.spec))?;
@@ -75,11 +73,14 @@ async fn import(
     Json(request): Json<ImportRequest>,
 ) -> Reply<ImportBegun> {
     let project = caller.project(Role::Operator)?;
-    if let Some(ImportPlan { description, addition }) = &request.plan {
-        check(&api, &caller, description, *addition).await?;
-    }
+    request.plan.iter().try_for_each(|plan| wire::check(&plan.description, plan.addition))?;
     let attempt = attempt(&project, &flock, request.request_id.as_ref());
-    let begin = || api.flocks.import_begin(&project, &flock, request.clone());
+    let begin = || async {
+        if let Some(ImportPlan { description, .. }) = &request.plan {
+            require_granted(&api, &caller, description).await?;
+        }
+        api.flocks.import_begin(&project, &flock, request.clone()).await
+    };
     let begun = match api.flocks.conclusively(attempt, begin).await? {
         Begun::Open(new) => {
             // Opened now, so that even an import that sends nothing gives way to collection.
@@ -174,7 +175,7 @@ async fn commit(
     Json(Commit { description, receipts, addition }): Json<Commit>,
 ) -> Reply<Committed> {
     let project = caller.project(Role::Operator)?;
-    check(&api, &caller, &description, addition).await?;
+    wire::check(&description, addition)?;
     let signer = signer(&api, &project, &id).await?;
     receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
     let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();
@@ -187,7 +188,13 @@ async fn commit(
     }
     super::withdrawn::require_storage(&api)?;
     super::edge::check_all(&api.site.bulk(), wire::roots(&description).collect()).await?;
-    reply(api.flocks.import_commit(&project, &id, description, addition).await)
+    let commit = || async {
+        require_granted(&api, &caller, &description).await?;
+        api.flocks.import_commit(&project, &id, description.clone(), addition).await
+    };
+    // An id holds for a whole project, so the flock's name does not matter.
+    let request_id = flock::Flocks::commit_id(&id, &description, addition);
+    reply(api.flocks.conclusively(attempt(&project, &project, Some(&request_id)), commit).await)
 }
 
 /// Gives up an import. What it uploaded stays until collection, which lets a new one resume.

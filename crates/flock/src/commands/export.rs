@@ -72,10 +72,14 @@ impl Flocks {
             None => self.snapshot_if_running(key, once, None, Awaited::Commit).await?,
         };
         let export = self.pin_state(key, cut.as_ref(), true).await?;
-        let digest = xxh3_64(serde_json::json!(export.description).to_string().as_bytes());
-        let this = &Exported { snapshot: cut, digest };
+        let digest = |it: &Description| xxh3_64(serde_json::json!(it).to_string().as_bytes());
+        // Boot profiles change when a guest merely reads. The receipts of 0.8.0 have them in their digests.
+        let mut content = export.description.clone();
+        content.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|disk| disk.profile = None);
+        let this = &Exported { snapshot: cut, digest: digest(&content) };
+        let former = Exported { digest: digest(&export.description), ..this.clone() };
         let first = self.once(once, |_| async { Ok(this.clone()) }).await;
-        if first.as_ref() == Ok(this) {
+        if first.as_ref().is_ok_and(|first| [this, &former].contains(&first)) {
             return Ok(export);
         }
         self.export_end(project, &export.id).await?;

@@ -178,6 +178,12 @@ impl Flocks {
         Ok(committed)
     }
 
+    /// Stands for the request id of a commit, which has none, so that its refusal can be [final](Self::conclusively).
+    pub fn commit_id(id: &str, description: &Description, addition: Option<Addition>) -> String {
+        let request = serde_json::json!([id, description, addition]).to_string();
+        format!("commit\n{:032x}", xxhash_rust::xxh3::xxh3_128(request.as_bytes()))
+    }
+
     async fn commit(
         &self,
         project: &Name,
@@ -186,6 +192,8 @@ impl Flocks {
         addition: Option<Addition>,
     ) -> Result<Committed> {
         let id = import.id.as_str();
+        let request_id = Self::commit_id(id, &description, addition);
+        let once = &Once::new("commit", &Key::new(project, project), &(), Some(&request_id))?;
         import.parent.iter().for_each(|parent| description.take_profiles(parent));
         let first = &import.hold;
         let renew = |tx: Txn| async move { Ok(first.renew(&tx, COMMIT_GRACE).await?) };
@@ -201,7 +209,7 @@ impl Flocks {
             let text = "the site lost chunks that this import had counted on; import again";
             return Err(Error::Failed(text.into()));
         }
-        self.transact(|tx| async move {
+        self.once(once, |tx| async move {
             let lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
             let (snapshot, parent, discard) = match &lease.purpose {
                 Purpose::Import { snapshot, parent, discard, .. } => {
