@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::Caller;
 use super::extract::{Json, Path, Query, Reply, reply};
-use super::once::once;
+use super::once::once_in_steps;
 use crate::{Code, Empty, NodeAction, NodeRequest, Problem, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -73,7 +73,14 @@ async fn change_node(
             NodeAction::ForceRemove => remove_by_force(&api, &node).await,
         }?)
     };
-    let done = once(&api, request_id.as_deref(), ("node", &node, action), change).await;
+    let done = once_in_steps(
+        &api,
+        request_id.as_deref(),
+        ("node", &node),
+        ("node", &node, action),
+        change,
+    )
+    .await;
     let removes = matches!(action, NodeAction::Remove | NodeAction::ForceRemove);
     if removes { api.lasting(done).await } else { done }
 }

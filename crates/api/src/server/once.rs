@@ -74,7 +74,18 @@ impl Record for Acting {
     const TABLE: &'static str = "api_acting";
 }
 
-/// Runs `change` unless `what` has been done or refused under `request_id` before.
+/// The request that last changed a node or a pairing. Keyed by that subject.
+#[derive(Serialize, Deserialize)]
+struct Latest {
+    request: Option<String>,
+}
+
+impl Record for Latest {
+    const TABLE: &'static str = "api_latest";
+}
+
+/// Runs `change` unless `what` has been done or refused under `request_id` before. It counts as done
+/// from its first commit, so whatever follows that must be safe to leave out.
 pub async fn once(
     api: &Api,
     request_id: Option<&str>,
@@ -82,11 +93,35 @@ pub async fn once(
     change: impl Future<Output = Result<(), Problem>>,
 ) -> Reply<Empty> {
     let outcome = match request_id {
-        Some(id) => {
-            let key = blake3::hash(&crate::to_postcard(&(id, what)));
-            RequestCopy::new(key, asked()).run(api.site.catalog(), change).await
-        }
+        Some(id) => RequestCopy::of(id, what).run(api.site.catalog(), change).await,
         None => change.await,
+    };
+    outcome.map(|()| Empty {}.into())
+}
+
+/// As [`once`], for a change of several commits. A repeat finishes one that was cut off, unless another
+/// request has changed its `subject` since.
+pub async fn once_in_steps(
+    api: &Api,
+    request_id: Option<&str>,
+    subject: impl Serialize,
+    what: impl Serialize,
+    change: impl Future<Output = Result<(), Problem>>,
+) -> Reply<Empty> {
+    let subject = blake3::hash(&crate::to_postcard(&subject));
+    let change = Box::pin(change);
+    let outcome = match request_id {
+        Some(id) => {
+            let copy = RequestCopy { subject: Some(subject), ..RequestCopy::of(id, what) };
+            copy.run(api.site.catalog(), change).await
+        }
+        None => {
+            let note = move |tx: Txn| {
+                tx.put(&subject.to_hex(), &Latest { request: None });
+                std::future::ready(Ok(()))
+            };
+            catalog::provided(note, change).await
+        }
     };
     outcome.map(|()| Empty {}.into())
 }
@@ -113,11 +148,17 @@ struct RequestCopy {
     key: blake3::Hash,
     asked: Option<Timestamp>,
     number: u64,
+    /// Only for a change of several commits.
+    subject: Option<blake3::Hash>,
 }
 
 impl RequestCopy {
+    fn of(id: &str, what: impl Serialize) -> Self {
+        Self::new(blake3::hash(&crate::to_postcard(&(id, what))), asked())
+    }
+
     fn new(key: blake3::Hash, asked: Option<Timestamp>) -> Self {
-        Self { key, asked, number: rand::random() }
+        Self { key, asked, number: rand::random(), subject: None }
     }
 
     async fn run(
@@ -146,8 +187,25 @@ impl RequestCopy {
             (None, Some(Refused { asked, problem, .. })) if self.asked <= asked => {
                 Some(Err(problem.code.because(format!("{problem} ({})", Attempt::REFUSED_BEFORE))))
             }
+            (None, _) if self.rival(tx).await?.is_some() => self.answer_after_rival(tx).await?,
             (None, _) => None,
         })
+    }
+
+    /// `None` if this copy is to finish what another has begun.
+    async fn answer_after_rival(
+        self,
+        tx: &Txn,
+    ) -> Result<Option<Result<(), Problem>>, CatalogError> {
+        let Some(subject) = self.subject else { return Ok(Some(Ok(()))) };
+        let latest = tx.get::<Latest>(&subject.to_hex()).await?;
+        let is_overtaken = latest.is_some_and(|it| it.request != Some(self.key.to_string()));
+        Ok(is_overtaken.then(|| {
+            Err(Code::Failed.because(
+                "this request was cut off after it had begun to act, and another has changed the same \
+                 thing since; if it is still wanted, use a new request id",
+            ))
+        }))
     }
 
     /// Another copy that has acted, and not recorded an answer.
@@ -158,8 +216,12 @@ impl RequestCopy {
 
     /// Ends each transaction of the change.
     async fn act(self, tx: Txn) -> Result<(), CatalogError> {
+        self.answer(&tx).await?.map_or(Ok(()), |_| Err(CatalogError::Unavailable))?;
         tx.put(&self.key.to_hex(), &Acting { at: Timestamp::now(), copy: self.number });
-        self.answer(&tx).await?.map_or(Ok(()), |_| Err(CatalogError::Unavailable))
+        if let Some(subject) = self.subject {
+            tx.put(&subject.to_hex(), &Latest { request: Some(self.key.to_string()) });
+        }
+        Ok(())
     }
 
     /// Records the request's answer. `earlier` is the [`Self::rival`] from before the change.
@@ -220,7 +282,12 @@ mod tests {
     }
 
     fn copy() -> RequestCopy {
-        RequestCopy::new(blake3::hash(b"one request"), None)
+        in_steps("one request")
+    }
+
+    fn in_steps(request: &str) -> RequestCopy {
+        let copy = RequestCopy::new(blake3::hash(request.as_bytes()), None);
+        RequestCopy { subject: Some(blake3::hash(b"it")), ..copy }
     }
 
     async fn set(catalog: &Catalog) -> Result<(), Problem> {
@@ -258,6 +325,25 @@ mod tests {
             assert_eq!(
                 late.map_err(|problem| problem.code),
                 answer.map_err(|problem| problem.code)
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_repeat_finishes_what_was_cut_off_unless_that_would_undo_a_later_change() {
+        for is_overtaken in [false, true] {
+            let cluster = Cluster::start(1).await;
+            let catalog = &cluster.catalog();
+            let put = async |value| Ok(catalog.put("it", &Setting(value)).await?);
+            let cut_off = async { put(0).await.and(Err(Code::Unavailable.because("lost"))) };
+            copy().run(catalog, cut_off).await.unwrap_err();
+            if is_overtaken {
+                in_steps("another").run(catalog, put(2)).await.unwrap();
+            }
+            assert_eq!(copy().run(catalog, put(1)).await.is_err(), is_overtaken);
+            assert_eq!(
+                catalog.get("it").await.unwrap(),
+                Some(Setting(1 + u32::from(is_overtaken)))
             );
         }
     }

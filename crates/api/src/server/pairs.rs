@@ -16,7 +16,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::Caller;
 use super::extract::{Json, Path, Reply};
-use super::once::once;
+use super::once::{once, once_in_steps};
 use crate::{CapRequest, Code, Empty, PairRequest, Role, SiteInfo, UnpairRequest};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -71,7 +71,10 @@ async fn pair(
         }?)
     };
     let what = ("pair", name, &site.ca_pem, replace);
-    api.lasting(once(&api, request.request_id.as_deref(), what, record).await).await
+    api.lasting(
+        once_in_steps(&api, request.request_id.as_deref(), ("site", name), what, record).await,
+    )
+    .await
 }
 
 /// Ends a pairing at both sites, with its jobs, holds and schedules. With `force`, only at this one.
@@ -90,7 +93,9 @@ async fn unpair(
         unpaired = Box::pin(api.flocks.unpair(&site, force)).await?;
         Ok(())
     };
-    once(&api, request_id.as_deref(), ("unpair", &site, force), end).await.map(drop)?;
+    once_in_steps(&api, request_id.as_deref(), ("site", &site), ("unpair", &site, force), end)
+        .await
+        .map(drop)?;
     api.lasting(Ok(unpaired.into())).await
 }
 

@@ -85,6 +85,12 @@ impl Flock {
         vms.plus(Usage { snapshots, ..Usage::NONE })
     }
 
+    /// Keeps room for `vms` while it is open whether `job` leaves them here, and for the snapshots in case it does not.
+    pub fn keep_room(&mut self, job: &str, vms: Usage) {
+        let disk_bytes = vms.disk_bytes.max(self.usage().disk_bytes);
+        self.awaited = Some((job.into(), Usage { disk_bytes, ..vms }));
+    }
+
     /// What a new job from another site would add to this flock's project.
     pub fn gain_from(&self, cargo: &Cargo, is_move: bool) -> Usage {
         let (brought, has) = (cargo.description.usage(), Usage { snapshots: 0, ..self.usage() });

@@ -266,7 +266,7 @@ async fn open(
         if asked.is_move {
             flock.moving = Some(job.id.clone());
             // Room is kept from now on, so that no quota has a say in the hand-over.
-            flock.awaited = Some((job.id.clone(), cargo.description.usage().plus(Usage::SNAPSHOT)));
+            flock.keep_room(&job.id, cargo.description.usage().plus(Usage::SNAPSHOT));
             flock.save(tx);
         }
     }

@@ -259,8 +259,10 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
             }
         }
         (Effect::RemoveDisks, Some(flock)) => {
-            job.cargo(tx).await?.snapshot.iter().for_each(|label| flock.retain(&label.id));
+            let cargo = job.cargo(tx).await?;
+            cargo.snapshot.iter().for_each(|label| flock.retain(&label.id));
             flock.remove_disks(tx).await?;
+            flock.keep_room(id, cargo.description.usage());
         }
         (Effect::RestoreDisks(mode), Some(flock)) => {
             let cargo = job.cargo(tx).await?;
