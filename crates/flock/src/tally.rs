@@ -144,7 +144,13 @@ impl Tally {
         self.refusal.get().cloned().map_or(Ok(()), Err)?;
         let (flocks, project) = (&self.flocks, &self.import.project);
         let mut uncounted = turnover::Uncounted { flocks, project, bytes: carried_bytes };
-        self.keep(store).await.inspect(|_| uncounted.bytes = 0)
+        let kept = self.keep(store).await.inspect(|_| uncounted.bytes = 0);
+        if kept.is_err()
+            && let Err(ended @ Error::NotFound(_)) = flocks.import(project, &self.import.id).await
+        {
+            return Err(ended.into());
+        }
+        kept
     }
 
     async fn try_keep<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(

@@ -1,9 +1,11 @@
 //! Turns a bearer token into a [`Caller`], before any route sees the request.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use axum::extract::{ConnectInfo, Query, Request, State};
+use axum::extract::{ConnectInfo, MatchedPath, Query, Request, State};
 use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
@@ -14,6 +16,8 @@ use format::Name;
 use jiff::Timestamp;
 use serde::Deserialize;
 use utoipa::IntoParams;
+use utoipa::openapi::RefOr;
+use utoipa::openapi::path::{Parameter, ParameterIn};
 
 use super::Api;
 use super::extract::own_parameters;
@@ -168,6 +172,19 @@ pub fn require_working(credential: &Credential) -> Result<(), Problem> {
     Ok(())
 }
 
+/// The routes that read no parameter but `project`. The others refuse unknown ones as they read theirs.
+static WITHOUT_PARAMETERS: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let routes = super::control_routes().into_openapi().paths.paths.into_iter();
+    let is_own = |it: &RefOr<Parameter>| match it {
+        RefOr::T(it) => it.parameter_in == ParameterIn::Query && it.name != "project",
+        RefOr::Ref(_) => true,
+    };
+    let bare = routes.filter(|(_, route)| {
+        route.get.as_ref().is_some_and(|get| !get.parameters.iter().flatten().any(is_own))
+    });
+    bare.map(|(path, _)| path).collect()
+});
+
 pub async fn check_parameters(request: Request, next: Next) -> Result<Response, Problem> {
     Query::<Scope>::try_from_uri(request.uri()).map(drop)?;
     // Ignoring the parameter of `remove?snapshot=old` would delete the whole flock.
@@ -177,6 +194,15 @@ pub async fn check_parameters(request: Request, next: Next) -> Result<Response, 
         return Err(Code::Invalid.because(format!(
             "a POST takes no parameter but `project`; put {stray} in its JSON body"
         )));
+    }
+    let route = request.extensions().get::<MatchedPath>();
+    if let Some((route, stray)) = route.zip(own_parameters(request.uri()).next())
+        && WITHOUT_PARAMETERS.contains(route.as_str())
+    {
+        let route = route.as_str();
+        return Err(
+            Code::Invalid.because(format!("{route} does not take {stray}; see openapi.json"))
+        );
     }
     Ok(next.run(request).await)
 }

@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, NoOptions, Path, Query, Reply, reply};
-use super::once::{once, once_answering};
+use super::once::once;
 use super::paging::{Listed, Listing};
 use crate::{Empty, LimitsRequest, Role};
 
@@ -111,9 +111,23 @@ async fn cancel_job(
     NoOptions(request): NoOptions,
 ) -> Reply<JobView> {
     let project = caller.projects(Role::Operator)?;
-    let cancel = || async { Ok(api.flocks.job_cancel(project, &id).await?) };
-    let what = ("cancel", project, &id);
-    let job = once_answering(&api, request.request_id.as_deref(), what, cancel).await;
+    let mut first = None;
+    let cancel =
+        async { Ok(api.flocks.job_cancel(project, &id).await.map(|job| first = Some(job))?) };
+    once(&api, request.request_id.as_deref(), ("cancel", project, &id), cancel).await.map(drop)?;
+    let job = match first {
+        Some(job) => Ok(job),
+        None => match api.flocks.job_cancel(project, &id).await {
+            // A cancel can end its job as failed.
+            Err(refusal @ flock::Error::Conflict(_)) => {
+                let job = api.flocks.job(project, &id).await?;
+                Some(job)
+                    .filter(|job| job.has_ended() && job.state != flock::JobState::Done)
+                    .ok_or(refusal)
+            }
+            again => again,
+        },
+    };
     reply(job.map(|job| job_for(&caller, job)))
 }
 

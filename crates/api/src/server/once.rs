@@ -126,22 +126,6 @@ pub async fn once_in_steps(
     outcome.map(|()| Empty {}.into())
 }
 
-/// As [`once`], for a change whose answer only a harmless repeat of it can give again.
-pub async fn once_answering<T, F: Future<Output = Result<T, Problem>>>(
-    api: &Api,
-    request_id: Option<&str>,
-    what: impl Serialize,
-    change: impl Fn() -> F,
-) -> Result<T, Problem> {
-    let mut answer = None;
-    let first = async { change().await.map(|first| answer = Some(first)) };
-    once(api, request_id, what, first).await.map(drop)?;
-    match answer {
-        Some(answer) => Ok(answer),
-        None => change().await,
-    }
-}
-
 /// One arrival of a request.
 #[derive(Clone, Copy)]
 struct RequestCopy {

@@ -193,7 +193,9 @@ impl Flocks {
     ) -> Result<Committed> {
         let id = import.id.as_str();
         let request_id = Self::commit_id(id, &description, addition);
-        let once = &Once::new("commit", &Key::new(project, project), &(), Some(&request_id))?;
+        let once = Once::new("commit", &Key::new(project, project), &(), Some(&request_id))?;
+        // `put_images` sees to the quota.
+        let once = &once.despite_quota();
         import.parent.iter().for_each(|parent| description.take_profiles(parent));
         let first = &import.hold;
         let renew = |tx: Txn| async move { Ok(first.renew(&tx, COMMIT_GRACE).await?) };

@@ -39,12 +39,19 @@ impl Remote {
     }
 
     fn ask<T>(&self, request: impl Future<Output = Result<T, nbd::ClientError>>) -> io::Result<T> {
-        let answer =
-            self.runtime.block_on(async { tokio::time::timeout(ANSWER_TIMEOUT, request).await });
-        let silent =
-            |_| io::Error::other(format!("its server gave no answer in {ANSWER_TIMEOUT:?}"));
-        answer.map_err(silent)?.map_err(io::Error::other)
+        self.runtime.block_on(unless_silent(request))?.map_err(io::Error::other)
     }
+}
+
+/// Counts only the seconds in which this process runs, so that its own pause is not held against the server.
+async fn unless_silent<T>(answer: impl Future<Output = T>) -> io::Result<T> {
+    let mut answer = std::pin::pin!(answer);
+    for _ in 0..ANSWER_TIMEOUT.as_secs() {
+        if let Ok(answer) = tokio::time::timeout(Duration::from_secs(1), &mut answer).await {
+            return Ok(answer);
+        }
+    }
+    Err(io::Error::other(format!("its server gave no answer in {ANSWER_TIMEOUT:?}")))
 }
 
 impl Source for Remote {
@@ -82,5 +89,22 @@ impl Source for Remote {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         let read = self.client.read(range.start, (range.end - range.start) as usize);
         self.ask(read)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{advance, sleep};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_pause_of_the_client_is_not_the_servers_silence() {
+        let answer_after_pause = async {
+            advance(10 * ANSWER_TIMEOUT).await;
+            sleep(Duration::from_secs(5)).await;
+        };
+        unless_silent(answer_after_pause).await.unwrap();
+        unless_silent(sleep(2 * ANSWER_TIMEOUT)).await.unwrap_err();
     }
 }
