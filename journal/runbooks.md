@@ -43,4 +43,7 @@ Both runs passed the recipe, the move, the reboot and the search of the raw volu
 | 2, with libvirt's starts printed and either count accepted | It had five boots, with no extra start. The closing `demo` then failed with "the catalog did not answer" |
 
 The second also showed that the node can start before its encrypted disk is mounted, and logs the message that a later step looks for.
-That step now names its own disk, and has not been run since.
+That step now names its own disk.
+
+A third run, of a debug build of 0.9.0 at a load of over 100, counted the boots at every step. It had five, so the extra one is still unexplained. Every step passed up to the closing `demo`,
+whose storage nodes did not answer on the two emulated processors. The script has yet to reach its end.

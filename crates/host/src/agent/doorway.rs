@@ -3,14 +3,13 @@
 //! A guest that moves outlives its launch, or is there before it, and not every QEMU dials again in
 //! time. So the connections stay, and what lies behind them changes while the guest is paused.
 
-use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
+use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -38,24 +37,23 @@ pub enum Behind {
 
 impl Doorway {
     pub fn open(
-        sockets: &[PathBuf],
+        sockets: Vec<UnixListener>,
         flock: &str,
         vm: &VmSpec,
         behind: Behind,
         stop: &CancellationToken,
-    ) -> io::Result<Arc<Self>> {
+    ) -> Arc<Self> {
         let open = stop.child_token();
         let (behind, caller) = watch::channel(behind);
         let flash = Arc::new(Flash::new(vm.firmware_vars.clone()));
         let caller =
             Caller { behind: caller, flash: flash.clone(), flash_openings: Arc::default() };
-        for socket in sockets {
+        for listener in sockets {
             let (caller, domain) = (caller.clone(), Domain::of(flock, &vm.name));
             let caller = move |stream: &_| domain.admits(stream).then(|| caller.clone());
-            let listener = crate::bind_for_group(socket)?;
             tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
         }
-        Ok(Arc::new(Self { flash, behind, _open: open.drop_guard() }))
+        Arc::new(Self { flash, behind, _open: open.drop_guard() })
     }
 
     pub fn lead_to(&self, behind: Behind) {

@@ -82,7 +82,7 @@ impl Agent {
             for (dir, qemu) in host.earlier_qemus().await.values() {
                 if is_home(dir.run_dir())
                     && is_over(dir)
-                    && !host.owner.has_stranger_in(dir)
+                    && qemu::lost::has_console_in(*qemu, &host.consoles)
                     && qemu::lost::is_unclaimed_elsewhere(*qemu)
                 {
                     let _or_it_is_left_running = qemu::lost::note(dir, *qemu);

@@ -30,7 +30,7 @@ use super::flash::Flash;
 use super::freezer::Freezer;
 use super::throttle::Throttles;
 use super::{Host, ended, moving, persist};
-use crate::hypervisor::{Hooks, Hypervisor, Monitor, Seen};
+use crate::hypervisor::{Doubt, Hooks, Hypervisor, Monitor, Seen};
 use crate::libvirt::Domain;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
@@ -216,6 +216,10 @@ impl Vm {
         self.show(|it| it.state.life != Life::Paused || it.outcome().is_some()).await;
         let refit = async {
             let revised = self.attach().boxed().await?;
+            if let Some(lost) = self.lost_qemu.lock().filter(|it| !it.has_ended()) {
+                let cause = Doubt::LostMonitor(lost.pid).to_string();
+                return Err(HostError::Unfitted { vm: self.name(), cause });
+            }
             if let Some(guest) = self.guest().filter(|_| !is_fitted()) {
                 let fitted = guest.fit(&revised.spec, &self.dir, &self.throttles.recall).await;
                 // One that has gone meanwhile boots with them.

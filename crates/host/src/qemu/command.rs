@@ -112,7 +112,9 @@ impl Machine<'_> {
                 add("-device", device.to_string());
             }
         }
-        let first_slot = 1 + usize::from(self.kernel.is_none()) + spec.disk_slots();
+        // QEMU makes the devices that are not given in JSON first: the screen, and the agent's channel.
+        let first_slot =
+            1 + usize::from(self.kernel.is_none()) + usize::from(spec.freeze) + spec.disk_slots();
         for (i, (tap, nic)) in self.cards().enumerate() {
             add("-netdev", format!("tap,id=net{i},fd={tap}"));
             let netdev = format!("net{i}");
@@ -186,6 +188,6 @@ fn text(path: &Path) -> String {
     path.to_string_lossy().into_owned()
 }
 
-fn escape(value: &str) -> String {
+pub fn escape(value: &str) -> String {
     value.replace(',', ",,")
 }

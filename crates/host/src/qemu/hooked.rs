@@ -93,7 +93,8 @@ impl Guest {
 
 /// For a guest whose folder was lost. Only the hook can end another user's QEMU.
 pub fn note_origin(program: &Path, flock: &str, vm: &Name, dir: &LaunchDir) -> io::Result<()> {
-    Origin { program: program.into(), flock: flock.into(), vm: vm.clone() }.save(dir)
+    Origin { program: program.into(), flock: flock.into(), vm: vm.clone() }.save(dir)?;
+    open_to_group(dir)
 }
 
 /// QEMU may be another user's. It makes its sockets in a folder that holds nothing the agent trusts.

@@ -49,6 +49,13 @@ pub fn is_unclaimed_elsewhere(qemu: Process) -> bool {
         || files.any(|file| is_deleted_pid_file(&file.path()))
 }
 
+/// Nodes may share a run folder, but not their consoles.
+pub fn has_console_in(qemu: Process, consoles: &Path) -> bool {
+    let named = format!("path={}/", super::command::escape(&consoles.to_string_lossy()));
+    let words = procfs::process::Process::new(qemu.pid).and_then(|it| it.cmdline());
+    words.unwrap_or_default().iter().any(|word| word.contains(&named))
+}
+
 /// Leaves word of it for whoever ends the launch, be that a later agent.
 pub fn note(dir: &LaunchDir, qemu: Process) -> io::Result<()> {
     paths::create_private(&dir.0)?;

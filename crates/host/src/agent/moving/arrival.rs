@@ -43,9 +43,9 @@ impl Arrival {
             transit.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
         let spec = &transit.spec;
         host.owner.claim(dir).map_err(failed)?;
+        let socket = crate::bind_for_group(&dir.disk_socket()).map_err(failed)?;
         let blanks = Behind::Blanks(spec.disks.clone());
-        let doorway = Doorway::open(&[dir.disk_socket()], &transit.flock, spec, blanks, &host.stop)
-            .map_err(failed)?;
+        let doorway = Doorway::open(vec![socket], &transit.flock, spec, blanks, &host.stop);
         let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
         if !guest.hardware().await.map_err(failed)?.can_take(&landing.hardware) {

@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 
 use super::Vm;
 use crate::agent::RETRIES;
-use crate::grant::Grants;
+use crate::grant::{Grants, Senders};
 use crate::qemu::{Phase, filter_ports};
 use crate::{HostError, Mode, Nic};
 
@@ -50,14 +50,18 @@ impl Vm {
         loop {
             shown.mark_unchanged();
             let grants = Grants::of(project, networks.borrow_and_update().clone());
-            let senders = Vec::from_iter(self.cards().iter().map(|card| grants.senders(card)));
+            let mut senders = Vec::from_iter(self.cards().iter().map(|card| grants.senders(card)));
+            let lack = grants.lack(self.cards());
+            // Without a monitor its reboots can be neither seen nor forbidden.
+            if lack.is_some() && self.lost_qemu.lock().is_some() {
+                senders.fill(Senders::None);
+            }
             let wanted = self.own_qemu().map(|qemu| (qemu, senders));
             let fault = match wanted.as_ref().filter(|_| wanted != filtered) {
                 Some((qemu, senders)) => filter_ports(*qemu, senders).await.err(),
                 None => None,
             };
             filtered = wanted.filter(|_| fault.is_none());
-            let lack = grants.lack(self.cards());
             let (may_reboot, has_failed) = (lack.is_none(), fault.is_some());
             let is_over = shown.borrow().as_ref().is_some_and(|it| it.is_over());
             *self.network_fault.lock() = fault.or(lack.filter(|_| is_over));

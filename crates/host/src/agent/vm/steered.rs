@@ -19,7 +19,7 @@ use crate::hook::{Hook, Kind};
 use crate::paths::{self, Mark};
 use crate::process::Process;
 use crate::qemu::{Guest, Machine, Phase, cell, lost, note_origin};
-use crate::{HostError, Mode, hook};
+use crate::{HostError, Mode, bind_for_group, hook};
 
 /// What QEMU needs, apart from the disks.
 #[derive(Default)]
@@ -41,10 +41,10 @@ impl Vm {
                 doorway
             }
             None => {
-                let (vm, cell) = (&self.assignment, self.own_qemu().and_then(cell::inside));
-                let sockets =
-                    Vec::from_iter(cell.iter().chain([&self.dir]).map(|it| it.disk_socket()));
-                Doorway::open(&sockets, &vm.flock, &vm.spec, behind, &self.host.stop)?
+                let (vm, mut sockets) =
+                    (&self.assignment, vec![bind_for_group(&self.dir.disk_socket())?]);
+                sockets.extend(self.own_qemu().and_then(cell::listen).transpose()?);
+                Doorway::open(sockets, &vm.flock, &vm.spec, behind, &self.host.stop)
             }
         };
         *self.doorway.lock() = Some(doorway);
@@ -77,7 +77,8 @@ impl Vm {
             paused => paused,
         };
         // Its folder may have been removed or copied, and a second QEMU would share its disks.
-        if guest.is_none() && self.is_inherited && self.shown.borrow().is_none() {
+        let may_have_run = self.is_inherited && !self.dir.has(Mark::Unsealed);
+        if guest.is_none() && may_have_run && self.shown.borrow().is_none() {
             let lost = self.find_lost_qemu().await;
             *self.lost_qemu.lock() = lost.or_else(|| lost::noted(&self.dir));
         }

@@ -9,7 +9,10 @@ mod builder;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use serde::{Deserialize, Serialize};
+use tokio::net::UnixListener;
 use tokio::process::Command;
 
 pub use self::builder::build_if_asked;
@@ -30,6 +33,10 @@ enum Order {
     },
     /// Only become that program.
     Run,
+    /// Bind the socket that is standard input as that of a sealed QEMU's disks.
+    Bind {
+        pid: i32,
+    },
     Seal {
         pid: i32,
         dir: PathBuf,
@@ -46,10 +53,13 @@ impl Order {
     }
 
     async fn carry_out(&self) -> io::Result<()> {
-        let output = self.command()?.output().await?;
-        let said = || io::Error::other(String::from_utf8_lossy(&output.stderr).trim());
-        output.status.success().then_some(()).ok_or_else(said)
+        outcome(self.command()?.output().await?)
     }
+}
+
+fn outcome(builder: std::process::Output) -> io::Result<()> {
+    let said = || io::Error::other(String::from_utf8_lossy(&builder.stderr).trim());
+    builder.status.success().then_some(()).ok_or_else(said)
 }
 
 pub fn is_waived() -> bool {
@@ -89,6 +99,24 @@ pub async fn seal(qemu: Option<Process>, dir: &LaunchDir) -> io::Result<()> {
 /// What a sealed QEMU has in place of its launch's folder. It does not go with the run folder.
 pub fn inside(qemu: Process) -> Option<LaunchDir> {
     Some(LaunchDir(format!("/proc/{}/root", qemu.pid).into())).filter(|it| it.pid_file().exists())
+}
+
+/// Where a sealed QEMU dials its disks, in place of an earlier agent's socket.
+pub fn listen(qemu: Process) -> Option<io::Result<UnixListener>> {
+    let from_within = || {
+        let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+        let socket =
+            rustix::net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+        let mut command = Order::Bind { pid: qemu.pid }.command()?.into_std();
+        outcome(command.stdin(socket.try_clone()?).output()?)?;
+        rustix::net::listen(&socket, -1)?;
+        UnixListener::from_std(socket.into())
+    };
+    Some(match crate::bind_for_group(&inside(qemu)?.disk_socket()) {
+        // The cell knows only the user and group of the agent that made it.
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OVERFLOW) => from_within(),
+        bound => bound,
+    })
 }
 
 /// Fails if this host cannot confine a guest.
