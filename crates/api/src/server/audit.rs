@@ -66,7 +66,7 @@ pub async fn record_refusal(
         && response.extensions().get::<Seen>().is_none()
         && response.status().is_client_error()
     {
-        let mut entry = begin(&api, &caller, address, uri.path(), &Value::Null).await?;
+        let mut entry = begin(&api, &caller, address, uri.path(), Value::Null).await?;
         entry.conclude(false, &read(&mut response).await?);
         retention::append(&api, &new_key(&entry), &entry).await?;
         log(&entry);
@@ -98,7 +98,7 @@ async fn record_and_run(
     let is_post = request.method() == Method::POST;
     let (head, body) = request.into_parts();
     let body = collect(body).await?;
-    let entry = begin(&api, caller, address, head.uri.path(), &parse(&body)).await?;
+    let entry = begin(&api, caller, address, head.uri.path(), parse(&body)).await?;
     let key = new_key(&entry);
     retention::append(&api, &key, &entry).await?;
     let mut entry = Logged(entry);
@@ -151,18 +151,28 @@ async fn begin(
     caller: &Caller,
     address: SocketAddr,
     path: &str,
-    request: &Value,
+    mut request: Value,
 ) -> Result<AuditEntry, Problem> {
     let path = entry::path(path);
+    let project = project(api, caller, &path, &request).await?;
+    // The entry is for that project's admin to read, and the plan leaves these out.
+    if let (Some(own), false) = (&project, caller.is_limited())
+        && let Some(Value::Array(steps)) = request.get_mut("steps")
+    {
+        steps.retain(|step| {
+            let path = step["flock"].as_str().and_then(|flock| flock.split_once('/'));
+            path.is_none_or(|(whose, _)| whose == own)
+        });
+    }
     Ok(AuditEntry {
         at: Timestamp::now(),
         credential: caller.credential.name.clone(),
         role: caller.credential.role,
         credential_project: caller.credential.project.as_ref().map(ToString::to_string),
         address: address.ip().to_canonical().to_string(),
-        project: project(api, caller, &path, request).await?,
+        project,
         path,
-        details: entry::details(request),
+        details: entry::details(&request),
         outcome: None,
     })
 }

@@ -27,6 +27,7 @@ impl Record for PlanIntake {
 }
 
 pub fn note(tx: &Txn, job: &Job, items: &[Item]) {
+    let items = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
     let Some(task) = PlanTask::of(job).filter(|_| !items.is_empty()) else { return };
     let deeds = items.chunk_by(|one, next| one.action == next.action).map(|alike| {
         let deed = match &alike[0].action {

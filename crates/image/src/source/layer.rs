@@ -150,7 +150,13 @@ impl Layer {
             ))
         };
         if self.format == Format::Raw {
-            return Ok(());
+            let (files, path) = (self.files.clone(), self.path.display());
+            let missing = blocking(move || super::partitions::missing_end(&files[0])).await;
+            let Some(end) = missing.map_err(Error::reading(&path))? else { return Ok(()) };
+            return Err(Error::Invalid(format!(
+                "{path} seems cut short, since its partitions need {end} bytes. Copy it again; if the \
+                 disk was shrunk on purpose, flatten its overlay with `qemu-img convert -O qcow2`"
+            )));
         }
         if self.format != Format::Vhd {
             let checked = output(&mut command("check", &self.path, self.format)).await;

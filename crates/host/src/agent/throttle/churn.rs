@@ -65,15 +65,20 @@ impl Churn {
     /// Returns when the project may write `bytes`.
     pub async fn admit(&self, name: &str, bytes: u64) {
         let Some((site, me, quotas)) = self.context.get() else { return };
-        let Some(quota) = quotas.borrow().get(name).and_then(|it| it.disk_bytes) else { return };
+        let quota = || quotas.borrow().get(name).and_then(|it| it.disk_bytes);
+        if quota().is_none() {
+            return;
+        }
         let project = self.projects.lock().entry(name.into()).or_default().clone();
         let _turn = project.turn.lock().await;
-        let rate = (quota / CYCLE_S).max(SLOWED_BYTES_PER_S_MIN);
         let (now, paid) = (Instant::now(), project.tally.lock().paid);
         let from = paid.max(now.checked_sub(super::BURST)).unwrap_or(now);
-        let due = from + super::time_for(bytes, rate.try_into().ok());
         project.tally.lock().unreported_bytes += bytes;
-        loop {
+        let mut changes = quotas.clone();
+        changes.mark_unchanged();
+        while let Some(quota) = quota() {
+            let rate = (quota / CYCLE_S).max(SLOWED_BYTES_PER_S_MIN);
+            let due = from + super::time_for(bytes, rate.try_into().ok());
             if let Some(bytes) = project.begin_report(quota) {
                 let report =
                     project.clone().report(site.clone(), me.clone(), name.into(), quota, bytes);
@@ -86,7 +91,10 @@ impl Churn {
                 project.tally.lock().paid = Some(due);
                 return;
             }
-            sleep_until(due.min(Instant::now() + REVIEW_EVERY)).await;
+            tokio::select! {
+                () = sleep_until(due.min(Instant::now() + REVIEW_EVERY)) => {}
+                Ok(()) = changes.changed() => {}
+            }
         }
     }
 }
