@@ -41,6 +41,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
 - [A damaged inode in the index or a journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
 - [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
+- [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
 - [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
@@ -61,6 +62,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Old news of a far site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
+- [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
 - [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
@@ -89,6 +91,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
 - [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
 - [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
+- [Guests stalled once their agent had another group](hang-guests-stall-once-agent-has-another-group.md)
 - [A leader that was half cut off blocked the election](hang-half-cut-off-leader-blocks-election.md)
 - [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
 - [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
@@ -107,6 +110,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
+- [A libvirt guest got no disks once the run folder was emptied](hang-libvirt-guest-gets-no-disks-once-run-folder-is-emptied.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
 - [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
@@ -129,6 +133,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
+- [A stalled move kept the copy that was deleted for it](hang-move-to-full-site-keeps-the-copy-that-was-deleted-for-it.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
 - [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
@@ -153,6 +158,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [Protection did not resume when a standby's locks ended](hang-protection-never-resumes-when-standbys-locks-end.md)
 - [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
+- [A rebuild under a clock that was behind issued an expired certificate](hang-rebuild-under-clock-behind-issues-expired-certificate.md)
 - [A rebuilt site was overruled by an earlier restore](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
@@ -163,6 +169,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
+- [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
 - [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
 - [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
@@ -208,6 +215,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
 - [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
+- [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
 - [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
 - [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
 - [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
@@ -219,20 +227,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
-- [A removed machine can get back in with the authority's key](leak-authority-key-outlasts-removal.md)
+- [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
+- [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
+- [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
 - [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
 - [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
 - [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
+- [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
+- [A libvirt guest can dial the monitor of a domain that is starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
 - [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
+- [One node could speak under the name of another](leak-node-poses-as-another.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [Projects shared a compression window](leak-projects-share-a-compression-window.md)
 - [The agent's QEMU could read the node's key, and open other VMs' disks](leak-qemu-opens-nodes-key-and-other-disks.md)
@@ -240,6 +253,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
 - [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
 - [A removal died with the catalog that confirmed it](leak-removal-dies-with-the-catalog-that-confirmed-it.md)
+- [A node that was newer than a backup outlasted its removal](leak-removed-node-newer-than-backup-serves-on.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
@@ -248,8 +262,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
 - [A running guest kept addresses that its project had lost](leak-running-guest-keeps-addresses-it-has-lost.md)
+- [A stolen backup made a node of a working site](leak-stolen-backup-joins-working-site.md)
+- [A stolen backup collected the operator's token](leak-stolen-backup-poses-as-api.md)
+- [A stolen backup posed as a paired site](leak-stolen-backup-poses-as-paired-site.md)
+- [A token defeated locks by making a node](leak-token-adds-node-to-site-with-locks.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
 - [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
+- [An agent killed the guests of a container with the same run folder](loss-agent-kills-guest-of-container-with-same-run-folder.md)
 - [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
@@ -296,6 +315,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
 - [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
+- [A forced promotion could lose to a claim that had just asked](loss-forced-promotion-loses-to-claim-that-had-asked.md)
 - [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
 - [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
 - [A full disk forgot that a chunk was unreadable](loss-full-disk-forgets-unreadable-chunk.md)
@@ -329,6 +349,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
+- [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
 - [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
 - [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
 - [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
@@ -357,7 +378,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
+- [A relay with several clients on one pipe counts as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
 - [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
+- [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
 - [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
@@ -387,6 +410,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
+- [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
@@ -395,6 +419,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
+- [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
@@ -472,12 +497,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
+- [A cancelled move leaves its destination past the disk quota](promise-cancelled-move-leaves-destination-past-disk-quota.md)
 - [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
 - [Cancelled moves passed the snapshot quota without bound](promise-cancelled-moves-pass-snapshot-quota-without-bound.md)
 - [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
 - [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
+- [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
 - [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
@@ -555,7 +582,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An idle guest of a few GiB could not move live](promise-idle-guest-of-a-few-gib-cannot-move-live.md)
 - [An idle guest of a few GiB paused, and could not be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
+- [Imports took the room that a move had reserved](promise-import-takes-room-reserved-for-a-move.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
+- [One large import took the room that a move had reserved](promise-large-import-takes-room-reserved-for-a-move.md)
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
 - [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
 - [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
@@ -576,8 +605,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
 - [A live move resumed a restored domain that was suspended](promise-live-move-resumes-suspended-restored-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
+- [Locks let running storage nodes be removed after a restore](promise-lock-lets-running-newer-nodes-be-removed.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
+- [A flock of low priority took the quota of a slow urgent one](promise-low-priority-takes-quota-of-slow-urgent-flock.md)
 - [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
 - [A mended voter counted as a dead spare](promise-mended-voter-counts-as-dead-spare.md)
@@ -587,9 +618,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move fails if its destination fills during the boot set or the last changes](promise-move-fails-when-site-fills-near-its-stop.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
+- [Scattered writes were admitted without room](promise-move-of-scattered-writes-is-admitted-without-room.md)
 - [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
 - [A move took a flock that had been restored to a damaged snapshot](promise-move-takes-flock-restored-to-damaged-snapshot.md)
 - [Moving away passed the disk quota](promise-move-takes-source-past-its-disk-quota.md)
+- [A move that had waited was admitted by its old size](promise-move-that-waited-is-admitted-by-its-old-size.md)
 - [Moves left their source over its snapshot quota](promise-moves-take-source-past-snapshot-quota.md)
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
@@ -600,6 +633,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [An import that was held up blames its NBD server](promise-paused-import-blames-its-nbd-server.md)
+- [A project can fill the catalog with the bodies of its requests](promise-project-fills-catalog-with-request-bodies.md)
 - [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
 - [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
 - [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
@@ -615,7 +650,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
 - [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
+- [A refused commit of an import acts later](promise-refused-commit-of-import-acts-later.md)
+- [A refused copy of an arriving flock left its snapshot](promise-refused-copy-of-arriving-flock-leaves-snapshot.md)
 - [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
+- [A refused hand-over leaves its source past the quota of CPUs](promise-refused-hand-over-leaves-source-past-cpu-quota.md)
 - [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
@@ -626,12 +664,16 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
+- [A repeat after a hang-up grants a revoked network again](promise-repeat-after-hang-up-grants-revoked-network-again.md)
 - [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
 - [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
+- [`disk resize` froze a guest whose writes were queued behind its I/O limit](promise-resize-freezes-guest-under-io-limit.md)
+- [A restarted agent killed the guests of a node with the same run folder](promise-restarted-agent-kills-its-neighbours-guests.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
+- [Several `restore --vm` at once left spare snapshots](promise-restore-vm-leaves-spare-snapshots-that-fill-quota.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
 - [A restored hold stopped collection](promise-restored-idle-hold-blocks-collection.md)
 - [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
@@ -646,6 +688,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
+- [Root's node booted no guest if it lay in a user's closed home](promise-roots-node-in-a-users-home-boots-no-guest.md)
 - [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
 - [A schedule passed its quota after clocks stepped back](promise-schedule-passes-snapshot-quota.md)
 - [A short cut ended the slowing of busy guests, and so failed their move](promise-short-cut-ends-slowing-and-fails-bounded-move.md)
@@ -655,12 +698,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
 - [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
 - [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
+- [A slow fold kept a live move's guests paused](promise-slow-fold-overruns-live-pause.md)
 - [A slow status hook was killed before its limit](promise-slow-status-hook-is-killed-early.md)
 - [A snapshot was saved with a guest that was no longer frozen](promise-snapshot-is-saved-with-guest-no-longer-frozen.md)
 - [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
+- [An open copy kept deleted snapshots](promise-stalled-copy-keeps-deleted-snapshots.md)
 - [A copy's holes never filled from a home that had filled its own](promise-standbys-holes-never-fill-from-home-that-has-filled.md)
 - [A start hook outlived a host that was removed](promise-start-hook-outlives-removed-host.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
@@ -687,6 +732,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
+- [A VM with `freeze` and a network card never booted](promise-vm-with-freeze-and-a-card-never-boots.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
@@ -697,6 +743,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
 - [The web page's faults, W2 to W9](web-page.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
+- [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
+- [The API ignores parameters, and hides that an import has ended](wrong-api-ignores-parameters-and-hides-ended-import.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
@@ -716,10 +764,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Among many transfers, a copy did not say that a clone depended on its source](wrong-clone-among-many-copies-seems-not-to-need-its-source.md)
 - [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
+- [A third site with a copy heard nothing once the flock had moved](wrong-copy-at-third-site-hears-nothing-after-move.md)
 - [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
 - [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
+- [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A credential made under a used request id ignores its expiry](wrong-credential-under-used-id-ignores-its-expiry.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
@@ -730,6 +780,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
+- [`disk add` succeeded for a guest that could not be given the disk](wrong-disk-add-succeeds-for-guest-without-monitor.md)
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
@@ -741,6 +792,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
+- [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
+- [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
+- [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
+- [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
 - [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
@@ -755,9 +810,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
+- [A failover booted a guest that had powered itself off](wrong-failover-boots-guest-that-powered-off.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
+- [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
 - [A flock stayed damaged for a chunk that was overwritten](wrong-flock-stays-damaged-for-chunk-that-was-overwritten.md)
@@ -778,6 +835,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
+- [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [Large writes kept a dead node from being removed](wrong-large-writes-keep-given-up-node-from-removal.md)
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
@@ -844,6 +902,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
+- [A repeated export says that its snapshot has changed](wrong-repeated-export-says-that-snapshot-has-changed.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [`restore --before` gave a write from after its time](wrong-restore-before-holds-later-writes.md)
@@ -852,6 +911,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [`restore --before` believed a wrong date](wrong-restore-before-takes-snapshot-made-after-the-time.md)
+- [`restore --before` took a snapshot that a failover of 0.8.0 had overruled](wrong-restore-before-takes-snapshot-that-last-release-overruled.md)
 - [`restore --before` trusted a clock that was later put right](wrong-restore-before-trusts-clock-that-was-put-right.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
@@ -861,6 +921,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore --vm` said nothing of holes](wrong-restore-vm-says-nothing-of-holes.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
+- [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
@@ -883,6 +944,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
 - [A copy with holes counted as protection](wrong-standby-counts-copy-with-holes-as-protection.md)
 - [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
+- [A standby kept a schedule that had been replaced](wrong-standby-keeps-replaced-schedule.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
@@ -893,6 +955,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
 - [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
+- [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
 - [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
 - [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
