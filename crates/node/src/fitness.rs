@@ -17,7 +17,7 @@ use futures::future::join_all;
 use rpc::Peer;
 use store::Store;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::remember::Unwritten;
@@ -30,6 +30,8 @@ const WITNESSES: usize = 5;
 /// How long a node's first heartbeat waits for its address to be on record.
 const ADDRESS_WAIT: Duration = Duration::from_secs(2);
 const PING_PERIOD: Duration = Duration::from_secs(1);
+/// A new leader has found out by then which nodes are down.
+const ROLL_CALL: Duration = Duration::from_secs(5);
 /// How many storage nodes a link node pings each time, while all answer.
 const PINGS: usize = 32;
 
@@ -244,8 +246,18 @@ fn witnesses(members: &Members, voters: &[Peer], me: &Peer, turn: usize) -> Vec<
 async fn watch_storage(catalog: &Catalog, me: &Peer, found: &watch::Sender<Fitness>) {
     let members = catalog.members_loaded().await;
     let (mut has_missed, mut lacked) = (false, false);
+    let (mut term, mut settles) = (catalog.term(), Instant::now());
     for turn in 0.. {
         sleep(PING_PERIOD).await;
+        if catalog.term() != term {
+            (term, settles) = (catalog.term(), Instant::now() + ROLL_CALL);
+        }
+        let (was_sure, has_settled) = (found.borrow().lacks_storage, Instant::now() > settles);
+        // With no leader, or a new one, dead nodes still show as up.
+        let is_fresh = async || {
+            matches!(timeout(2 * PING_PERIOD, catalog.epoch()).await, Ok(Ok(_)))
+                && catalog.term() == term
+        };
         let known = members.borrow().clone();
         if !known.get(&me.name).is_some_and(|node| node.has(Role::Link)) {
             continue;
@@ -261,7 +273,7 @@ async fn watch_storage(catalog: &Catalog, me: &Peer, found: &watch::Sender<Fitne
         let missed = join_all(Vec::from_iter(asked.map(is_missed))).await;
         let missed = missed.into_iter().filter(|is_missed| *is_missed).count();
         let lacks = lacks_storage(storage.len(), missed);
-        let is_sure = lacks && lacked;
+        let is_sure = lacks && lacked && (was_sure || has_settled && is_fresh().await);
         found.send_if_modified(|it| std::mem::replace(&mut it.lacks_storage, is_sure) != is_sure);
         (has_missed, lacked) = (missed > 0, lacks);
     }
