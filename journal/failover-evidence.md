@@ -38,9 +38,10 @@ that east could reach.
 
 A standby sees the same silence whether an unrelated north is down, or has been paired with east and taken the flock. So one of three things must give: the
 failover beside an unrelated outage, the single writer, or that move. The move is the only one whose refusal leaves the flock running. The standby now
-rules a site out only if every site that is joined to it has made the promise. The record counts within one pairing and one epoch, and so outlasts a restart.
+rules a site out only if every site that is joined to it has made the promise. The record counts within one pairing and one epoch.
 
-A copy needs no such guard, since a failover from it must hear from the standby. A site that has been given up with `site unpair --force` is promised nothing more.
+Two guesses were wrong, as a tester (a model) showed. Copies need the guard too, since one can be promoted by force. And a site that is given up with
+`site unpair --force` while it is down is promised nothing more, and does not know. So a link node still rules nobody out until it has reached the lost site itself.
 
 ## Two failovers at once
 

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use super::record::{End, Item, Purpose};
 use super::resume;
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use crate::records::{Displacement, Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
+use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
 use crate::transfer::{self, live};
 use crate::{CopyRequest, Error, Flocks, MoveRequest, Result, When};
 
@@ -120,10 +120,8 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         item.note = (asked.live && !request.live && item.was_running)
             .then(|| "its guests could not be moved live, so they boot".into());
         flocks.put_off_if_busy(&tx, &item.flock.project).await?;
-        let from = match (task.purpose, &task.to) {
-            (Purpose::List, _) | (_, None) => Displacement::default(),
-            (_, Some(to)) => flock.displacement().after(&flocks.name, to),
-        };
+        let to = task.to.as_ref().filter(|_| task.purpose != Purpose::List);
+        let from = to.map(|to| flock.displacement().after(&flocks.name, to));
         let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
         claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
     })

@@ -64,7 +64,8 @@ pub(super) async fn residents(flocks: &Flocks, task: &PlanTask) -> Result<Vec<It
         let is_meant = task.purpose == Purpose::Evacuate
             || task.to.iter().any(|to| flock.displaced_from.includes(to));
         let has_gone_there = task.to.as_ref() == Some(&flock.standing.term.home);
-        let is_unfinished = leaving.contains(&flock.lineage) || flock.unfinished_move().is_some();
+        let is_unfinished = leaving.contains(&flock.lineage)
+            || flock.unfinished_move().is_some_and(|it| it.is_sites);
         (is_here && is_meant) || (has_gone_there && is_unfinished)
     });
     let item = |(place, (flock, _)): (usize, &(Flock, Option<Schedule>))| Item {

@@ -201,6 +201,7 @@ async fn act(
     };
     if *need == Need::Promotion {
         let displaced_from = flock.displacement().after(&turn.plan.task.from, &flocks.name);
+        let owed_there = flock.bulletin.as_ref().map(|it| it.owed_vms.clone()).unwrap_or_default();
         let term = flock.standing.term.clone();
         let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
         let name = Name::new(taken.snapshot)?;
@@ -224,7 +225,7 @@ async fn act(
         flock.displaced_from = displaced_from;
         let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
         let ran = |vm: &Name| flock.before_promotion.as_ref().is_some_and(|it| it.runs(vm));
-        flock.owed_vms = Some(vms.filter(ran).collect());
+        flock.owed_vms = Some(vms.filter(|vm| ran(vm) || owed_there.contains(vm)).collect());
         flock.save(tx);
     }
     let job = flocks.launch_unstarted(tx, flock).await?;

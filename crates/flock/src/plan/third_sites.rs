@@ -6,7 +6,7 @@
 pub mod circles;
 mod rivals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use format::Name;
@@ -28,6 +28,8 @@ const PASS_OVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Circles {
+    /// The sites that have answered this node. One may have given this site up while it was down.
+    heard: Mutex<BTreeSet<Name>>,
     /// When each site last failed to answer for a flock.
     missed: Mutex<BTreeMap<Name, Instant>>,
 }
@@ -53,6 +55,7 @@ pub(super) fn rule_out(
     let (me, key) = (&flocks.name, &flock.key);
     if flock.readers.contains(site)
         || flock.snapshots.iter().any(|entry| entry.shared.contains(site))
+        || !flocks.circles.heard.lock().contains(lost)
         || has_way(circles, me, lost, site)
     {
         return Err(Error::Conflict(format!(

@@ -56,6 +56,9 @@ pub struct Leaving {
     /// The one that its hand-over begins.
     pub term: Term,
     pub displaced_from: Displacement,
+    /// An evacuation or a failback began it.
+    #[serde(default)]
+    pub is_sites: bool,
 }
 
 impl Flock {

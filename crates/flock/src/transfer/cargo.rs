@@ -100,12 +100,11 @@ impl Cargo {
 /// A flock that never started here goes on as it ran before.
 fn left_off(flock: &Flock) -> BTreeSet<Name> {
     let owed = flock.unstarted();
-    let mut off = flock.off();
-    if flock.mode().is_none() && !owed.is_empty() {
-        off.extend(flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone()));
+    if flock.mode().is_some() || owed.is_empty() {
+        return flock.off();
     }
-    off.retain(|vm| !owed.contains(vm));
-    off
+    let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
+    vms.filter(|vm| !owed.contains(vm)).collect()
 }
 
 /// The flock's two newest snapshots that `to` has held, then the one it was cloned from, then the

@@ -200,9 +200,7 @@ async fn try_offer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Ve
 
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
     let wanted = try_offer(flocks, letter, cargo).await?;
-    if letter.trial.is_some() {
-        circles::require_told(flocks, &letter.from, cargo).await?;
-    }
+    circles::require_told(flocks, &letter.from, cargo).await?;
     let added = match cargo.hides_costs {
         true => room::added_by(flocks, letter, &wanted).await?,
         false => None,

@@ -138,19 +138,17 @@ impl Flocks {
     ) -> Result<JobView> {
         let (key, request) = (&Key::new(project, flock), &request);
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
-        let begin = |tx: Txn| async move {
-            self.begin_move(&tx, key, request, Displacement::default()).await
-        };
+        let begin = |tx: Txn| async move { self.begin_move(&tx, key, request, None).await };
         self.job(Some(project), &self.once(&once, begin).await?).await
     }
 
-    /// Records a move, and returns its job.
+    /// Records a move, and returns its job. Only a site's plan gives `displaced_from`.
     pub(crate) async fn begin_move(
         &self,
         tx: &Txn,
         key: &Key,
         request: &MoveRequest,
-        displaced_from: Displacement,
+        displaced_from: Option<Displacement>,
     ) -> Result<String> {
         let (to, detach, plan) = (&Name::new(&request.to)?, request.detach, &plan(request)?);
         let (mut flock, (), ()) = tokio::try_join!(
@@ -164,13 +162,15 @@ impl Flocks {
         }
         let disks_only = plan.disks_only || flock.is_disks_only();
         let shutdown = shutdown_time(tx, key, plan).await?;
+        let (is_sites, displaced_from) =
+            (displaced_from.is_some(), displaced_from.unwrap_or_default());
         let landing = Landing { displaced_from: displaced_from.clone(), ..plan.landing };
         let moving = Move { disks_only, shutdown, landing, ..plan.clone() };
         let mut job = self.outgoing(&flock, to, detach, Some(moving));
         job.priority = request.priority.unwrap_or(job.priority);
         flock.moving = Some(job.id.clone());
         let term = flock.standing.term.moved_to(to);
-        flock.leaving = Some(Leaving { job: job.id.clone(), term, displaced_from });
+        flock.leaving = Some(Leaving { job: job.id.clone(), term, displaced_from, is_sites });
         flock.save(tx);
         Ok(self.enqueue(tx, &job, plan.lane().filter(|_| flock.arriving().is_none())))
     }

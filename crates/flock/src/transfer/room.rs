@@ -130,9 +130,7 @@ pub async fn admit(
     };
     if let Some(job) = runner.update(if_new).await? {
         turnover::require_modest(flocks, &job.flock.project).await?;
-        if job.task.arrival.is_some() {
-            circles::require_told(flocks, &transfer.from, cargo).await?;
-        }
+        circles::require_told(flocks, &transfer.from, cargo).await?;
     }
     let is_fresh_preview = cargo.round > 1 && cargo.snapshot.is_none();
     // Says how much is left if that is too little.

@@ -1,7 +1,7 @@
 //! Which silent sites cannot have a flock.
 //!
 //! Each site tells its partners whom it is paired with. That is a promise: until a partner has heard of a
-//! pairing, no flock of which it may hold a copy moves in along that. So what a site has heard holds however
+//! pairing, no flock of which it may hold a copy comes in along that. So what a site has heard holds however
 //! long it has been cut off. See journal/failover-evidence.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -92,6 +92,7 @@ pub async fn run(flocks: Flocks) {
         while trade(&flocks, site).await.is_none() {
             backoff.wait().await;
         }
+        flocks.circles.heard.lock().insert(site.clone());
     };
     loop {
         met.mark_unchanged();
@@ -133,7 +134,7 @@ pub async fn known(flocks: &Flocks) -> Result<Known> {
     flocks.transact(read).await
 }
 
-/// Refuses a move from site `from` that would break this site's promise.
+/// Refuses a move or a copy from site `from` that would break this site's promise.
 pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result<()> {
     let find = |tx: Txn| async move {
         let (paired, traded) = tokio::try_join!(tx.list::<PairedSite>(""), tx.list::<Traded>(""))?;
@@ -158,7 +159,7 @@ pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result
             Error::Conflict(format!(
                 "site {site} has not heard that {from} and {me} are paired, so a failover there could \
                  take the flock from {me}; bring {site} back, or run `site unpair {me} {site} --force` \
-                 if it is lost, and move again"
+                 if it is lost, and try again"
             ))
         };
         timeout_at(deadline, flocks.catalog().wait(&site, is_told)).await.map_err(refusal)??;

@@ -1,0 +1,13 @@
+# A move booted a stopped VM that was owed a launch
+
+A tester (a model) found it while trying to break this release's fixes of plans.
+
+**How it showed.** After a failed start and a launch of one VM, `move --keep-stopped` booted the other.
+
+**Cause.** Each move counted [owed](../what-is-owed.md) VMs among those that run.
+
+**Fix.** It does so only for a flock that is stopped as a whole.
+
+**Test.** The case of this name.
+
+**Cost.** None.
