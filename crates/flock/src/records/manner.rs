@@ -77,6 +77,9 @@ pub struct Bulletin {
     pub displaced_from: super::Displacement,
     #[serde(default)]
     pub forks: Vec<Fork>,
+    /// The VMs of a stopped flock that are [owed a launch](Flock::unstarted).
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub owed_vms: BTreeSet<Name>,
 }
 
 /// What a site that holds a flock passes on, beside its term and its plan.
@@ -136,6 +139,11 @@ impl Flock {
         let manner = self.manner().filter(|_| self.standing.live && !self.unconfirmed)?;
         Some(Bulletin {
             version: (self.standing.term.clone(), changes),
+            owed_vms: self
+                .unstarted()
+                .into_iter()
+                .filter(|vm| self.mode().is_none() && !manner.runs(vm))
+                .collect(),
             manner,
             priority: self.priority,
             displaced_from: self.displaced_from.clone(),
