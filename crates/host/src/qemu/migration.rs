@@ -259,8 +259,9 @@ impl Guest {
             self.set(json!({"multifd-channels": CHANNELS})).await?;
         }
         self.enable(&["events", "late-block-activate"]).await?;
-        // It would draw the guest's traffic here as soon as it had loaded.
-        self.set(json!({"announce-rounds": 0})).await?;
+        // With none, QEMU frees a timer that it uses at the card's next reset. The frame waits until
+        // the guest runs, so it draws no traffic here before that.
+        self.set(json!({"announce-rounds": 1})).await?;
         self.execute("migrate-incoming", json!({"uri": format!("unix:{}", socket.display())}))
             .await?;
         Ok(if has_channels { CHANNELS } else { 0 })
