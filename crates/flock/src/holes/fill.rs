@@ -2,7 +2,6 @@
 //!
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::Txn;
@@ -11,13 +10,12 @@ use format::{Fingerprint, Name, Root};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use link::PairedSite;
-use site::Pin;
 use tokio::time::{Instant, sleep};
 
-use super::MayHaveHoles;
 use super::part::{self, Part};
 use super::race::Race;
 use super::stock::{self, IfAbsent, Stock};
+use super::{MayHaveHoles, older};
 use crate::records::{Flock, Key};
 use crate::transfer::needs::{self, Need};
 use crate::transfer::wants::Offer;
@@ -50,39 +48,7 @@ struct Sources {
 }
 
 pub async fn run(flocks: &Flocks) {
-    tokio::join!(pin_older_origins(flocks), keep_filling(flocks), stock::close_abandoned(flocks));
-}
-
-fn origins_pin_key(path: &str) -> String {
-    format!("{}~origins/{path}", Pin::FORMER)
-}
-
-/// Keeps what is left under the holes that 0.8.0 made, until their flock has none.
-async fn pin_older_origins(flocks: &Flocks) {
-    let pin_all = async || {
-        for (path, _) in &flocks.catalog().list::<MayHaveHoles>("").await? {
-            let (holed, mut roots) = (flocks.roots_with_holes(path).await?, Vec::new());
-            for origin in BTreeSet::from_iter(holed.into_iter().filter_map(Root::origin)) {
-                match tree::holes::unannexed(&flocks.site, origin).await {
-                    Err(tree::ReadError::Missing(_)) => {}
-                    root => roots.extend(root?),
-                }
-            }
-            let pin = &Pin { roots, covered_by: None };
-            let put = |tx: Txn| async move {
-                if !pin.roots.is_empty() && tx.get::<MayHaveHoles>(path).await?.is_some() {
-                    tx.put(&origins_pin_key(path), pin);
-                }
-                Ok(())
-            };
-            flocks.transact(put).await?;
-        }
-        Ok::<_, crate::Error>(())
-    };
-    while let Err(error) = Box::pin(pin_all()).await {
-        tracing::debug!(%error, "could not read the origins of holes; trying again");
-        sleep(LOOK_PERIOD).await;
-    }
+    tokio::join!(older::pin(flocks), keep_filling(flocks), stock::close_abandoned(flocks));
 }
 
 async fn keep_filling(flocks: &Flocks) {
@@ -224,7 +190,7 @@ async fn fill_flock(
             Some(next) => tx.put(path, next),
             None => {
                 tx.delete::<MayHaveHoles>(path);
-                tx.delete::<Pin>(&origins_pin_key(path));
+                older::unpin_after_last(&tx, path).await?;
             }
         }
         Ok(())

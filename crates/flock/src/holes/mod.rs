@@ -4,6 +4,7 @@
 //! without knowing.
 
 pub mod fill;
+mod older;
 pub mod part;
 mod race;
 mod salvage;

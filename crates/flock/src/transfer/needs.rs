@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::wants::{self, Debt, Lack, Want};
 use crate::records::{Cargo, Flock, Job, Key, Outgoing, Severed, Task};
 use crate::runner::Runner;
-use crate::{Error, Flocks, GoneSite, Result, mend};
+use crate::{Error, Flocks, GoneSite, Result, mend, reprieve};
 
 /// Sites that answer for each other's holes in a ring would keep one another's needs for ever. Their
 /// counts of hops rise instead, until they pass this.
@@ -213,6 +213,12 @@ pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<
     let [origin @ Root { top: Some(top), .. }] = *want.maps else { return Ok(None) };
     let flock = want.key()?;
     let maps = Vec::from_iter(want.stand_in.into_iter().chain([origin]));
+    // Once every node has joined again, one that is down is not waited for.
+    if !reprieve::holds_at(flocks, &flocks.name).await?
+        && !Box::pin(flocks.presumed_broken(vec![origin])).await?.is_empty()
+    {
+        return Ok(None);
+    }
     let survey = Box::pin(flocks.survey_maps(&maps)).await?;
     if survey.has_lost(&origin) {
         return Ok(None);
@@ -332,6 +338,10 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
     }
     let own_origins = wants::own_origins(flocks).await?;
     let may_fill_own = wants::are_any_foreign(flocks, &own_origins).await?;
+    let mut own_debts = Vec::new();
+    for origin in &own_origins {
+        own_debts.extend(Debt::of(flocks, *origin).await?);
+    }
     for (key, seen) in &needs {
         let is_known_there = seen.holes().is_none_or(|(origin, _)| !sending.contains(&origin));
         let mut served =
@@ -352,7 +362,7 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
         }
         let lack = lack.filter(|lack| lack.hops < HOPS_MAX);
         let answer = (wants.is_some() && is_known_there).then_some(lack);
-        let fills_own = may_fill_own
+        let fills_own = own_debts.iter().any(|debt| debt.job == seen.job)
             || seen.stand_in().is_some_and(|(origin, _)| own_origins.contains(&origin));
         let is_dormant = (may_recall || fills_own) && answer.is_some() && served.is_empty();
         let judge = |tx: Txn| async move {
@@ -362,7 +372,9 @@ pub async fn settle(flocks: &Flocks, site: &Name) -> Result<()> {
             let facts = Facts {
                 is_wanted: answer.map(|lack| lack.is_some()),
                 is_given_up: tx.get::<GoneSite>(site).await?.is_some() && !has_heir,
-                has_use_here: fills_own || !seen.snapshots_left(&tx).await?.is_empty(),
+                has_use_here: may_fill_own
+                    || fills_own
+                    || !seen.snapshots_left(&tx).await?.is_empty(),
             };
             let lack = answer.flatten().map_or(seen.lack, |it| Lack { hops: it.hops + 1, ..it });
             let wanted = Need { lack, is_exhausted, is_dormant, ..seen.clone() };
@@ -434,7 +446,14 @@ async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<O
     }
     for (_, need) in flocks.catalog().list::<Need>("").await? {
         let Need { site, flock, .. } = &need;
-        if !covers(flock) || need.is_dormant || is_given_up(flocks, site).await? {
+        if !covers(flock) || is_given_up(flocks, site).await? {
+            continue;
+        }
+        if need.is_dormant
+            && wants::ask(flocks, site)
+                .await
+                .is_ok_and(|now| !now.wants.iter().any(|it| need.serves(it)))
+        {
             continue;
         }
         if let Some(source) = awaited_source(flocks, &need).await? {

@@ -160,14 +160,19 @@ pub async fn take_on_debts(flocks: &Flocks, source: &Name, sent: &Description) -
     Ok(())
 }
 
+/// With those of the holes that its root had when it was sent.
 pub async fn take_on_debts_of(flocks: &Flocks, site: &Name, origin: Fingerprint) -> Result<()> {
-    if Debt::of(flocks, origin).await?.is_empty() {
-        let debts = &flocks.ask(site, &ListDebts(origin), TIMEOUT).await?;
-        let note = |tx| async move {
-            debts.iter().for_each(|debt| debt.note_for(&tx, origin));
-            Ok(())
-        };
-        flocks.transact(note).await?;
+    let mut due = vec![origin];
+    while let Some(origin) = due.pop() {
+        if Debt::of(flocks, origin).await?.is_empty() {
+            let debts = &flocks.ask(site, &ListDebts(origin), TIMEOUT).await?;
+            let note = |tx| async move {
+                debts.iter().for_each(|debt| debt.note_for(&tx, origin));
+                Ok(())
+            };
+            flocks.transact(note).await?;
+            due.extend(tops(debts.iter().filter_map(|debt| debt.sent.origin())));
+        }
     }
     Ok(())
 }
