@@ -13,6 +13,14 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A summary of the flush log](flush-log-summary.md) | Damage to the log costs only the segments that it can hide |
 | [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
 | [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
+| [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
+| [A record of three sites](three-site-record/README.md) | Random salvages, restores and unpairings, with their checker |
+| [Enrolled keys](enrolled-keys.md) | The authority's key alone does not make a node |
+| [Confining guests](confined-guests.md) | Each QEMU sees only its own files, and sends only from its project's addresses |
+| [What plans owe a flock](what-is-owed.md) | Launches and ways back are stored |
+| [Which flocks of a plan fail](which-flocks-fail.md) | A run admits flocks as its dry run does |
+| [Totals of jobs](totals-of-jobs.md) | The server adds them up once |
+| [Turnover](turnover.md) | What a project stores and deletes is bounded |
 | [Open cuts](open-cuts.md) | An arriving flock's cut is recorded before its last blocks come |
 | [Sound snapshots](sound-snapshots.md) | One function says what a snapshot is good for |
 | [Doubtful dates](doubtful-dates.md) | A date that a wrong clock may have given deletes nothing |
