@@ -5,6 +5,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 
 - [A damaged label kept a node from starting](crash-damaged-label-keeps-node-down.md)
 - [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
+- [A guest with a network card died at its first reboot after a live move](crash-guest-that-moved-live-dies-at-its-reboot.md)
 - [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
 - [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
 - [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
@@ -187,6 +188,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
 - [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
 - [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
+- [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
@@ -198,6 +200,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
 - [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [Slowed writes wait on after the quota is raised](hang-slowed-writes-wait-on-after-quota-is-raised.md)
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
@@ -227,6 +230,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
+- [The audit log shows a project other projects' flocks](leak-audit-shows-project-other-projects-flocks-of-a-plan.md)
 - [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
 - [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
@@ -301,6 +305,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
+- [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
 - [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
 - [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
@@ -324,6 +329,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
+- [`gc` freed blocks under a clone's older holes](loss-gc-frees-blocks-under-older-holes-of-a-clone.md)
 - [`gc` freed compacted blocks under 0.8.0's holes](loss-gc-frees-compacted-blocks-under-older-holes.md)
 - [A running guest read from a root that `gc` had freed](loss-gc-frees-root-that-running-disk-reads-after-unbundling.md)
 - [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
@@ -431,6 +437,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
@@ -471,6 +478,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
 - [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
+- [Two unpaired standbys both fail a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -543,6 +551,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
 - [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
+- [A failover waits for an unrelated site that has a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [A fenced host booted its guests out of order](promise-fenced-host-boots-guests-out-of-order.md)
 - [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
@@ -598,6 +607,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
 - [A restart of libvirt during a stop left the guest off](promise-libvirt-restart-in-stop-leaves-guest-off.md)
 - [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
+- [A live move failed beside a VM that was owed a launch](promise-live-move-always-fails-beside-vm-that-is-owed-a-launch.md)
 - [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
 - [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
@@ -725,6 +735,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [Holes that could not fill kept other deleted flocks](promise-unfillable-holes-keep-other-deleted-flocks.md)
 - [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
@@ -750,6 +761,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
 - [The audit log misses what a plan moves](wrong-audit-misses-what-a-plan-moves.md)
+- [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
 - [`audit --since` misses what a partner's schedule has deleted](wrong-audit-since-misses-partners-deletions.md)
 - [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
 - [The role `backup` is refused a chunked request](wrong-backup-role-is-refused-a-chunked-request.md)
@@ -799,7 +811,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
 - [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
+- [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
+- [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
 - [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
 - [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
@@ -813,6 +827,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover booted a guest that had powered itself off](wrong-failover-boots-guest-that-powered-off.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
+- [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
@@ -831,6 +846,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
+- [An import takes an overlay whose raw base is cut short](wrong-import-takes-overlay-whose-raw-base-is-cut-short.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
@@ -858,6 +874,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
+- [A move booted a stopped VM that was owed a launch](wrong-move-keep-stopped-boots-vm-that-is-owed-a-launch.md)
 - [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
 - [`nbdcopy` missed the end of a lengthened disk](wrong-nbdcopy-misses-flushed-end-of-lengthened-disk.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
@@ -900,6 +917,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`qemu-img convert` copied an unaligned write as zeros](wrong-qemu-img-copies-unaligned-write-as-zeros.md)
 - [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
 - [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
+- [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A repeated export says that its snapshot has changed](wrong-repeated-export-says-that-snapshot-has-changed.md)
