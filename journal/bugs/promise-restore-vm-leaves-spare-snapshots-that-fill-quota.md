@@ -4,6 +4,6 @@ Found by a tester, a model, with twelve restores side by side.
 
 **Cause.** A restore that found the flock busy with another's snapshot began again from the top, and so took a second snapshot of its own.
 
-**Fix.** It keeps its snapshot and waits, since the transaction checks that this still holds what the VMs have. One that is refused in the end deletes its snapshot, unless any attempt may have committed.
+**Fix.** It keeps its snapshot and waits, since the transaction checks that this still holds what the VMs have. Deleting the snapshot of one that fails [lost data](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md), and was undone.
 
-**Test.** The case of this name. The deletion has none. The fix costs nothing.
+**Test.** The case of this name. The fix costs nothing.

@@ -1,8 +1,6 @@
 //! Changing a flock's VMs and disks in place, in one transaction. A running VM's host then catches
 //! up with its assignment, whether or not it is asked to.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use catalog::Txn;
 use format::Name;
 use serde::{Deserialize, Serialize};
@@ -13,7 +11,7 @@ use super::edit::Edit;
 use crate::commands::snapshot::{Awaited, inherit_damage};
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
-use crate::{Description, Error, Flocks, RemoveRequest, Result, StopRequest};
+use crate::{Description, Error, Flocks, Result, StopRequest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -90,11 +88,8 @@ impl Flocks {
         };
         // For the few pages that a resize changes. Like a fold, it inherits the rest from a pinned root.
         let hold = &self.site.open_hold(&format!("change/{}", random_id()), Hold::FOLD).await?;
-        let (saved, may_be_done) = (cut.as_ref(), &AtomicBool::new(false));
-        let apply = |tx| async move {
-            let applied = self.apply(tx, key, change, saved, hold).await;
-            applied.inspect(|_| may_be_done.store(true, Relaxed))
-        };
+        let saved = cut.as_ref();
+        let apply = |tx| self.apply(tx, key, change, saved, hold);
         let changed = match saved {
             // Another job's work on the flock does not spoil the cut.
             Some(_) => self.between_jobs(key, || self.once(once, apply)).await,
@@ -106,15 +101,10 @@ impl Flocks {
             if is_cut_stale {
                 once.forget_cut(&tx);
             }
-            Ok(is_cut_stale && once.earlier::<Changed>(&tx).await?.is_none())
+            Ok(())
         };
         // Collection closes the hold if this fails.
-        let is_cut_spare = self.transact(tidy).await.unwrap_or(false);
-        // A commit whose answer was lost may have left it the only copy of what the VMs had.
-        if let Some(cut) = saved.filter(|_| is_cut_spare && !may_be_done.load(Relaxed)) {
-            let request = RemoveRequest { snapshot: Some(cut.to_string()), request_id: None };
-            _ = Box::pin(self.remove(&key.project, &key.name, request)).await;
-        }
+        _ = self.transact(tidy).await;
         changed
     }
 
