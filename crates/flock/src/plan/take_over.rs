@@ -156,6 +156,7 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     let unfoldable = &flocks.fold_for_promotion(&turn.item().flock).await?;
     if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
         let silent = third_sites::consult(flocks, &copy, from).await?;
+        third_sites::require_no_stranger(flocks, &copy, from).await?;
         let doubt = |site| {
             format!("site {site} did not answer, and is not known to have been paired with {from}")
         };

@@ -19,9 +19,9 @@ use tokio::time::Instant;
 pub use self::circles::run;
 use self::circles::{Known, has_way, known};
 use super::probe::{self, insist};
-use crate::records::Flock;
+use crate::records::{Flock, Schedule};
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, Result, terms};
+use crate::{Error, Flocks, GoneSite, Result, terms};
 
 /// For so long a site that need not answer, and did not, is not waited for again.
 const PASS_OVER_TIME: Duration = Duration::from_secs(60);
@@ -62,6 +62,26 @@ pub(super) fn rule_out(
             "site {site} does not answer, and {key} may have moved there; run the failover again once \
              it does, or after `site unpair {me} {site} --force` if that site is lost too"
         )));
+    }
+    Ok(())
+}
+
+/// Fails if a site that cannot be asked has held the flock, and so may be failing it over too. None does that
+/// to a flock whose standby is this one.
+pub(super) async fn require_no_stranger(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<()> {
+    let (catalog, me, key) = (flocks.catalog(), &flocks.name, &flock.key);
+    for site in flock.readers.iter().filter(|site| ![me, lost].contains(site)) {
+        let known =
+            tokio::try_join!(catalog.get::<PairedSite>(site), catalog.get::<GoneSite>(site))?;
+        if let (None, None) = known
+            && let rule = catalog.get::<Schedule>(&key.path()).await?.and_then(|it| it.plan.rule)
+            && rule.is_none_or(|rule| rule.is_local() || rule.standby(flock) != me)
+        {
+            return Err(Error::Conflict(format!(
+                "site {site} has held {key} and may be running it, but is not paired with this one; \
+                 `site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost too"
+            )));
+        }
     }
     Ok(())
 }

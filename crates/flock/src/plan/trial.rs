@@ -117,6 +117,11 @@ impl Flocks {
             let paths = open.iter().map(|item| item.flock.path()).collect();
             let unready = self.readiness(&task.from, Some(&paths)).await?;
             let mut found = Vec::from_iter(unready.into_iter().map(|it| (it.flock, it.cause)));
+            for Item { flock: key, .. } in &open {
+                let copy = self.flock(key).await?;
+                let doubt = third_sites::require_no_stranger(self, &copy, &task.from).await;
+                found.extend(doubt.err().map(|cause| (key.path(), cause.to_string())));
+            }
             let circles = &third_sites::circles::known(self).await?;
             for site in &third_sites::silent(self, &task.from).await? {
                 for Item { flock: key, .. } in &open {
