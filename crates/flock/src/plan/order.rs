@@ -81,7 +81,8 @@ impl Order {
             items[index].attempts == 0 && self.crowded_out.contains(&items[index].flock.path())
         };
         let holds_back = !is_ending && self.open.iter().any(|index| !is_late(*index));
-        let mut free = self.waiting.iter().filter(|(_, index)| !(holds_back && is_late(*index)));
+        let late = self.waiting.iter().filter(|(_, index)| !holds_back && is_late(*index));
+        let mut free = self.waiting.iter().filter(|(_, index)| !is_late(*index)).chain(late);
         let (entry, next) = free.find_map(|entry @ &(_, index)| {
             let item = &items[index];
             let mut needs = item.after.iter().filter(|_| item.attempts == 0 && !is_ending);

@@ -152,7 +152,7 @@ pub async fn admit(
     if reserve(room, bytes_max(&cargo.wanted)).await?.is_none() {
         return Ok(());
     }
-    if let Some(added) = Box::pin(ask_source(runner, transfer, &cargo.wanted)).await
+    if let Some(added) = Box::pin(ask_source(runner, transfer, cargo)).await
         && reserve(room, added).await?.is_none()
     {
         return Ok(());
@@ -169,11 +169,13 @@ pub async fn admit(
     reserve(flocks.site.room().await.or(room), needed).await?.map_or(Ok(()), Err)
 }
 
-/// What the source says that `wanted` adds to its bases. It reads the maps in milliseconds, where
+/// What the source says that `cargo` adds to its bases. It reads the maps in milliseconds, where
 /// this site needs a round trip for each of their levels.
-async fn ask_source(runner: &Runner, transfer: &Transfer, wanted: &[Wanted]) -> Option<u64> {
+async fn ask_source(runner: &Runner, transfer: &Transfer, cargo: &Cargo) -> Option<u64> {
     let write = |tx: Txn, job: Job| async move {
-        let (term, body) = (job.load_flock(&tx).await?.standing.term, Body::Measure(wanted.into()));
+        // Those that were chosen at the offer may have been deleted since.
+        let wanted = cargo.unpack(&tx, &job.flock, None).await?;
+        let (term, body) = (job.load_flock(&tx).await?.standing.term, Body::Measure(wanted));
         Ok(Letter::new(&runner.flocks, &job.flock, &job.lineage, &term, body))
     };
     let letter = runner.update(write).await.ok()?;
