@@ -4,11 +4,12 @@ use api::{Access, Code, Problem};
 pub(crate) use catalog::Enrolment;
 use catalog::{Catalog, CatalogError, Node, Role, Txn, keepers, keys};
 use format::Name;
-use rpc::{KeyId, NodeKey, Peer};
+use rpc::{Holder, KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::admission::Roll;
+use crate::admission::partners::Reference;
 use crate::certificate::SiteAuthority;
 use crate::revoke::{self, Revoked};
 use crate::{Folder, Options, Settings, data};
@@ -39,6 +40,7 @@ struct Welcome {
     cert_pem: String,
     seeds: Vec<Peer>,
     roll: Roll,
+    reference: Option<Reference>,
     /// Whether the node's record in the catalog is new or different.
     changed: bool,
 }
@@ -68,6 +70,10 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     // Only now, so that a join that was refused can be tried under another name.
     data::claim(&settings, &access.ca_pem)?;
     folder.save_roll(&welcome.roll)?;
+    if let Some(reference) = welcome.reference {
+        let me = Holder { name: node.name.clone(), key: folder.key_id()?, authority: None };
+        folder.add_reference(&me, reference)?;
+    }
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     folder.save_place(&node)?;
     if settings.has(Role::Host) {
@@ -117,7 +123,9 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     // Without the revoked keys, since the node has yet to hear which they are.
     let keys = catalog.transact(keys::enrolled).await?;
     let roll = Roll { keys, ..catalog.transact(Roll::in_catalog).await? };
-    Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, changed }))
+    let joiner = Holder { name: node.name, key, authority: None };
+    let reference = Reference::new(&catalog.endpoint().identity().key_pem, &joiner);
+    Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, reference, changed }))
 }
 
 /// The node may be running as it was, so its new addresses and roles wait for its next start.

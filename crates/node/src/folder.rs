@@ -11,11 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flock::{Pledge, Withdrawal};
 use format::Name;
-use rpc::{Identity, KeyId, NodeKey, Peer};
+use rpc::{Holder, Identity, KeyId, NodeKey, Peer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Settings;
+use crate::admission::partners::Reference;
 use crate::admission::{Doorman, Roll};
 use crate::revoke::Refused;
 
@@ -26,6 +27,7 @@ const CERTIFICATE: &str = "cert.pem";
 const AUTHORITY: &str = "ca.pem";
 const REFUSED: &str = "revoked-keys.json";
 const ROLL: &str = "enrolled-keys.json";
+const REFERENCES: &str = "references.json";
 const PAIRED: &str = "paired-sites.json";
 const SEEDS: &str = "catalog-nodes.json";
 const SPARES: &str = "catalog-spares.json";
@@ -203,6 +205,22 @@ impl Folder {
     /// Does nothing if there is none.
     pub(crate) fn change_roll(&self, change: impl FnOnce(&mut Roll)) -> anyhow::Result<()> {
         self.update(ROLL, |known: &mut Option<Roll>| _ = known.as_mut().map(change))
+    }
+
+    /// From the nodes through which this one has joined.
+    pub(crate) fn references(&self) -> anyhow::Result<Vec<Reference>> {
+        self.json_or_default(REFERENCES)
+    }
+
+    /// Keeps one from each author, and none that is for an earlier key.
+    pub(crate) fn add_reference(&self, me: &Holder, new: Reference) -> anyhow::Result<()> {
+        let mut kept = self.references().unwrap_or_default();
+        kept.retain(|it| it.author(me).is_some());
+        if kept.iter().any(|it| it.author(me) == new.author(me)) {
+            return Ok(());
+        }
+        kept.push(new);
+        self.save_json(REFERENCES, &kept)
     }
 
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {

@@ -132,6 +132,10 @@ impl Memory {
         }
     }
 
+    pub fn locks_and_credentials(self) -> Self {
+        Self { locks: self.locks, revoked_credentials: self.revoked_credentials, ..Self::default() }
+    }
+
     fn add_to(self, folder: &Folder) -> anyhow::Result<()> {
         folder.add_refused(self.refused)?;
         folder.add_revoked_credentials(Vec::from_iter(self.revoked_credentials))?;

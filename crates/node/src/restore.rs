@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
+use catalog::keys::KnownKey;
 use catalog::{Dump, Node, Role, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
@@ -172,7 +173,9 @@ pub(crate) fn enrol(folder: &Folder, dump: &mut Dump, mut node: Node) -> anyhow:
         node.state = known.state;
     }
     if let Some(lost) = dump.get::<Enrolment>(&name)?.filter(|it| it.public_pem != public_pem) {
-        dump.put(&KeyId::of_pem(&lost.public_pem)?.0, &Revoked { by_this_site: true });
+        let lost = KnownKey::new(&name, &KeyId::of_pem(&lost.public_pem)?);
+        dump.put(&lost.path(), &lost);
+        dump.put(&lost.key.0, &Revoked { by_this_site: true });
     }
     dump.put(&name, &node);
     dump.put(&name, &Enrolment { public_pem });

@@ -117,6 +117,7 @@ async fn serve(
             data::keeper(&folder, &settings).run(catalog.clone(), router.clone(), stop.clone());
         vital.spawn(async move { kept.await.context("this node's catalog has stopped") });
     }
+    tokio::spawn(doorman.clone().introduce_when_refused());
     let unwritten = remember::start(&folder, &catalog, doorman.clone(), settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, doorman, router, stop, vital };

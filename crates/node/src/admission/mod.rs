@@ -3,6 +3,7 @@
 //! A node judges by its [`Roll`]. About any other key it asks the catalog, or without one the nodes that
 //! it knows. The authority's signature alone counts only for [`rebuilding`] a site that does not work.
 
+mod latecomers;
 pub(crate) mod partners;
 pub(crate) mod rebuilding;
 mod roll;
@@ -66,6 +67,7 @@ impl Doorman {
             it.knows(&Holder { name, key, authority: None })
         });
         rebuilding::serve(&doorman, router);
+        latecomers::serve(&doorman, router);
         Ok(doorman)
     }
 

@@ -53,8 +53,8 @@ struct Refer;
 rpc::method!(Refer, "node.refer.v1" -> Option<Reference>);
 
 /// One node's word that another is enrolled.
-#[derive(Serialize, Deserialize)]
-struct Reference {
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reference {
     public_pem: String,
     signature: Vec<u8>,
 }
@@ -64,13 +64,13 @@ impl Reference {
         format!("Flockshift node {name} has the enrolled key {key}").into_bytes()
     }
 
-    fn new(key_pem: &str, holder: &Holder) -> Option<Self> {
+    pub fn new(key_pem: &str, holder: &Holder) -> Option<Self> {
         let key = NodeKey::from_pem(key_pem).ok()?;
         Some(Self { signature: key.sign(&Self::text(holder)).ok()?, public_pem: key.public_pem })
     }
 
     /// The key that has signed for `holder`.
-    fn author(&self, holder: &Holder) -> Option<KeyId> {
+    pub fn author(&self, holder: &Holder) -> Option<KeyId> {
         let holds = NodeKey::has_signed(&self.public_pem, &Self::text(holder), &self.signature);
         KeyId::of_pem(&self.public_pem).ok().filter(|_| holds)
     }
@@ -171,7 +171,11 @@ impl Border {
     async fn references(&self) -> Vec<Reference> {
         let (endpoint, peers) = (self.catalog.endpoint(), self.doorman.witnesses());
         let calls = Vec::from_iter(peers.iter().map(|it| endpoint.call(it, &Refer, ASK_TIMEOUT)));
-        join_all(calls).await.into_iter().flatten().flatten().collect()
+        let given = join_all(calls).await.into_iter().flatten().flatten();
+        // The partner may know only nodes that have left since this one joined.
+        let folder = self.doorman.folder.clone();
+        let kept = rpc::joined(rpc::spawn_blocking(move || folder.references())).await;
+        kept.unwrap_or_default().into_iter().chain(given).collect()
     }
 
     /// The holder's site, and those of its keys that are not revoked. A site that was paired under
