@@ -158,6 +158,12 @@ async fn require_may_enrol(tx: &Txn, name: &Name, key: &KeyId) -> Result<(), Pro
     Ok(())
 }
 
+fn name_is_taken(name: &format::Name) -> Problem {
+    Code::Conflict.because(format!(
+        "another machine is node {name}; choose another --name, or `node remove` it"
+    ))
+}
+
 /// Returns false if the catalog has the node as it is.
 async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Result<bool, Problem> {
     let name = &node.name;
@@ -165,15 +171,14 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
     if Revoked::includes(&tx, key).await? {
         return Err(Code::KeyRevoked.because(KEY_REVOKED));
     }
+    let is_unlisted = known.is_none() && enrolment.is_none();
     let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
     if !is_same {
         flock::ForgottenSite::note_new_machine(&tx, name).await?;
     }
     if let Some(known) = known {
         if !is_same && !is_revoked(&tx, enrolment.as_ref()).await? {
-            return Err(Code::Conflict.because(format!(
-                "another machine is node {name}; choose another --name, or `node remove` it"
-            )));
+            return Err(name_is_taken(name));
         }
         if !known.roles.is_subset(&node.roles) {
             return Err(Code::Conflict.because(format!(
@@ -188,6 +193,15 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         revoke::end(&tx, name, &old);
     }
     if !keys::is_enrolled(&tx, name, key).await? {
+        // A node that is newer than a restored backup has only its key and addresses here.
+        for other in keys::KnownKey::of(&tx, name).await? {
+            if is_unlisted
+                && !other.addresses.is_empty()
+                && !Revoked::includes(&tx, &other.key).await?
+            {
+                return Err(name_is_taken(name));
+            }
+        }
         require_may_enrol(&tx, name, key).await?;
     }
     tx.put(name, &node);

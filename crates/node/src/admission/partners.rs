@@ -239,6 +239,12 @@ impl Border {
     async fn is_enrolled(&self, holder: &Holder) -> Option<bool> {
         let Holder { name, key, .. } = holder;
         let (site, known) = self.site_of(holder).await?;
+        let known = match known {
+            None if let Some(keys) = self.ask_site(&site, &NodeKeys::default()).await => {
+                self.record(&site, &keys, &BTreeSet::new()).await.ok().map(|()| Some(keys))?
+            }
+            known => known,
+        };
         let Some(known) = known.filter(|it| !it.has(name, key)) else { return Some(true) };
         if let Some(keys) = self.ask_site(&site, &known).await.filter(|it| it.has(name, key)) {
             return self.record(&site, &keys, &BTreeSet::new()).await.ok().map(|()| true);
