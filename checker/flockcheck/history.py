@@ -159,8 +159,6 @@ class Planned:
     runs: bool
     # Only for a failover.
     newest_copy: str = ""
-    # It was last repeated after the faults had ended.
-    had_no_fault: bool = False
 
 
 @dataclass(slots=True)

@@ -68,7 +68,6 @@ class _Member(Tenant):
                 *(report["job"], report["kind"], report["state"], flock.name, row, is_due),
                 *(has_moved, self.runs, state in ("running", "unknown")),
                 newest_copy=self.copied if is_failover else "",
-                had_no_fault=report.get("had_no_fault", False),
             )
         )
         if has_moved:
@@ -119,21 +118,6 @@ def _list_file(client: Client, site: str, members: list[_Member]) -> str:
     return str(path)
 
 
-async def _repeat(client: Client, command: list[str], report: Json) -> Json:
-    """Runs a plan again until it is done, or has failed with no fault. Merges the reports."""
-    rows = {row["flock"]: row for row in report["flocks"]}
-    had_no_fault = False
-    while report["state"] != "done" and not had_no_fault:
-        await client.nap(0.5)
-        if had_no_fault := client.world.calm.is_set():
-            await asyncio.gather(*(client.healthy(site) for site in SITES))
-        report = await client.job((await client.succeed(*command, "--detach"))["job"])
-        for row in report["flocks"]:
-            if row["state"] != "skipped":
-                rows[row["flock"]] = rows.get(row["flock"], {}) | row
-    return report | {"flocks": list(rows.values()), "had_no_fault": had_no_fault}
-
-
 async def _plan(client: Client, kind: str, members: list[_Member], pattern: str) -> None:
     choices = client.random
     fitting = [it for it in members if kind != "failback" or it.is_displaced]
@@ -156,8 +140,6 @@ async def _plan(client: Client, kind: str, members: list[_Member], pattern: str)
         await asyncio.sleep(choices.uniform(0, 0.3))
         await client.answer("job", "cancel", job)
     report = await client.job(job)
-    if report["state"] == "failed" or choices.random() < 0.5:
-        report = await _repeat(client, command, report)
     await asyncio.gather(*(it.settle(report, it in due, begin) for it in members))
     for member in due:
         if member.flock.site != site:

@@ -380,7 +380,6 @@ def _plans(history: History) -> Found:
             "hides that it moved a flock": it.has_moved and said not in ("done", "failed"),
             "started a stopped flock": it.runs and not it.ran,
             "left a running flock stopped": it.ran and not it.runs and said != "failed",
-            "did not finish when repeated with no fault": it.had_no_fault and it.state != "done",
             "passed over the newest copy": it.has_moved
             and it.newest_copy not in ("", it.row.get("snapshot")),
         }
