@@ -216,11 +216,7 @@ impl nbd::Export for Export {
             self.throttle.brake().pass().await;
             self.admitted(data.len() as u64).await
         };
-        let disk = match self.flash {
-            // QEMU cannot put off a write of its variables.
-            Some(_) => admitted.await,
-            None => self.throttle.unless_recalled(admitted).await.ok_or(Errno::NO_SPACE)?,
-        };
+        let disk = self.throttle.unless_recalled(admitted).await.ok_or(Errno::NO_SPACE)?;
         self.note(offset, std::slice::from_ref(&data));
         let Some(flash) = &self.flash else {
             return disk.write(offset, data, fua).await.map_err(errno);

@@ -36,6 +36,8 @@ pub struct Request {
     /// Whether its piece comes as guests' replies do, and so as fast.
     pub is_prompt: bool,
     pub ids: Vec<Fingerprint>,
+    /// Stores a chunk that has overtaken the piece, which may never come.
+    pub keep: Box<dyn Fn(Chunk) + Send + Sync>,
 }
 
 enum Stage {
@@ -173,5 +175,5 @@ async fn overtake(request: Arc<Request>, window: Arc<Window>, id: Fingerprint) -
     let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
     let chunk = entry.and_then(|entry| entry.open(id, None));
     if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();
-    chunk
+    chunk.inspect(|chunk| (request.keep)(chunk.clone()))
 }

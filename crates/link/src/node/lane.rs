@@ -117,7 +117,14 @@ impl Lane {
             flight.give_up(given_up);
             flight.wants.first()?;
             let turn = place.insert(self.place(remote, prompt, errand)).turn;
+            let (node, floor) = (flight.node.clone(), errand.job.floor());
+            let keep = move |chunk| {
+                let site = node.site.unhurried();
+                // If this fails, the piece's own landing stores it.
+                node.spawn(async move { _ = site.put(vec![chunk], floor).await });
+            };
             Some(Request {
+                keep: Box::new(keep),
                 remote: remote.clone(),
                 turn,
                 is_prompt: outlook.is_crowded,
