@@ -10,6 +10,9 @@
 
 **Rejected, unbuilt.** A snapshot at every repeat of the same `protect` would let a script push all older ones out of `--keep-last`.
 
+**What it uncovered.** A stopped flock's turn pruned before it cut, and so kept one snapshot too many until the next.
+`promise-schedule-with-no-standby-keeps-moments-to-restore` had passed only in the turn that cut nothing. Such a turn now prunes afterwards too.
+
 **Test.** The case of this name.
 
 **Cost.** None.

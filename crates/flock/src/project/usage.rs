@@ -67,7 +67,8 @@ impl Flock {
     pub fn usage(&self) -> Usage {
         // A move deletes the snapshots that it made on its way.
         let stays = |entry: &&Entry| entry.interim_of.is_none() || entry.interim_of != self.moving;
-        let snapshots = self.snapshots.iter().filter(stays).count() as u64;
+        let counts = |entry: &&Entry| !self.is_free(entry);
+        let snapshots = self.snapshots.iter().filter(stays).filter(counts).count() as u64;
         let vms = match (&self.disks, &self.awaited) {
             (Some(disks), _) => Usage::of_vms(&disks.vms),
             (None, Some((job, usage))) if self.moving.as_ref() == Some(job) => *usage,
@@ -91,6 +92,12 @@ impl Flock {
         self.awaited = Some((job.into(), Usage { disk_bytes, ..vms }));
     }
 
+    /// A flock may leave whatever its quota, so the snapshot of that counts only once it is coming back.
+    fn is_free(&self, entry: &Entry) -> bool {
+        let is_awaited = self.awaited.iter().any(|(job, _)| self.moving.as_ref() == Some(job));
+        self.left_behind.as_ref() == Some(&entry.label.id) && !is_awaited
+    }
+
     /// What a new job from another site would add to this flock's project.
     pub fn gain_from(&self, cargo: &Cargo, is_move: bool) -> Usage {
         let (brought, has) = (cargo.description.usage(), Usage { snapshots: 0, ..self.usage() });
@@ -100,7 +107,9 @@ impl Flock {
             (false, None) => Usage { disk_bytes: brought.disk_bytes, ..Usage::NONE },
             (false, Some(_)) => Usage::NONE,
         };
-        Usage { snapshots: u64::from(is_move || !is_held), jobs: 1, ..vms.over(has) }
+        let ends_freedom = is_move && self.snapshots.iter().any(|entry| self.is_free(entry));
+        let snapshots = u64::from(is_move || !is_held) + u64::from(ends_freedom);
+        Usage { snapshots, jobs: 1, ..vms.over(has) }
     }
 }
 

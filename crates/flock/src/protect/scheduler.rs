@@ -239,7 +239,13 @@ pub(super) async fn act(
                         schedule.cut = Some((now, None));
                     }
                     None if is_backed_up(flocks, tx, &schedule, now).await? => {}
-                    None => schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?)),
+                    None => {
+                        schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?));
+                        // A job prunes when it lists its snapshot.
+                        if flock.busy.is_none() {
+                            prune(tx, &mut flock, &schedule, &flocks.name).await?;
+                        }
+                    }
                     Some(holder) => is_overdue = is_scheduled(holder),
                 }
             }

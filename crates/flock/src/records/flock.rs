@@ -80,6 +80,9 @@ pub struct Flock {
     /// snapshots until then count for no more against a quota, so that leaving never adds to that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_with: Option<(Timestamp, u64)>,
+    /// The id of the snapshot that the flock's last move from this site made, and left here.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<String>,
     /// The snapshot that a clone was made from.
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
@@ -361,6 +364,7 @@ impl Flock {
             forks: Vec::new(),
             crossed: None,
             left_with: None,
+            left_behind: None,
             origin: None,
             isolated: false,
             was_disks_only: false,
@@ -534,7 +538,7 @@ impl Flock {
         if description.missing_bytes() > 0 {
             MayHaveHoles::note(tx, &self.key);
         }
-        self.disks = Some(disks);
+        (self.disks, self.left_behind) = (Some(disks), None);
         Ok(())
     }
 

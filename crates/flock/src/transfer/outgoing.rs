@@ -260,7 +260,9 @@ async fn store(tx: &Txn, job: &Sent, flock: Option<&mut Flock>, effect: Effect) 
         }
         (Effect::RemoveDisks, Some(flock)) => {
             let cargo = job.cargo(tx).await?;
-            cargo.snapshot.iter().for_each(|label| flock.retain(&label.id));
+            let sent = cargo.snapshot.as_ref().and_then(|label| flock.entry_mut(&label.id));
+            flock.left_behind =
+                sent.and_then(|entry| entry.interim_of.take().map(|_| entry.label.id.clone()));
             flock.remove_disks(tx).await?;
             flock.keep_room(id, cargo.description.usage());
         }
