@@ -6,6 +6,7 @@
 
 mod faults;
 mod guest;
+mod news;
 mod node;
 mod plans;
 mod power;
@@ -63,6 +64,12 @@ fn restores() {
 fn whole_sites() {
     let races = ["crashes", "partitions", "plans"];
     simulate("whole_sites", &["east", "west"], plans::whole_sites, &races);
+}
+
+#[test]
+fn three_sites() {
+    let races = ["crashes", "partitions", "pairings"];
+    simulate("three_sites", &["east", "west", "north"], news::three_sites, &races);
 }
 
 #[test]

@@ -64,7 +64,7 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
     under_faults(stage, sides, Box::pin(work)).await
 }
 
-fn towards(side: &Side, request_id: Option<String>) -> SiteMoveRequest {
+pub fn towards(side: &Side, request_id: Option<String>) -> SiteMoveRequest {
     let to = side.plan.name.to_string();
     SiteMoveRequest { to, force: true, detach: true, request_id, ..Default::default() }
 }
@@ -83,7 +83,7 @@ async fn meddle(from: &Side, to: &Side) {
 }
 
 /// Drafts a plan under a request id.
-trait Drafter: Fn(Option<String>) -> PlanCommand {}
+pub trait Drafter: Fn(Option<String>) -> PlanCommand {}
 
 impl<F: Fn(Option<String>) -> PlanCommand> Drafter for F {}
 
@@ -105,7 +105,7 @@ async fn end(stage: &Stage, side: &Side, id: &str) -> Result<JobView> {
 }
 
 /// Runs the plan again while it fails, as an operator would.
-async fn complete(stage: &Stage, side: &Side, draft: &impl Drafter) -> Result<()> {
+pub async fn complete(stage: &Stage, side: &Side, draft: &impl Drafter) -> Result<()> {
     let attempt = async || {
         let job = end(stage, side, &start(side, draft).await?).await?;
         ensure!(job.state == JobState::Done, "{job:?}");
@@ -114,7 +114,7 @@ async fn complete(stage: &Stage, side: &Side, draft: &impl Drafter) -> Result<()
     Box::pin(persist("completing a plan", attempt)).await
 }
 
-async fn run_list(stage: &Stage, side: &Side, steps: Vec<PlanStep>) -> Result<()> {
+pub async fn run_list(stage: &Stage, side: &Side, steps: Vec<PlanStep>) -> Result<()> {
     let list = |request_id| {
         let request = PlanRequest { steps: steps.clone(), request_id, ..Default::default() };
         PlanCommand::List(request)
@@ -172,7 +172,7 @@ impl<'a> Estate<'a> {
     }
 }
 
-async fn launch(side: &Side, flock: &str) -> Result<String> {
+pub async fn launch(side: &Side, flock: &str) -> Result<String> {
     let request = || LaunchRequest { disks_only: true, ..Default::default() };
     let attempt = async || uri(&side.flocks.launch(&name("p"), &name(flock), request()).await?.vms);
     persist("launching", attempt).await

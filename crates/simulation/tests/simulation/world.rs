@@ -90,7 +90,9 @@ pub fn run(
             });
         }
     }
-    if let [east, west] = &plans[..] {
+    let pairs =
+        plans.iter().enumerate().flat_map(|(at, a)| plans[at + 1..].iter().map(move |b| (a, b)));
+    for (east, west) in pairs {
         for (a, b) in east.nodes.iter().flat_map(|a| west.nodes.iter().map(move |b| (a, b))) {
             sim.set_link_latency(a.name.as_str(), b.name.as_str(), LINK_DELAY);
         }
