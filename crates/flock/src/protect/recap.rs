@@ -1,7 +1,7 @@
 //! How a site hears what it has forgotten or was never sent, as after a restore or a time without a pairing.
 //!
-//! It lists what it knows of its flocks to the others that hold them, which post [notices](super::notice) of
-//! whatever is later.
+//! It lists what it knows of its copies to every partner, since any may be the home by now. Those post
+//! [notices](super::notice) of whatever is later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -113,8 +113,7 @@ async fn ask(flocks: &Flocks, site: &Name) -> Result<()> {
     for (path, flock) in all {
         let schedule = schedules.get(&path);
         let is_deleted = schedule.is_some_and(|it| it.plan.says_deleted(&flock));
-        let is_held_there = flock.standing.term.home == *site || flock.readers.contains(site);
-        if is_held_there && !flock.standing.live && !is_deleted {
+        if !flock.standing.live && !is_deleted {
             copies.push(Known::of(&flock, schedule));
         }
     }

@@ -27,8 +27,8 @@ use crate::flocks::heir;
 use crate::flocks::throttle::Place;
 use crate::handover::Term;
 use crate::records::{
-    Entry, Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
-    is_scheduled,
+    Entry, Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule,
+    Severed, Task, is_scheduled,
 };
 use crate::retention::pruning::Pruning;
 use crate::runner::interrupt;
@@ -393,6 +393,13 @@ async fn copy(
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
     let newest = unsent.find(|entry| entry.label.is_scheduled());
     let Some(entry) = newest else { return Ok(None) };
+    // A restore has cut it short, which says nothing of another try.
+    if let Some((_, id)) = &schedule.copy
+        && let Some(Job { outcome: Some(Outcome::Unknown(Severed::Restored(_))), .. }) =
+            tx.get::<Job>(id).await?
+    {
+        schedule.is_owed = true;
+    }
     let was_tried = !schedule.is_owed
         && schedule.copy.as_ref().is_some_and(|(tried, _)| *tried == entry.label.id);
     if was_tried && !was_refused_here(tx, schedule).await? {

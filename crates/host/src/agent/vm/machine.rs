@@ -275,6 +275,7 @@ impl Machine {
             (Seen::Halted(fault), Life::Begun) => {
                 self.fault.clone_from(fault);
                 self.note_power_off(now);
+                self.state.has_died = fault.is_some();
             }
             (Seen::Halted(fault), Life::Unbegun) if !may_obey => {
                 (self.state.life, self.fault) = (Life::Failed, fault.clone());
@@ -319,7 +320,7 @@ impl Machine {
     fn note_power_off(&mut self, now: Time) {
         let is_owed = self.state.may_obey(now) || !self.abilities.starts;
         self.state.life = if is_owed { Life::Unbegun } else { Life::Ended };
-        self.state.has_lost_memory = false;
+        (self.state.has_lost_memory, self.state.has_died) = (false, false);
     }
 
     fn fail(&mut self, action: Action, error: HostError, now: Time) {

@@ -121,7 +121,10 @@ impl Vm {
             _ => None,
         };
         let last_words = if let Some(Phase::Gone(fault)) = self.phase() { fault } else { None };
+        let has_failed =
+            known.life == Life::Failed || (known.life == Life::Ended && known.has_died);
         let error = (last_words.or(machine.disk_fault.clone()).or(machine.fault.clone()))
+            .or(has_failed.then(|| "its QEMU died or did not start; `launch` it again".into()))
             .or(awaits.map(|it| it.to_string()))
             .or(self.network_fault.lock().clone())
             .or(self.warning.lock().clone())

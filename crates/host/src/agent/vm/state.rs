@@ -39,6 +39,9 @@ pub struct State {
     pub has_lost_memory: bool,
     /// It has come from another host, and the network has yet to hear of that.
     pub is_unannounced: bool,
+    /// Its last end came with a fault.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_died: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
