@@ -96,6 +96,13 @@ fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> O
     let standby = rule.map(|rule| rule.standby(flock));
     match standby {
         _ if flock.standing.term.home != *lost => None,
+        // A copy takes the bulletin of a home that is not paired with this site, but not its term.
+        _ if let Some((term, _)) = flock.bulletin.as_ref().map(|it| &it.version)
+            && *term > flock.standing.term
+            && ![lost, me].contains(&&term.home) =>
+        {
+            skip(format!("it lives at site {} by now", term.home))
+        }
         _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {
             skip("it was deleted at its home".into())
         }
