@@ -87,6 +87,7 @@ async fn own(flocks: &Flocks, partner: Option<&Name>) -> Result<Faults> {
     let (schedules, jobs) = (flocks.board.schedules.now().await?, flocks.board.jobs().await?);
     let failure = |id: &String| match &jobs.all.get(id)?.outcome {
         Some(Outcome::Failed(error)) => Some(format!("job {id}: {error}")),
+        Some(Outcome::Unknown(why)) => Some(format!("job {id}: {why}")),
         _ => None,
     };
     let failure = |schedule: &Schedule| schedule.jobs().find_map(failure);

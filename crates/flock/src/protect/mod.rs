@@ -131,8 +131,9 @@ impl Flocks {
             }
             // Or a failure whose cause has been mended would stand until the next interval.
             for id in Vec::from_iter(schedule.jobs().cloned()) {
-                if let Some(Job { outcome: Some(Outcome::Failed(_)), .. }) =
-                    Job::<Task>::find(&tx, &id).await?
+                if let Some(Job {
+                    outcome: Some(Outcome::Failed(_) | Outcome::Unknown(_)), ..
+                }) = Job::<Task>::find(&tx, &id).await?
                 {
                     schedule.cut = None;
                     schedule.copy.take_if(|(_, job)| *job == id);
@@ -299,6 +300,7 @@ pub fn copy_age_s(
 async fn trouble(tx: &Txn, id: &str) -> Result<Option<String>> {
     Ok(match Job::<Task>::find(tx, id).await?.map(|job| job.outcome) {
         Some(Some(Outcome::Failed(error))) => Some(error.to_string()),
+        Some(Some(Outcome::Unknown(why))) => Some(why.to_string()),
         Some(None) => tx.get::<Progress>(id).await?.and_then(|progress| progress.stalled),
         _ => None,
     })
