@@ -15,6 +15,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
+- [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
@@ -64,6 +65,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
+- [A flock runs nowhere while a third site is cut off](hang-flock-runs-nowhere-while-third-site-is-cut-off.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
 - [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
@@ -170,6 +172,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
+- [A resize freezes a guest that is writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
 - [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
 - [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
@@ -260,6 +263,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node that was newer than a backup outlasted its removal](leak-removed-node-newer-than-backup-serves-on.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
+- [A restore of 0.8.0's backup trusted a partner's double](leak-restore-of-last-releases-backup-trusts-partners-double.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
 - [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
 - [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
@@ -302,7 +306,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed `launch` fenced a running guest](loss-failed-launch-fences-guest-that-waits-for-its-disks.md)
 - [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
+- [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
+- [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
@@ -400,6 +406,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
+- [A rebuilt site did not hear of a lock that a newer node kept](loss-rebuilt-site-does-not-hear-lock-that-newer-node-keeps.md)
 - [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
 - [A refused failover acted later](loss-refused-failover-acts-later.md)
 - [A refused hand-over brought back holes that could no longer fill](loss-refused-hand-over-brings-back-holes-that-can-no-longer-fill.md)
@@ -478,7 +485,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
 - [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
-- [Two unpaired standbys both fail a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
+- [Two unpaired standbys both failed a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -512,6 +519,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
 - [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
+- [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
 - [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
 - [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
@@ -643,6 +651,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
 - [An import that was held up blames its NBD server](promise-paused-import-blames-its-nbd-server.md)
 - [A project can fill the catalog with the bodies of its requests](promise-project-fills-catalog-with-request-bodies.md)
 - [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
@@ -652,6 +661,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
 - [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
+- [A queued copy was admitted by a basis that was gone](promise-queued-copy-is-admitted-by-a-basis-that-is-gone.md)
 - [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
 - [The queue of copies failed a move with `--max-pause`](promise-queued-rounds-fail-bounded-move.md)
@@ -672,6 +682,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
 - [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
+- [A node with a key newer than the backup was shut out of the rebuilt site](promise-rejoined-node-is-shut-out-of-rebuilt-site.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
 - [A repeat after a hang-up grants a revoked network again](promise-repeat-after-hang-up-grants-revoked-network-again.md)
@@ -806,6 +817,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
+- [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
 - [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
 - [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
@@ -828,6 +840,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
+- [A failover left off a guest that had died before its agent restarted](wrong-failover-leaves-off-guest-that-died-before-agent-restarted.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
@@ -867,6 +880,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
+- [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
 - [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
@@ -937,6 +951,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [`restore --vm` said nothing of holes](wrong-restore-vm-says-nothing-of-holes.md)
+- [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
 - [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
@@ -971,6 +986,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
+- [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
 - [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
