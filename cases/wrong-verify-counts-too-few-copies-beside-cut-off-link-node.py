@@ -1,4 +1,3 @@
-# Expected to fail
 """While one link node cannot dial a storage node that is up, `verify` counts all three copies, or says that it could not.
 
 In the control nothing is cut."""

@@ -1,5 +1,7 @@
 //! What commands answer. Each type's JSON is what the command line prints with `--json`.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -205,6 +207,9 @@ pub struct Verified {
     /// The storage nodes that are down or given up, and may have the missing chunks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub may_be_on: Vec<String>,
+    /// The storage nodes that are up but did not answer. `copies` leaves theirs out.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub uncounted: BTreeSet<String>,
 }
 
 /// What a copy or a move would cost.

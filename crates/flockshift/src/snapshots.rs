@@ -163,7 +163,13 @@ impl Verify {
             (false, false) => "is partly out of reach",
         };
         let (size, copies) = (bytes(done.bytes), table(["COPIES", "CHUNKS"], copies));
-        let text = format!("{target} {verdict} ({size} read).\n{copies}");
+        let uncounted = match Vec::from_iter(done.uncounted.iter().map(String::as_str)).join(", ") {
+            names if names.is_empty() => names,
+            names => {
+                format!(" Copies on {names} are not counted, since no answer came from there.")
+            }
+        };
+        let text = format!("{target} {verdict} ({size} read).{uncounted}\n{copies}");
         if done.ok {
             return session.print(&done, text);
         }

@@ -85,6 +85,8 @@ struct Checked {
     copies: BTreeMap<u8, u64>,
     bytes: u64,
     may_be_on: BTreeMap<Name, Why>,
+    /// See [`Verified::uncounted`].
+    uncounted: BTreeSet<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,16 +114,17 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
         sizes.insert(extent.chunk, chunk_bytes(&extent));
     }
     let all: Vec<_> = sizes.keys().copied().collect();
+    let mut uncounted = BTreeSet::new();
     let (copies, misfits) = match depth {
-        Depth::Bytes => count_copies(site, ids, &pages).await?,
+        Depth::Bytes => count_copies(site, ids, &pages, &mut uncounted).await?,
         Depth::Index | Depth::Presumed => {
             let counts = site.holds(&all).await?.into_iter().map(u8::from);
             (all.into_iter().zip(counts).collect(), HashSet::new())
         }
     };
     let unread = ids.iter().zip(&found).filter(|(_, chunk)| chunk.is_none()).map(|(id, _)| id);
-    let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
-    let missed = Vec::from_iter(BTreeSet::from_iter(unread.chain(uncounted).copied()));
+    let unfound = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
+    let missed = Vec::from_iter(BTreeSet::from_iter(unread.chain(unfound).copied()));
     let (lacks, may_be_on) = look_into(site, &missed, depth).await?;
     let of_extent = |extent: &Extent| match lacks.get(&extent.chunk) {
         Some(lack) => *lack,
@@ -140,6 +143,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
         pages: pages.into_iter().enumerate().map(judge).collect(),
         bytes: sizes.values().sum(),
         may_be_on,
+        uncounted,
         ..Checked::default()
     };
     copies.values().for_each(|count| *checked.copies.entry(*count).or_default() += 1);
@@ -188,13 +192,16 @@ async fn count_copies(
     site: &Site,
     ids: &[Fingerprint],
     pages: &[Option<Page>],
+    uncounted: &mut BTreeSet<Name>,
 ) -> Result<(HashMap<Fingerprint, u8>, HashSet<(Fingerprint, Option<u64>)>)> {
     let mut due = BTreeSet::from_iter(ids.iter().map(|id| (*id, None)));
     let extents = pages.iter().flatten().flat_map(Page::extents);
     due.extend(extents.map(|extent| (extent.chunk, Some(chunk_bytes(&extent)))));
     let due = Vec::from_iter(due);
     let (mut copies, mut doubted) = (HashMap::new(), Vec::new());
-    for (&(id, bytes), count) in due.iter().zip(site.copies_of_length(&due).await?) {
+    let (counts, unheard) = site.copies_of_length(&due).await?;
+    uncounted.extend(unheard);
+    for (&(id, bytes), count) in due.iter().zip(counts) {
         copies.insert(id, count);
         doubted.extend((count == 0).then_some((id, bytes)));
     }
@@ -202,7 +209,7 @@ async fn count_copies(
     let ids = Vec::from_iter(doubted.iter().map(|(id, _)| *id));
     copies.extend(ids.iter().copied().zip(site.copies(&ids).await?));
     doubted.retain(|(id, _)| copies[id] > 0);
-    let again = site.copies_of_length(&doubted).await?;
+    let (again, _) = site.copies_of_length(&doubted).await?;
     let misfits = doubted.into_iter().zip(again).filter(|(_, count)| *count == 0);
     Ok((copies, misfits.map(|(misfit, _)| misfit).collect()))
 }
@@ -449,6 +456,7 @@ impl Flocks {
             while let Some((call, checked)) = replies.next().await.transpose()? {
                 report.bytes += checked.bytes;
                 broken.may_be_on.extend(checked.may_be_on);
+                report.uncounted.extend(checked.uncounted.iter().map(Name::to_string));
                 for (copies, count) in checked.copies {
                     report.copies.resize(report.copies.len().max(usize::from(copies) + 1), 0);
                     report.copies[usize::from(copies)] += count;
@@ -481,7 +489,8 @@ impl Flocks {
         }
     }
 
-    /// Has some link node do the check, or this one if that node does not answer.
+    /// Has some link node do the check, or this one if that node does not answer, or misses a
+    /// storage node.
     async fn deal(&self, call: Check) -> Result<(Check, Checked)> {
         let peer = heir(&self.members(), &call.pages[0].to_string()).map(|node| node.peer());
         let reply = match peer.filter(|peer| peer.name != self.me) {
@@ -489,7 +498,7 @@ impl Flocks {
             None => None,
         };
         let checked = match reply {
-            Some(Ok(checked)) => checked,
+            Some(Ok(checked)) if checked.uncounted.is_empty() => checked,
             _ => check(&self.site.bulk(), &call.pages, call.depth).await?,
         };
         Ok((call, checked))

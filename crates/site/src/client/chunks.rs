@@ -2,10 +2,11 @@
 //!
 //! Every method takes a batch of any size, in which fingerprints may repeat, and is safe to cancel.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use format::{Chunk, Fingerprint, Packed};
+use format::{Chunk, Fingerprint, Name, Packed};
 use futures::{StreamExt, TryStreamExt, stream};
 use tree::{ChunkSink, ChunkSource, ReadError, Why, WriteError};
 
@@ -134,23 +135,26 @@ impl Site {
 
     /// Has every live holder read and hash its copy, and counts the good ones. Bad ones are then repaired.
     pub async fn copies(&self, ids: &[Fingerprint]) -> Result<Vec<u8>, ReadError> {
-        self.copies_of_length(&Vec::from_iter(ids.iter().map(|&id| (id, None)))).await
+        let chunks = Vec::from_iter(ids.iter().map(|&id| (id, None)));
+        Ok(self.copies_of_length(&chunks).await?.0)
     }
 
     /// As [`Site::copies`], but a chunk that has not the bytes given for it has no good copy.
+    /// Also returns the nodes that are up and gave no answer, whose copies the counts leave out.
     pub async fn copies_of_length(
         &self,
         chunks: &[(Fingerprint, Option<u64>)],
-    ) -> Result<Vec<u8>, ReadError> {
+    ) -> Result<(Vec<u8>, BTreeSet<Name>), ReadError> {
         let check = |&(id, bytes): &(Fingerprint, Option<u64>)| {
             item(id, bytes.map_or(Question::Check, Question::CheckLength))
         };
         let mut items = Vec::from_iter(chunks.iter().map(check));
         self.settle_in_windows(Goal::Count, &mut items).await.map_err(unavailable)?;
-        Ok(items
-            .iter()
-            .map(|item| if let Some(Verdict::Counted(copies)) = item.verdict { copies } else { 0 })
-            .collect())
+        let count = |item: &Item| {
+            if let Some(Verdict::Counted(copies)) = item.verdict { copies } else { 0 }
+        };
+        let unheard = items.iter().flat_map(|item| &item.unheard).map(|(name, ..)| name.clone());
+        Ok((items.iter().map(count).collect(), unheard.collect()))
     }
 
     /// A sink that stores and seals at the hold's floor.

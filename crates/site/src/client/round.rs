@@ -32,7 +32,8 @@ pub(super) struct Item {
     pub packed: Option<Packed>,
     /// Present with `packed`, unless the reader does not verify.
     pub chunk: Option<Chunk>,
-    /// The nodes that a read passed over when it presumed the chunk absent.
+    /// The nodes that a read passed over when it presumed the chunk absent, or those that are up and
+    /// that a count passed over.
     pub unheard: Vec<(Name, Vote, Why)>,
     /// Its quorum should have spanned racks, and could not.
     pub is_in_one_rack: bool,
@@ -247,6 +248,10 @@ impl<'a> Round<'a> {
                     self.open -= 1;
                 }
                 Step::Done(Verdict::Full) => return Err(self.full(&before)),
+                Step::Done(Verdict::Counted(copies)) => {
+                    self.end_count(item, copies);
+                    self.open -= 1;
+                }
                 Step::Done(verdict) => {
                     if (self.goal, verdict) == (Goal::Read, Verdict::No) {
                         let unheard = before.may_have().map(|vote| self.passed_over(&before, vote));
@@ -290,6 +295,16 @@ impl<'a> Round<'a> {
             *self.deadline = Instant::now() + self.site.patience;
         }
         Ok(asks)
+    }
+
+    fn end_count(&mut self, item: usize, copies: u8) {
+        let ballot = &self.ballots[item];
+        let is_left_out = |&(member, vote): &(usize, Vote)| {
+            !matches!(vote, Vote::Yes | Vote::Unreadable) && self.view.remotes[member].is_up()
+        };
+        let unheard = ballot.may_have().filter(is_left_out).map(|it| self.passed_over(ballot, it));
+        self.items[item].unheard = unheard.collect();
+        self.items[item].verdict = Some(Verdict::Counted(copies));
     }
 
     /// A node that has started answers before the catalog says that it is up.
@@ -464,11 +479,12 @@ impl<'a> Round<'a> {
     }
 
     /// Names the holders of the first open item that did not answer.
-    fn give_up(self) -> Result<End, WriteError> {
+    fn give_up(mut self) -> Result<End, WriteError> {
         if self.goal == Goal::Count {
-            for (item, ballot) in self.items.iter_mut().zip(&self.ballots) {
-                item.verdict
-                    .get_or_insert(Verdict::Counted(ballot.voters(Vote::Yes).count() as u8));
+            for item in 0..self.items.len() {
+                if self.items[item].verdict.is_none() {
+                    self.end_count(item, self.ballots[item].voters(Vote::Yes).count() as u8);
+                }
             }
             return Ok(End::Settled);
         }
