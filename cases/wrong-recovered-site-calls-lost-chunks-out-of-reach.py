@@ -1,4 +1,3 @@
-# Expected to fail
 """After `site recover --lost`, and once the lost nodes are removed, `status` calls what only they had damaged, with no `gc`.
 
 In the control `gc` is run."""

@@ -177,6 +177,7 @@ async fn begin_epoch(
     }
     let (key, entry) = audit_entry("site recover", lost, false);
     records.put(&key, &entry);
+    site::LostWitnesses::note_recovery(&mut records, &taken)?;
     let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
     let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
     let done = restore::rebuild(folder, &memories, settings, logs, records, listing, taken)?;

@@ -90,7 +90,7 @@ impl Roll {
         let stores =
             |name: &Name| nodes.iter().any(|(_, it)| it.name == *name && it.has(Role::Storage));
         let newer = newer.into_iter().map(|(_, it)| it.name).filter(|it| !stores(it));
-        let witnesses = witnesses.unwrap_or_default().names.into_iter();
+        let witnesses = witnesses.unwrap_or_default().in_doubt(stores).into_iter();
         let left_out = witnesses.map(|it| (it, Why::LostWitness));
         let left_out = left_out.chain(newer.map(|it| (it, Why::NotInBackup))).collect();
         let nodes = nodes.into_iter().filter_map(|(_, node)| counts(&node).then_some(node.name));

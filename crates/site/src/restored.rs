@@ -44,6 +44,10 @@ impl Record for NewerNode {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LostWitnesses {
     pub names: BTreeSet<Name>,
+    /// The epoch that `site recover` began, if its log showed no sign of being behind. The doubt
+    /// then ends once they are all removed, which the operator does after joining any newer node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_in: Option<u64>,
 }
 
 impl Record for LostWitnesses {
@@ -52,6 +56,24 @@ impl Record for LostWitnesses {
 
 impl LostWitnesses {
     pub const KEY: &str = "site";
+
+    /// For the records of a surviving log, before [`after_restore`].
+    pub fn note_recovery(log: &mut Dump, taken: &Taken) -> Result<(), CatalogError> {
+        let listed = BTreeSet::from_iter(log.list::<Node>()?.into_iter().map(|(_, it)| it.name));
+        let names = taken.lost_witnesses.clone();
+        let is_of_a_backup =
+            log.get::<Self>(Self::KEY)?.is_some_and(|it| it.recovered_in.is_none());
+        if !names.is_empty() && !is_of_a_backup && listed.is_superset(&(&names | &taken.keepers)) {
+            log.put(Self::KEY, &Self { names, recovered_in: Some(taken.epoch.0) });
+        }
+        Ok(())
+    }
+
+    /// Those that still keep chunks from counting as absent.
+    pub(crate) fn in_doubt(mut self, is_listed: impl Fn(&Name) -> bool) -> BTreeSet<Name> {
+        self.names.retain(|name| self.recovered_in.is_none() || is_listed(name));
+        self.names
+    }
 
     pub async fn dismiss(tx: &Txn) -> Result<(), CatalogError> {
         if tx.get::<Self>(Self::KEY).await?.is_some() {
@@ -68,8 +90,10 @@ pub fn after_restore(
     number_floor: u64,
     taken: &Taken,
 ) -> Result<(), CatalogError> {
-    if !taken.lost_witnesses.is_empty() {
-        dump.put(LostWitnesses::KEY, &LostWitnesses { names: taken.lost_witnesses.clone() });
+    let noted = dump.get::<LostWitnesses>(LostWitnesses::KEY)?.and_then(|it| it.recovered_in);
+    if !taken.lost_witnesses.is_empty() && noted != Some(taken.epoch.0) {
+        let names = taken.lost_witnesses.clone();
+        dump.put(LostWitnesses::KEY, &LostWitnesses { names, recovered_in: None });
     }
     for name in &taken.keepers {
         if !dump.get::<Node>(name)?.is_some_and(|node| node.has(Role::Storage)) {
