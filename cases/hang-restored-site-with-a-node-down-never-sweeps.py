@@ -1,4 +1,3 @@
-# Expected to fail
 """A site that is restored with one storage node of three down frees a deleted flock, as one that only restarted does.
 
 In the control the other two restart once more, under the layout that the restore has renewed."""

@@ -61,8 +61,10 @@ struct Service {
     version: Mutex<Version>,
     /// The tick that this run of the node took.
     epoch: std::sync::OnceLock<u64>,
-    /// The first layout that the node took up, and the generation just after that.
-    started_in: std::sync::OnceLock<(u64, u64)>,
+    /// The version of the last layout that the node took up.
+    taken_up: watch::Sender<Option<u64>>,
+    /// Such a version, and the generation just after that.
+    started_in: Mutex<Option<(u64, u64)>>,
     /// The [`catalog::Restored::number_floor`] of the last restore, or 0.
     restored_at: std::sync::atomic::AtomicU64,
     /// Writers share it, and deleting a partition takes it alone.
@@ -115,7 +117,8 @@ pub fn serve_with(
         stop,
         version: Mutex::default(),
         epoch: std::sync::OnceLock::new(),
-        started_in: std::sync::OnceLock::new(),
+        taken_up: watch::Sender::new(None),
+        started_in: Mutex::new(None),
         restored_at: 0.into(),
         deleting: RwLock::new(()),
         chores_added: Notify::new(),
@@ -147,6 +150,7 @@ pub fn serve_with(
     router.handle_with(&service, Service::take_stamps);
     router.handle_with(&service, Service::take_invitation);
     service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
+    service.spawn(upkeep::date_layouts(Arc::clone(&service)));
     service.spawn(upkeep::follow_restores(Arc::clone(&service)));
     service.spawn(upkeep::run(Arc::clone(&service)));
     service.spawn(crate::unsettled::run(site.clone(), me.clone()));
@@ -171,10 +175,10 @@ impl Storage {
         Some(Standing { epoch: *self.0.epoch.get()?, layout })
     }
 
-    /// The generation in which the node started, for as long as the layout is the same as then. No
-    /// stamp that an older disk has made it forget is above this.
+    /// The generation in which the node started, or took up its present layout if that was later. No
+    /// stamp that it has yet to learn, or that an older disk has made it forget, is above this.
     pub fn started_in(&self) -> Option<u64> {
-        let &(layout, generation) = self.0.started_in.get()?;
+        let (layout, generation) = (*self.0.started_in.lock())?;
         (self.0.chores.lock().layout()?.version == layout).then_some(generation)
     }
 

@@ -52,20 +52,27 @@ pub(super) async fn report_emptiness(service: Arc<Service>, is_empty: bool) {
     persist(catalog, |tx| async move { loss::doubt_restarts(&tx, me, floor).await }).await;
     service.confessed.cancel();
 
-    // In this order, so that the generation covers all that the layout lets it have missed.
-    let layout = loop {
-        if let Some(layout) = service.chores.lock().layout() {
-            break layout.version;
-        }
-        sleep(RETRY_MIN).await;
-    };
-    let Generation { g } = persist(catalog, |tx| async move { Generation::read(&tx).await }).await;
-    service.started_in.get_or_init(|| (layout, g));
-
     while !service.chores.lock().is_caught_up() {
         sleep(TICK / 4).await;
     }
     persist(catalog, |tx| async move { loss::note_caught_up(&tx, me).await }).await;
+}
+
+/// A node that takes up a layout can have missed no more than one that starts under it.
+pub(super) async fn date_layouts(service: Arc<Service>) {
+    let mut taken_up = service.taken_up.subscribe();
+    loop {
+        // In this order, so that the generation covers all that the layout lets it have missed.
+        let layout = *taken_up.borrow_and_update();
+        if let Some(layout) = layout {
+            let read = |tx| async move { Generation::read(&tx).await };
+            let Generation { g } = persist(service.site.catalog(), read).await;
+            *service.started_in.lock() = Some((layout, g));
+        }
+        if taken_up.changed().await.is_err() {
+            return;
+        }
+    }
 }
 
 async fn persist<T, F>(catalog: &Catalog, work: impl Fn(Txn) -> F) -> T
@@ -195,6 +202,8 @@ impl Service {
         let mut chores = self.chores.lock();
         if chores.layout().is_none_or(|taken| taken.version < layout.version) {
             chores.adopt(Arc::clone(layout));
+            let version = Some(layout.version);
+            self.taken_up.send_if_modified(|last| std::mem::replace(last, version) != version);
         }
     }
 
