@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A drain waits for a dead node only while `status` says that chunks may be on it.
 
 One node is drained and switched off before the backup. After a restore, another is drained.

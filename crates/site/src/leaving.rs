@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::Layout;
 use crate::records::{HoldRecord, Pin};
-use crate::{Damage, Site};
+use crate::{Damage, Loss, Site};
 
 const PAGES_AT_ONCE: usize = 1024;
 
@@ -22,6 +22,9 @@ pub(crate) struct Departure {
     transfers: Vec<String>,
     /// The node itself has found that it has no chunk, and no unread stretch.
     pub is_drained: bool,
+    /// It had found that by the time of a backup that has been restored.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    was_drained: bool,
 }
 
 impl Record for Departure {
@@ -32,7 +35,7 @@ impl Departure {
     async fn now(tx: &Txn, is_drained: bool) -> Result<Self, CatalogError> {
         let holds = tx.list::<HoldRecord>("").await?.into_iter();
         let transfers = holds.filter(|(_, hold)| !hold.expires()).map(|(id, _)| id).collect();
-        Ok(Self { transfers, is_drained })
+        Ok(Self { transfers, is_drained, was_drained: false })
     }
 
     /// Whether the node left before any of these holds' transfers began.
@@ -61,13 +64,14 @@ pub(crate) async fn note_drained(
     version: u64,
     is_drained: bool,
 ) -> Result<(), CatalogError> {
-    let (layout, record, was_drained) = futures::try_join!(
+    let (layout, record, known) = futures::try_join!(
         tx.get::<Layout>(Layout::KEY),
         tx.get::<Node>(node),
-        self::is_drained(tx, node)
+        tx.get::<Departure>(node)
     )?;
+    let is_news = known.map_or(is_drained, |it| it.was_drained || it.is_drained != is_drained);
     let is_current = record.is_some() && layout.is_some_and(|layout| layout.version == version);
-    if is_current && is_drained != was_drained {
+    if is_current && is_news {
         tx.put(node, &Departure::now(tx, is_drained).await?);
     }
     Ok(())
@@ -87,7 +91,8 @@ pub(crate) async fn served_open_transfer(tx: &Txn, node: &Name) -> Result<bool, 
 /// A node may have been taken back since the backup, so each must say again that it is empty.
 pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
     for (node, departure) in dump.list::<Departure>()? {
-        dump.put(&node, &Departure { is_drained: false, ..departure });
+        let was_drained = departure.is_drained || departure.was_drained;
+        dump.put(&node, &Departure { is_drained: false, was_drained, ..departure });
     }
     Ok(())
 }
@@ -105,7 +110,7 @@ impl AllFound {
 
 impl Site {
     /// Whether a node that is draining has yet to say that it is empty. One that was given up need not,
-    /// unless it may have a chunk that a flock lacks.
+    /// unless it may have a chunk that a flock lacks. Nor need one that said it before a restore and is down.
     ///
     /// One that left the layout under release 0.7.0 or earlier has no record, and so has not said it.
     pub(crate) async fn awaits_a_drain(
@@ -118,10 +123,15 @@ impl Site {
             |node: &&Node| node.has(Role::Storage) && node.state == NodeState::Draining;
         for Node { name, .. } in nodes.iter().filter(is_leaving) {
             let needs_it = |(_, damage): &(String, Damage)| damage.may_be_on.contains_key(name);
-            if self.catalog().get::<Departure>(name).await?.is_none_or(|it| !it.is_drained)
-                && (!layout.absentees.contains_key(name)
-                    || self.catalog().list("").await?.iter().any(needs_it))
-            {
+            let is_excused = match self.catalog().get::<Departure>(name).await? {
+                Some(Departure { is_drained: true, .. }) => continue,
+                Some(Departure { was_drained: true, .. }) if !self.members().is_up(name) => {
+                    let loss = self.catalog().get::<Loss>(Loss::KEY).await?.unwrap_or_default();
+                    loss.surveyed >= loss.floor
+                }
+                _ => layout.absentees.contains_key(name),
+            };
+            if !is_excused || self.catalog().list("").await?.iter().any(needs_it) {
                 return Ok(true);
             }
         }
