@@ -28,7 +28,12 @@ def trial(sites, control):
         done, said = sites.attempt("node", *words, timeout=20)
         print(words[0], "->", said)
         if not done:
-            return True, f"`node {words[0]}` waited or refused: {said}"
+            is_needed = "c2" in sites.voters("l1")
+            if not control:
+                sites.start("c3")
+            ends = until(lambda: sites.run("node", "drain", "east", "c2", "--wait", timeout=20), 90)
+            saw = f"c2 still voted: {is_needed}; with c3 back, the drain ended: {bool(ends)}"
+            return is_needed and bool(ends), f"`node {words[0]}` waited or refused; {saw}"
     until(lambda: sites.exit_status("c2") is not None, 10)
     print("c2's exit status:", sites.exit_status("c2"), " voters:", sites.voters("l1"))
     print("status:", until(lambda: [sites.status("east")["problems"]], 0))

@@ -3,6 +3,7 @@
 In the control the node that saw the pairing reports instead."""
 
 import os
+import re
 import shutil
 
 from partitioned_sites import ALL, jobs_end, put
@@ -25,7 +26,8 @@ def trial(sites, control):
     sites.run("site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1"))
     sites.start("e1"), sites.start("e3" if control else "e2")
     if not until(lambda: sites.run("launch", "east:shop", "--disks-only"), 20, 1):
-        return True, "east does not launch it"
+        _, said = sites.attempt("launch", "east:shop", "--disks-only")
+        return bool(re.search("may have moved away since|lives at site west", str(said))), str(said)
     put(sites, "east:shop", "east"), put(sites, "west:shop", "west")
     return False, "both sites confirm flushes"
 

@@ -4,6 +4,7 @@ The second machine is joined under its old name. With HOW=twice the site has one
 In the control the machine gets a new name, or there is no second restore."""
 
 import os
+import re
 import shutil
 
 from partitioned_sites import ALL, get, put
@@ -39,7 +40,8 @@ def trial(sites, control):
         sites.restore("e1", "backup.json")
         sites.start("e1")
     if not until(lambda: sites.run("launch", "east:shop", "--disks-only"), 40, 1):
-        return True, "east does not launch it"
+        _, said = sites.attempt("launch", "east:shop", "--disks-only")
+        return bool(re.search("may have moved away since|lives at site west", str(said))), str(said)
     for site in ("east", "west"):
         put(sites, f"{site}:shop", f"at {site}")
     return False, f"both confirm flushes: {[get(sites, f'{it}:shop') for it in ('east', 'west')]}"

@@ -170,8 +170,12 @@ class Rules(unittest.TestCase):
 
     def test_a_job_has_one_outcome(self) -> None:
         shown = Call(0, 1, ["job"], "", "job", True, {"job": "j", "state": "done"})
-        for state, expected in (("done", ""), ("unknown", ""), ("failed", "one outcome")):
-            listed = {"jobs": [{"job": "j", "state": state}, {"job": "k", "state": "cancelled"}]}
+        for state, ended, expected in (
+            *(("done", True, ""), ("failed", True, "one outcome")),
+            *(("unknown", False, ""), ("unknown", True, "one outcome")),
+        ):
+            job = {"job": "j", "state": state, "ended": ended}
+            listed = {"jobs": [job, {"job": "k", "state": "cancelled"}]}
             left = Call(2, 3, ["job"], "", "jobs left", True, listed)
             self.assertEqual("".join(verdict(shown, left)), expected)
 
@@ -213,6 +217,7 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(moved, stayed))
         for wrong in (
             replace(moved, has_moved=False),
+            replace(stayed, state="failed", row={"state": "failed"}, had_no_fault=True),
             replace(moved, is_due=False),
             replace(moved, ran=False),
             replace(moved, runs=False),

@@ -19,7 +19,7 @@ from pathlib import Path
 from . import halfway, races, rules, walled
 from .client import Client, World
 from .cluster import Cluster, delete
-from .history import Call, Crossing, CutShort, History, Io, Session
+from .history import Call, Crossing, CutShort, Fault, History, Io, Session
 from .load import FULL, LIGHT
 from .machines import Machines
 from .processes import Processes
@@ -54,6 +54,9 @@ def check(path: Path, outages: Path | None) -> Verdict:
     steady = {s.id for s in history.all(Session) if s.flock.startswith("steady")}
     if waits := [io.end - io.begin for io in history.all(Io) if io.session in steady and io.ok]:
         lines += [f"note: with two storage nodes down, a request took up to {max(waits):.1f} s"]
+    for fault in sorted(history.all(Fault), key=lambda it: it.begin - it.end)[:3]:
+        place, took = fault.site or "both sites", fault.end - fault.begin
+        lines += [f"note: `{fault.kind}` at {place} took {took:.0f} s, healing included"]
     last_cycles = {c.args[1]: c.reply for c in history.all(Call) if c.args[0] == "gc" and c.ok}
     for site, cycle in last_cycles.items():
         if cycle.get("blocked_by"):

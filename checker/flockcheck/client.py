@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 import random
 import secrets
 from collections import defaultdict
@@ -9,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from .history import Call, History, Json, now
+from .history import Call, Fault, History, Json, now
 from .load import Load
 from .nbd import Dial
 
@@ -44,6 +45,11 @@ class World:
         first = (self.salt << 32) + self._taken + 1
         self._taken += count
         return range(first, first + count)
+
+    async def unharmed(self) -> None:
+        """Returns once no fault is under way."""
+        while any(fault.end == math.inf for fault in self.history.all(Fault)):
+            await asyncio.sleep(0.2)
 
     def name(self, stem: str) -> str:
         return f"{stem}-{self.numbers()[0]:x}"

@@ -12,6 +12,8 @@ from .history import Fenced, Io, Json, Session, now
 from .nbd import Command
 
 _SCAN_BLOCKS = 128
+# Over 1 MiB, which is the most that one entry of a journal holds.
+_STREAM_BLOCKS = 300
 # How long a fenced session's writers get to show whether they can still write.
 _STALE_WRITE_SECONDS = 0.5
 _REDIAL_REST_SECONDS = 0.1
@@ -27,7 +29,11 @@ class Lane:
 
     def close(self) -> None:
         while self.connections:
-            self.connections.popitem()[1].close()
+            connection = self.connections.popitem()[1]
+            if self.guest.hangs_up:
+                connection.hang_up()
+            else:
+                connection.close()
 
     async def write(self, disk: str, block: int, values: Sequence[int], how: str) -> bool:
         command = {"trim": Command.TRIM, "zero": Command.WRITE_ZEROES}.get(how, Command.WRITE)
@@ -104,6 +110,8 @@ class Guest:
         self.blocks: dict[str, int] = {name: disk["size"] // BLOCK for name, disk in disks.items()}
         # While set, writers do not rest, so that a cut or a fence meets requests in flight.
         self.rush = False
+        # Its connections vanish, as those of a hypervisor that is killed do.
+        self.hangs_up = False
         self.is_fenced = False
         self._writes = 0
         self._tasks: list[asyncio.Task[None]] = []
@@ -196,6 +204,17 @@ class Guest:
         how = choices.choice(["plain"] * 4 + ["fua"] * 3 + ["trim", "zero"])
         values = [ZERO] * count if how in ("trim", "zero") else self.client.world.numbers(count)
         if await lane.write(disk, block, values, how) and choices.random() < 0.3:
+            await lane.flush(disk)
+
+    async def stream(self) -> None:
+        """Writes the largest disk in order, in large requests, and then flushes."""
+        disk = max(self.blocks, key=self.blocks.__getitem__)
+        self.client.doing = f"stream to {self.label}"
+        with contextlib.closing(Lane(self)) as lane:
+            for block in range(0, self.blocks[disk] - _STREAM_BLOCKS, _STREAM_BLOCKS):
+                values = self.client.world.numbers(_STREAM_BLOCKS)
+                while not await lane.write(disk, block, values, "plain"):
+                    values = self.client.world.numbers(_STREAM_BLOCKS)
             await lane.flush(disk)
 
     async def _redial(self, lane: Lane, choices: random.Random) -> None:

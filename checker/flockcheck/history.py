@@ -159,6 +159,8 @@ class Planned:
     runs: bool
     # Only for a failover.
     newest_copy: str = ""
+    # This run began after the last fault had ended.
+    had_no_fault: bool = False
 
 
 @dataclass(slots=True)

@@ -13,7 +13,7 @@ class Load:
     # Each tenant's first site, and its writers' mean rest in seconds.
     tenants: tuple[tuple[str, float], ...]
     writes_between_actions: tuple[int, int]
-    # Beside seven actions of other kinds.
+    # Beside eight actions of other kinds.
     moves: int
     # A site's next fault waits for this many, so that faults cannot starve the work.
     actions_between_faults: int

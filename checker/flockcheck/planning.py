@@ -55,22 +55,27 @@ class _Member(Tenant):
             self.client.last_error = f"{flock.at(standby)} has not heard how the flock runs"
             await self.client.nap(0.2)
 
-    async def settle(self, report: Json, is_due: bool, begin: float) -> None:
-        """Records where an ended plan has left the flock, and carries on there."""
+    async def judge(self, report: Json, is_due: bool, had_no_fault: bool) -> Planned:
+        """Records where one run of a plan has left the flock."""
         flock, before = self.flock, self.flock.site
         row: Json = next((row for row in report["flocks"] if row["flock"] == flock.name), {})
         there = await flock.show(other(before))
         has_moved = there.get("home") == other(before) and there["state"] != "copy"
         state = (there if has_moved else await flock.show())["state"]
-        is_failover = report["kind"] == "failover"
-        flock.record(
-            Planned(
-                *(report["job"], report["kind"], report["state"], flock.name, row, is_due),
-                *(has_moved, self.runs, state in ("running", "unknown")),
-                newest_copy=self.copied if is_failover else "",
-            )
+        planned = Planned(
+            *(report["job"], report["kind"], report["state"], flock.name, row, is_due),
+            *(has_moved, self.runs, state in ("running", "unknown")),
+            newest_copy=self.copied if report["kind"] == "failover" else "",
+            had_no_fault=had_no_fault,
         )
-        if has_moved:
+        flock.record(planned)
+        return planned
+
+    async def settle(self, planned: Planned, begin: float) -> None:
+        """Carries on where the plan's last run has left the flock."""
+        flock, before, row = self.flock, self.flock.site, planned.row
+        is_failover = planned.kind == "failover"
+        if planned.has_moved:
             flock.site = other(before)
             if is_failover:
                 await self._read_what_was_left(before)
@@ -118,6 +123,16 @@ def _list_file(client: Client, site: str, members: list[_Member]) -> str:
     return str(path)
 
 
+async def _repeat(client: Client, command: list[str], earlier: Json) -> Json:
+    """Runs a plan again. A flock that it skips keeps its earlier row."""
+    report = await client.job((await client.succeed(*command, "--detach"))["job"])
+    rows = {row["flock"]: row for row in earlier["flocks"]}
+    for row in report["flocks"]:
+        if row["state"] != "skipped":
+            rows[row["flock"]] = rows.get(row["flock"], {}) | row
+    return report | {"flocks": list(rows.values())}
+
+
 async def _plan(client: Client, kind: str, members: list[_Member], pattern: str) -> None:
     choices = client.random
     fitting = [it for it in members if kind != "failback" or it.is_displaced]
@@ -139,8 +154,18 @@ async def _plan(client: Client, kind: str, members: list[_Member], pattern: str)
     if choices.random() < 0.25:
         await asyncio.sleep(choices.uniform(0, 0.3))
         await client.answer("job", "cancel", job)
-    report = await client.job(job)
-    await asyncio.gather(*(it.settle(report, it in due, begin) for it in members))
+    report, had_no_fault = await client.job(job), False
+    gives_up = report["state"] == "cancelled" and choices.random() < 0.5
+    while True:
+        left = await asyncio.gather(*(it.judge(report, it in due, had_no_fault) for it in members))
+        if report["state"] == "done" or gives_up or had_no_fault:
+            break
+        await client.nap(0.5)
+        if had_no_fault := client.world.calm.is_set():
+            await client.world.unharmed()
+            await asyncio.gather(*(client.healthy(it) for it in SITES))
+        report = await _repeat(client, command, report)
+    await asyncio.gather(*(it.settle(at, begin) for it, at in zip(members, left, strict=True)))
     for member in due:
         if member.flock.site != site:
             member.is_displaced = kind in ("evacuate", "failover") and not member.is_displaced

@@ -290,6 +290,10 @@ def _outcomes(history: History) -> Found:
     for job, seen in outcomes.items():
         if len(seen) > 1:
             yield Violation("one outcome", f"job {job} was {' and '.join(sorted(seen))}")
+    if not history.all(Start)[0].restores:
+        for view in views:
+            if view["state"] == "unknown" and view["ended"]:
+                yield Violation("one outcome", f"with no restore, a job ended as unknown: {view}")
 
 
 def _ending(history: History) -> Found:
@@ -380,6 +384,7 @@ def _plans(history: History) -> Found:
             "hides that it moved a flock": it.has_moved and said not in ("done", "failed"),
             "started a stopped flock": it.runs and not it.ran,
             "left a running flock stopped": it.ran and not it.runs and said != "failed",
+            "did not finish when repeated with no fault": it.had_no_fault and it.state != "done",
             "passed over the newest copy": it.has_moved
             and it.newest_copy not in ("", it.row.get("snapshot")),
         }

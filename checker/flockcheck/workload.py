@@ -74,6 +74,7 @@ class Tenant:
 
     async def _launch(self, job: str = "") -> None:
         self.guest = await self.flock.launch(job)
+        self.guest.hangs_up = self.client.random.random() < 0.25
         self.guest.start(self.rest)
 
     async def _forget(self, guest: Guest) -> None:
@@ -99,6 +100,10 @@ class Tenant:
         self.guest.rush = False
         for name in filter(None, names):
             await self.flock.export(self.flock.site, name)
+
+    async def _stream(self) -> None:
+        await asyncio.gather(self.guest.stream(), self._snapshots(1))
+        await self.guest.scan()
 
     async def _restart(self) -> None:
         await self._stop()
@@ -282,7 +287,7 @@ async def collect(client: Client, site: str) -> None:
 def deal_actions(client: Client) -> Iterator[str]:
     """The tenants share these, so that every kind comes early even in a slow run."""
     others = ["snapshots", "snapshots", "copy", "restore", "update", "restart", "promote"]
-    return client.deal(["move"] * client.world.load.moves + others)
+    return client.deal(["move"] * client.world.load.moves + [*others, "stream"])
 
 
 async def tenant(
