@@ -4,7 +4,8 @@
 #
 # At each site a real guest runs and an NBD client writes and reads throughout, and a flock is still
 # arriving. No guest may boot again, no disk may wait a minute, and the flock must arrive whole.
-# Between the two upgrades, every refusal must name both protocols. Afterwards each guest must move live.
+# Between the two upgrades, every refusal must name both protocols. Afterwards each guest must move live,
+# and a second must obey a plain stop. A copy that the old release made must verify, export and be promoted.
 # A failed check keeps its folder.
 set -euo pipefail
 old=$(realpath "$1")
@@ -96,7 +97,14 @@ for site in east west; do
   at $site import guest.toml $site
   console[$site]=$(at $site launch "$site:guest-$site" | jq -er '.vms[0].console')
 done
-for site in east west; do await has_written_since $site 5; done
+sed "1s/tiny/stays/; s/quiet/quiet flock=write/" flock.toml >guest.toml
+at east import guest.toml east
+console[stays]=$(at east launch east:stays | jq -er '.vms[0].console')
+for guest in east west stays; do await has_written_since $guest 5; done
+head -c 4M /dev/urandom >standby.raw
+serve east standby
+at east snapshot east:standby@old
+at east copy east:standby@old west
 head -c 128M /dev/urandom >arriving.raw
 serve east arriving
 job=$(at east move east:arriving west --disks-only | jq -er .job)
@@ -142,6 +150,17 @@ for sites in "east west" "west east"; do
   done | on_disk "$(uri "$other" "client-$site")"
 done
 qemu-img compare -f raw -F raw arriving.raw "$(uri west arriving)"
+
+(($(lines stays FLOCK-READY) == 1))
+at east stop east:stays --timeout ${patience}s
+for site in east west; do
+  at $site verify $site:standby@old
+  at $site export $site:standby@old "export-$site"
+  cmp standby.raw "export-$site/vm/root.raw"
+done
+at west promote west:standby --force
+is_fenced() { at east show east:standby | jq -e '.state == "copy"'; }
+await is_fenced
 
 # qemu-io gives each write's time as H:MM:SS.
 longest=$(awk -F '[,:]' 'NF == 7 && (s = $3 * 3600 + $4 * 60 + $5) > most { most = s } END { print most }' client-*.log)

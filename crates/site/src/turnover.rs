@@ -47,6 +47,18 @@ pub async fn is_excessive(
     project: &str,
     quota_bytes: u64,
 ) -> Result<bool, CatalogError> {
+    Ok(match least_room(total(site, project).await?, quota_bytes) {
+        Some(least) => site.room().await.is_some_and(|room| room < least),
+        None => false,
+    })
+}
+
+/// The room that the site must have left if a project with this turnover is to store more.
+pub fn least_room(bytes: u64, quota_bytes: u64) -> Option<u64> {
+    (bytes > quota_bytes.saturating_mul(QUOTA_MULTIPLE)).then_some(bytes)
+}
+
+pub async fn total(site: &Site, project: &str) -> Result<u64, CatalogError> {
     let sum = |tx: Txn| async move {
         let (now, mut bytes) = (Generation::read(&tx).await?, 0);
         let add = |_, it: Turnover| {
@@ -55,7 +67,5 @@ pub async fn is_excessive(
         };
         tx.scan(&format!("{project}/"), add).await.map(|()| bytes)
     };
-    let bytes = site.catalog().transact(sum).await?;
-    Ok(bytes > quota_bytes.saturating_mul(QUOTA_MULTIPLE)
-        && site.room().await.is_some_and(|room| room < bytes))
+    site.catalog().transact(sum).await
 }

@@ -55,6 +55,13 @@ impl Moment {
             let at = graded[..at].iter().filter(is_in_order).count();
             let stood_then = fitness == Fitness::Overruled
                 && flock.fork_before(label).is_some_and(|fork| time <= fork.at);
+            if fitness == Fitness::Overruled && !stood_then && flock.may_be_overruled(label) {
+                return Err(Error::Conflict(format!(
+                    "{}@{} is the newest snapshot from before {time:.0}, but a promotion from before \
+                     0.9.0 may have overruled it; name it, or another that `show` lists",
+                    flock.key, label.name
+                )));
+            }
             let why = match fitness.objection().filter(|_| !stood_then) {
                 Some(why) => why,
                 None if clocks.is_before(&labels, at, time) => {

@@ -10,7 +10,8 @@ use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::handover::Standing;
-use crate::protect::readiness::{self, Demand, Unready};
+use crate::project::turnover;
+use crate::protect::readiness::{self, Demand, Hindrance, Unready};
 use crate::records::{Cargo, Flock, Key};
 use crate::transfer::room;
 use crate::transfer::wire::{decode, encode};
@@ -134,7 +135,14 @@ async fn weigh(
         let stored_bytes = if has_room { 0 } else { it.stored_bytes };
         demands.push(Demand { flock, gain, stored_bytes, mode, vms: flocks.transact(read).await });
     }
-    readiness::shortages(flocks, &demands).await
+    let mut unready = readiness::shortages(flocks, &demands).await?;
+    let refused = BTreeSet::from_iter(unready.iter().map(|it| it.flock.clone()));
+    let rest = all.iter().zip(&held).filter(|(it, _)| !refused.contains(&it.flock.path()));
+    let (transfers, rest): (Vec<_>, Vec<_>) =
+        rest.map(|(it, flock)| ((&it.flock.project, it.stored_bytes), flock)).unzip();
+    let refusals = turnover::foresee(flocks, &transfers).await?.into_iter().zip(rest);
+    unready.extend(refusals.filter_map(|(cause, flock)| Some(Hindrance::Quota.of(flock, cause?))));
+    Ok(unready)
 }
 
 async fn distinct_bytes(flocks: &Flocks, from: &Name, all: &[Applicant]) -> Result<u64> {

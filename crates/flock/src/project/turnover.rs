@@ -1,5 +1,7 @@
 //! Counts imports and transfers toward a project's [turnover](site::turnover), and refuses them by it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use catalog::Txn;
 use format::Name;
 use site::Generation;
@@ -89,12 +91,41 @@ pub async fn require_modest(flocks: &Flocks, project: &Name) -> Result<()> {
     if let Some(quota) = flocks.transact(|tx| async move { disk_quota(&tx, project).await }).await?
         && Box::pin(turnover::is_excessive(&flocks.site, project, quota)).await?
     {
-        // The figure would tell how much of its transfers the site held already.
-        return Err(Error::Conflict(format!(
-            "project {project} has lately imported or copied over {QUOTA_MULTIPLE} times its disk \
-             quota, and site {} is short of room; try again once it has collected deleted data",
-            flocks.name,
-        )));
+        return Err(refusal(flocks, project, "has lately"));
     }
     Ok(())
+}
+
+/// For each of these transfers, by its project and what it would store: why it would be refused, if it
+/// began once those before it had ended.
+pub async fn foresee(flocks: &Flocks, transfers: &[(&Name, u64)]) -> Result<Vec<Option<Error>>> {
+    let mut shares = BTreeMap::new();
+    for project in BTreeSet::from_iter(transfers.iter().map(|it| it.0)) {
+        let quota = flocks.transact(|tx| async move { disk_quota(&tx, project).await }).await?;
+        if let Some(quota) = quota {
+            shares.insert(project, (turnover::total(&flocks.site, project).await?, quota));
+        }
+    }
+    let room = if shares.is_empty() { None } else { flocks.site.room().await };
+    let mut room = room.unwrap_or(u64::MAX);
+    let judge = |&(project, bytes): &(&Name, u64)| {
+        if let Some((total, quota)) = shares.get_mut(project) {
+            if Some(room) < turnover::least_room(*total, *quota) {
+                return Some(refusal(flocks, project, "would, with the flocks before it, have"));
+            }
+            *total = total.saturating_add(bytes);
+        }
+        room = room.saturating_sub(bytes);
+        None
+    };
+    Ok(transfers.iter().map(judge).collect())
+}
+
+/// The figure would tell how much of its transfers the site held already.
+fn refusal(flocks: &Flocks, project: &Name, has: &str) -> Error {
+    Error::Conflict(format!(
+        "project {project} {has} imported or copied over {QUOTA_MULTIPLE} times its disk quota, and \
+         site {} is short of room; try again once it has collected deleted data",
+        flocks.name,
+    ))
 }

@@ -60,7 +60,7 @@ impl fmt::Display for Unready {
 }
 
 impl Hindrance {
-    fn of(self, flock: &Flock, cause: impl ToString) -> Unready {
+    pub(crate) fn of(self, flock: &Flock, cause: impl ToString) -> Unready {
         Unready { flock: flock.key.path(), kind: self, cause: cause.to_string() }
     }
 }

@@ -134,6 +134,12 @@ impl Flock {
         self.all_forks().into_iter().find(|fork| fork.leaves_out(label))
     }
 
+    /// Whether a promotion with no record may have left this snapshot out, or gone on from a later one
+    /// that has since been deleted.
+    pub fn may_be_overruled(&self, label: &Label) -> bool {
+        self.fork_before(label).is_some_and(|fork| !self.forks.contains(&fork))
+    }
+
     /// With the promotions that overruled this site and have no record, as before 0.9.0. Each went on from
     /// a snapshot that had left here, and may have been made as soon as that was.
     fn all_forks(&self) -> Vec<Fork> {
