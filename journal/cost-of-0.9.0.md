@@ -1,6 +1,6 @@
 # What the fixes of 0.9.0 cost
 
-Release builds of 363d1411 (0.8.0) and aca872bd took three turns each on an idle 32-core AMD EPYC VM. Later fixes were not timed.
+Release builds of 363d1411 (0.8.0) and aca872bd took three turns each on an idle 32-core AMD EPYC VM.
 
 ```sh
 bench/disk-io.sh target/release/flockshift 1
@@ -20,4 +20,21 @@ Each row of writes lasts 2 s, and is noisy: `qemu-nbd`, which did not change, ga
 The fixes were not timed one by one. By the code, the first row pays for [one path for writes](one-path-for-writes.md), the second for
 [the flush log's summary](flush-log-summary.md), and all small writes for appends that no longer run on the runtime's threads.
 
-Not timed: a first and a repeat move at 100 Mbit/s, locks and revocations, and a salvage of a large disk.
+## Moves, on 2de1cb0e
+
+The same method, with enrolled keys, confined guests and needs.
+
+```sh
+ONLY='base-missing repeat' bench/moves.sh target/release/flockshift main --seed 1 --vms 6
+```
+
+| Each run, in order | 0.8.0 | 2de1cb0e |
+|---|---|---|
+| A first move: running after, s | 4.76, 4.39, 3.74 | 3.70, 3.76, 4.14 |
+| A repeat move: running after, s | 0.60, 0.60, 0.60 | 0.75, 0.68, 0.64 |
+| Its downtime, s | 0.30, 0.31, 0.29 | 0.42, 0.36, 0.32 |
+| Processor time of a whole run, s | 241, 235, 245 | 261, 254, 266 |
+
+The last three rows are worse in every run. A first move was complete after 29.1 to 29.5 s with either.
+
+Not timed: locks and revocations, and a salvage of a large disk.

@@ -181,8 +181,9 @@ pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>>
         let done = flocks.catalog().wait::<Compared>(&site, |done| done == Some(&due));
         let is_done = matches!(timeout(patience, done).await, Ok(Ok(_)));
         let text = format!(
-            "site {site} has yet to say which flocks it took while the two were not paired, so one \
-             may be running at both; check the link, and that `site pair` has reached both"
+            "site {site} has yet to say which flocks it has taken, as it does after each pairing and \
+             the upgrade to 0.9.0, so any such may be running at both; check the link, and that \
+             `site pair` or the upgrade has reached both"
         );
         (!is_done).then(|| Trouble::of("terms not compared", &site, text))
     };

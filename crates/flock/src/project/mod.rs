@@ -4,6 +4,7 @@
 //! been admitted, or saves data, goes through even if it leaves the project over its quota.
 
 pub(crate) mod ledger;
+mod places;
 mod settings;
 #[cfg(test)]
 mod tests;
@@ -162,6 +163,7 @@ impl Flocks {
                 ledger::settle(&tx, project).await?;
                 tx.delete::<Quota>(project);
                 tx.delete::<DiskLimit>(project);
+                tx.delete::<places::Awaited>(project);
             } else {
                 tx.put(project, &quota);
                 tx.put(project, &limit);
@@ -199,17 +201,6 @@ impl Flocks {
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(()) };
         let (used, _) = ledger::read(tx, project).await?;
         self.refusal(project, quota, used, gain).map_or(Ok(()), Err)
-    }
-
-    /// Fails in passing while the project's other jobs fill its quota.
-    pub(crate) async fn put_off_if_busy(&self, tx: &Txn, project: &Name) -> Result<()> {
-        if tx.get::<Quota>(project).await?.and_then(|quota| quota.jobs).is_none_or(|jobs| jobs == 0)
-        {
-            return Ok(());
-        }
-        self.require_room(tx, project, Usage::JOB)
-            .await
-            .map_err(|error| Error::Unavailable(error.to_string()))
     }
 
     /// Why the transaction may not add `gain` to the project. If it may, no other can take that room.

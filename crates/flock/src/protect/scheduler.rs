@@ -410,7 +410,7 @@ async fn copy(
         None => damage(tx, flock, None).await?,
         damaged => damaged,
     };
-    let lack_of_room = flocks.lack_of_room(tx, &flock.key.project, Usage::JOB).await?;
+    let lack_of_room = flocks.lack_of_room_for_schedule(tx, &flock.key.project, Usage::JOB).await?;
     let refusal = refusal.or(lack_of_room);
     if was_tried && refusal.is_some() {
         return Ok(None);

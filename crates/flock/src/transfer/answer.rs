@@ -8,13 +8,14 @@ use link::Transfer;
 use site::Hold;
 
 use super::destination::{Event, Stage};
-use super::wire::{JobLetter, Letter, Report, Want};
+use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{incoming, live, prepare, recheck, room};
 use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::scheduler;
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Outcome, Placed, Progress, Reached,
+    is_scheduled,
 };
 use crate::tidy::{horizon_key, is_wrongly_behind};
 use crate::{Error, Flocks, Result, Usage, network, partner};
@@ -302,7 +303,10 @@ pub async fn obstacle(
     }
     let lack_of_room = || flocks.lack_of_room(tx, &key.project, gain);
     if !is_move {
-        return lack_of_room().await;
+        return match matches!(&letter.body, Body::Job(job) if is_scheduled(&job.id)) {
+            true => flocks.lack_of_room_for_schedule(tx, &key.project, gain).await,
+            false => lack_of_room().await,
+        };
     }
     if let Err(error) = cargo.description.check_size(&letter.from) {
         return Ok(Some(error));
