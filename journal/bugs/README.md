@@ -14,6 +14,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
@@ -58,6 +59,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain never ended for a journal on its last resorts](hang-drain-never-ends-for-journal-on-last-resorts.md)
 - [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
 - [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
+- [A drain waits for an empty node that is off](hang-drain-waits-for-empty-node-that-is-off.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
@@ -191,11 +193,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
 - [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
 - [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
+- [A site that is restored with a node down never sweeps](hang-restored-site-with-a-node-down-never-sweeps.md)
 - [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
+- [A schedule took every place in `--jobs` from an evacuation](hang-schedule-takes-every-job-place-from-evacuation.md)
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
 - [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
@@ -647,6 +651,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
+- [Running nodes never found the new machine that had rebuilt their site](promise-nodes-never-find-new-storage-machine-that-rebuilt-their-site.md)
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
@@ -816,6 +821,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
+- [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
 - [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
 - [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
@@ -931,6 +937,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`qemu-img convert` copied an unaligned write as zeros](wrong-qemu-img-copies-unaligned-write-as-zeros.md)
 - [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
 - [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
+- [A recovered site calls lost chunks out of reach](wrong-recovered-site-calls-lost-chunks-out-of-reach.md)
 - [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
@@ -939,6 +946,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [`restore --before` gave a write from after its time](wrong-restore-before-holds-later-writes.md)
 - [`restore --before` ignored the order while a clock stayed behind](wrong-restore-before-ignores-order-while-clock-stays-behind.md)
+- [`restore --before` took a guess about a failover of 0.8.0 for a fact](wrong-restore-before-passes-over-sound-snapshot-after-upgrade.md)
 - [`restore --before` chose a damaged snapshot](wrong-restore-before-picks-damaged-snapshot.md)
 - [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
@@ -1003,8 +1011,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
 - [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [Half way through an upgrade, `status` said that the sites had not been paired](wrong-upgraded-site-says-it-was-not-paired.md)
 - [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
 - [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)
+- [`verify` counts too few copies beside a link node that is cut off](wrong-verify-counts-too-few-copies-beside-cut-off-link-node.md)
 - [`verify` of a flock that was deleted meanwhile reported a loss](wrong-verify-of-deleted-flock-reports-loss.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
 - [`verify` recorded nothing for a snapshot whose flock had run since](wrong-verify-records-nothing-once-flock-has-run.md)

@@ -252,8 +252,8 @@ fn describe(done: &Restoration) -> String {
     }
     if done.has_new_roles {
         text += "\nThis node now has the catalog and link roles. Put its API in your configuration's \
-                 `urls`. Unless it is a storage node, repeat `node join` on each of the others, so \
-                 that they find it.";
+                 `urls`. Unless it is a storage node, repeat `node join` on any node that is off \
+                 now, so that it finds this one.";
     }
     let sites = Vec::from_iter(done.paired_sites.iter().map(Name::to_string));
     let lists = [

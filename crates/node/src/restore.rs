@@ -204,7 +204,7 @@ pub(crate) async fn take_epoch(
         stores: settings.has(Role::Storage),
     };
     let taken = catalog::take_epoch(endpoint, folder.path(), records, takeover).await?;
-    rebuilding::succeed(endpoint, &taken).await?;
+    rebuilding::succeed(endpoint, settings.peer(), &taken).await?;
     Ok(taken)
 }
 

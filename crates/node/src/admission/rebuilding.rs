@@ -58,9 +58,9 @@ struct Granted {
     revoked: BTreeSet<KeyId>,
 }
 
-/// Says that the caller began this epoch. The answer is whether the node will let it in from now on.
+/// Says that the caller began this epoch, and where its catalog will be. The answer is whether the node will let it in from now on.
 #[derive(Serialize, Deserialize)]
-struct Succeed(u64);
+struct Succeed(u64, Peer);
 
 rpc::method!(Succeed, "node.succeed.v1" -> bool, Rebuilder);
 
@@ -89,11 +89,15 @@ pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
     router.handle_with(doorman, |it, _, Look| async move { it.look().await });
     router.handle_with(doorman, |it, _, AskEpoch| async move { it.epoch() });
     router.handle_with(doorman, |it, call, Claim| async move { it.grant(&call.holder).await });
-    router.handle_with(doorman, |it, call, Succeed(epoch)| async move {
+    router.handle_with(doorman, |it, call, Succeed(epoch, voter)| async move {
         let has_fenced = |before| before < epoch && epoch == it.epoch();
-        it.standing(&call.holder) == Standing::Enrolled
+        let is_let_in = it.standing(&call.holder) == Standing::Enrolled
             || it.claims.epoch_at(&call.holder).is_some_and(has_fenced)
-                && it.accept_rebuilder(&call.holder, epoch).await
+                && it.accept_rebuilder(&call.holder, epoch).await;
+        if is_let_in && voter.name == call.holder.name {
+            it.look_for_catalog_at(voter).await;
+        }
+        is_let_in
     });
 }
 
@@ -166,6 +170,20 @@ impl Doorman {
         let accept = move |roll: &mut Roll| roll.rebuilder = rebuilder.clone();
         self.change(&accept);
         rpc::joined(rpc::spawn_blocking(move || folder.change_roll(accept))).await.is_ok()
+    }
+
+    async fn look_for_catalog_at(&self, voter: Peer) {
+        let (folder, catalog) = (self.folder.clone(), self.catalog.clone());
+        let save = move || {
+            let mut spares = folder.spares()?;
+            spares.retain(|it| it.name != voter.name);
+            spares.push(voter);
+            catalog.also_asking(spares.clone());
+            folder.save_spares(spares)
+        };
+        if let Err(error) = rpc::joined(rpc::spawn_blocking(save)).await {
+            tracing::warn!(%error, "could not save where the restored catalog is");
+        }
     }
 
     /// For a node that was off while another got a new key by `site init --backup` or `site recover`.
@@ -242,9 +260,9 @@ pub(crate) async fn claim(
     Ok(best)
 }
 
-/// Has the nodes that a command has fenced let its key in for good.
-pub(crate) async fn succeed(endpoint: &Endpoint, taken: &Taken) -> anyhow::Result<()> {
-    let word = &Succeed(taken.epoch.0);
+/// Has the nodes that a command has fenced let its key in for good, and look for the catalog on it.
+pub(crate) async fn succeed(endpoint: &Endpoint, me: Peer, taken: &Taken) -> anyhow::Result<()> {
+    let word = &Succeed(taken.epoch.0, me);
     let tell = async |peer: &Peer| {
         ensure!(
             endpoint.call(peer, word, CLAIM_TIMEOUT).await == Ok(true),
