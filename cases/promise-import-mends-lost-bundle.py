@@ -1,10 +1,11 @@
 """Importing the same bytes mends a snapshot that has lost a bundle of its guest's scattered writes.
 
-In the control the writes are too few to be bundled."""
+The last release makes the bundle. In the control the writes are too few to be bundled."""
 
 import os
 
-from cluster import uris
+from cluster import binary, uris
+from last_release import last_release
 from lose_chunks import lose_by_hand
 from nbd import Disk
 from sites_by_hand import main
@@ -27,6 +28,10 @@ def trial(s, control):
     added = s.run("verify", "east:shop@two")["chunks"] - before
     if (added < len(offsets)) == control:
         raise SetUpFailed(f"{len(offsets)} writes made {added} chunks")
+    s.stop("c", "e1", "e2", "e3")
+    s.program = binary()
+    for node in "c", "e1", "e2", "e3":
+        s.start(node)
     s.settle("east")
     lose_by_hand(s, block[:64])
     s.attempt("verify", "east:shop@two")
@@ -37,4 +42,4 @@ def trial(s, control):
     return s.export("east:shop@two") == {"vm": image}, "the snapshot was exported and compared"
 
 
-main(trial)
+main(trial, last_release())

@@ -1,17 +1,13 @@
 //! The first half of a fold: cutting a run of journal entries into chunks. It reads nothing but the
 //! rest of each block that is written in part.
 
-pub(crate) mod bundling;
-
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use format::bundle::{self, Run};
-use format::{BLOCK_BYTES, Change, Chunk, Leaf, Patch, Root, SPAN_BLOCKS, is_zero};
+use format::{BLOCK_BYTES, Change, Leaf, Patch, Root, SPAN_BLOCKS};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tokio_util::task::AbortOnDropHandle;
 use tree::{ChunkSink, ReadError};
@@ -19,9 +15,7 @@ use tree::{ChunkSink, ReadError};
 use crate::DiskError;
 use crate::batches::Batches;
 use crate::cache::Reader;
-use crate::draft::bundling::{Bundling, RUN_BLOCKS_MAX};
 use crate::entry::Entry;
-use crate::fold::unbundle::Worn;
 use crate::live::whole_sectors;
 use crate::overlay::{Overlay, Part};
 use crate::read::read;
@@ -41,12 +35,7 @@ pub(crate) struct Draft {
     pub patch: Patch,
     /// Exactly the bytes that it changes, if the parent has holes.
     pub closed: RangeSet<u64>,
-    /// All of an attachment's drafts share it.
-    pub bundling: Arc<Mutex<Bundling>>,
 }
-
-/// The runs of blocks for one bundle, or one run to be cut by its content.
-type Lot = Vec<Range<u64>>;
 
 /// The entries that a draft does not have yet, by block.
 pub(crate) struct Pending {
@@ -63,8 +52,7 @@ pub(crate) struct Pending {
 impl Draft {
     /// `parent` includes everything before `position`.
     pub fn new(parent: Root, position: u64) -> Self {
-        let (patch, closed, bundling) = Default::default();
-        Self { parent, position, patch, closed, bundling }
+        Self { parent, position, patch: Patch::default(), closed: RangeSet::new() }
     }
 
     /// `entries` start where the parent ends.
@@ -79,7 +67,6 @@ impl Draft {
             // The map's last block is padded with zeros already, so only the length changes.
             parent.size = entry.size_after(parent.size);
         }
-        self.bundling.lock().note(new);
         let mut pending = Pending {
             parent,
             position: new.last().map_or(self.position, |entry| entry.end()),
@@ -104,41 +91,22 @@ impl Draft {
         pending: Pending,
     ) -> Result<Self, DiskError> {
         let pending = Arc::new(pending);
-        let start = |lots| {
-            let group = pending.clone().store(reader.clone(), sink.clone(), lots);
+        let start = |runs| {
+            let group = pending.clone().store(reader.clone(), sink.clone(), runs);
             let task = AbortOnDropHandle::new(tokio::spawn(group));
             async { task.await.map_err(stopped)? }
         };
-        let groups = groups(pending.lots(&mut self.bundling.lock()));
-        let groups = stream::iter(groups).map(start).buffered(GROUPS_IN_FLIGHT);
-        let mut data = Patch { changes: groups.try_concat().await? };
-        data.changes.sort_by_key(|change| change.blocks().start);
+        let groups = stream::iter(pending.groups()).map(start).buffered(GROUPS_IN_FLIGHT);
+        let data = Patch { changes: groups.try_concat().await? };
         // A written block that no chunk has is all zeros.
         let zeros = pending.zeroed.union(&pending.written).map(Change::Zeros).collect();
-        let patch = self.under(&data.over(&Patch { changes: zeros }), reader, sink).await?;
+        let patch = data.over(&Patch { changes: zeros }).over(&self.patch);
         let mut closed = self.closed.clone();
         if pending.parent.holes.is_some() {
             let parts = pending.zeroed.union(&pending.written).flat_map(|it| pending.parts(&it));
             closed.extend(parts.filter(|it| !matches!(it.1, Part::Inherited)).map(|it| it.0));
         }
-        let bundling = self.bundling.clone();
-        Ok(Self { parent: pending.parent, position: pending.position, patch, closed, bundling })
-    }
-
-    /// Its own changes with `newer` on top, and without the bundles that those wear out.
-    async fn under(
-        &self,
-        newer: &Patch,
-        reader: &Reader,
-        sink: &Batches,
-    ) -> Result<Patch, DiskError> {
-        let worn = newer.wears(self.patch.extents().map(|(_, span, extent)| (span, extent)));
-        let worn = Vec::from_iter(worn.map(|(id, at)| (id, self.bundling.lock().is_calm_at(at))));
-        let mut patch = newer.over(&self.patch);
-        if !worn.is_empty() {
-            sink.put(Worn::read(reader, &worn).await.take_out_of(&mut patch)).await?;
-        }
-        Ok(patch)
+        Ok(Self { parent: pending.parent, position: pending.position, patch, closed })
     }
 }
 
@@ -199,80 +167,47 @@ impl Pending {
         self.written.remove(bytes.start / BLOCK..bytes.end.div_ceil(BLOCK));
     }
 
-    /// The written blocks, in runs that stay within a span.
-    fn lots(&self, bundling: &mut Bundling) -> Vec<Lot> {
-        let (mut lots, mut short) = (Vec::new(), Vec::new());
+    /// The written blocks, in runs that stay within a span. Each is cut by itself, so its chunks do
+    /// not depend on what else was written at the time.
+    fn groups(&self) -> Vec<Vec<Range<u64>>> {
+        let (mut groups, mut group, mut group_blocks) = (Vec::new(), Vec::new(), 0);
         for mut rest in self.written.iter().cloned() {
-            let is_short = rest.end - rest.start <= RUN_BLOCKS_MAX;
             while !rest.is_empty() {
                 let run = rest.start..rest.end.min((rest.start / SPAN + 1) * SPAN);
-                rest.start = run.end;
-                if is_short { short.push(run) } else { lots.push(vec![run]) }
+                (rest.start, group_blocks) = (run.end, group_blocks + run.end - run.start);
+                group.push(run);
+                if group_blocks >= GROUP_BLOCKS {
+                    groups.push(std::mem::take(&mut group));
+                    group_blocks = 0;
+                }
             }
         }
-        lots.extend(bundling.sort(&short));
-        lots
+        groups.extend((!group.is_empty()).then_some(group));
+        groups
     }
 
     async fn store(
         self: Arc<Self>,
         reader: Reader,
         sink: Arc<Batches>,
-        lots: Vec<Lot>,
+        runs: Vec<Range<u64>>,
     ) -> Result<Vec<Change>, DiskError> {
         // Where the rest of a block is a hole, it stays one.
-        let read_run = |run| read(&reader, self.parent.map(), self.parts(run));
-        let reads = Vec::from_iter(lots.iter().flatten().map(read_run));
-        let mut contents = try_join_all(reads).await?.into_iter();
-        let cut_all = move || {
+        let reads = runs.iter().map(|run| read(&reader, self.parent.map(), self.parts(run)));
+        let contents = try_join_all(Vec::from_iter(reads)).await?;
+        let cut = move || {
             let (mut changes, mut chunks) = (Vec::new(), Vec::new());
-            for lot in lots {
-                let each = lot.iter().zip(&mut contents);
-                let runs =
-                    each.map(|(run, slices)| Run { first_block: run.start, bytes: join(slices) });
-                cut(runs.collect(), &mut changes, &mut chunks);
+            for (run, slices) in runs.into_iter().zip(contents) {
+                let (span, mut leaf) = (run.start / SPAN, Leaf::default());
+                chunks.extend(leaf.overwrite((run.start % SPAN) as usize, join(slices)));
+                changes
+                    .extend(leaf.extents.into_iter().map(|extent| Change::Data { span, extent }));
             }
             (changes, chunks)
         };
-        let (changes, chunks) = rpc::spawn_blocking(cut_all).await.map_err(stopped)?;
+        let (changes, chunks) = rpc::spawn_blocking(cut).await.map_err(stopped)?;
         sink.put(chunks).await?;
         Ok(changes)
-    }
-}
-
-fn groups(lots: Vec<Lot>) -> Vec<Vec<Lot>> {
-    let (mut groups, mut group, mut blocks) = (Vec::new(), Vec::new(), 0);
-    for lot in lots {
-        blocks += lot.iter().map(|run| run.end - run.start).sum::<u64>();
-        group.push(lot);
-        if blocks >= GROUP_BLOCKS {
-            groups.push(std::mem::take(&mut group));
-            blocks = 0;
-        }
-    }
-    groups.extend((!group.is_empty()).then_some(group));
-    groups
-}
-
-/// Adds the changes and chunks of one lot. Zeros need no chunk, and equal runs can share one.
-fn cut(runs: Vec<Run>, changes: &mut Vec<Change>, chunks: &mut Vec<Chunk>) {
-    let is_for_bundle = |run: &Run| {
-        !run.bytes.chunks(BLOCK_BYTES).any(is_zero)
-            && runs.iter().filter(|other| other.bytes == run.bytes).count() == 1
-    };
-    let (mut tied, mut runs): (Vec<_>, Vec<_>) =
-        runs.iter().cloned().partition(|run| runs.len() > 1 && is_for_bundle(run));
-    if tied.len() > 1 {
-        let (chunk, places) = bundle::tie(&tied);
-        chunks.push(chunk);
-        changes.extend(places);
-    } else {
-        runs.append(&mut tied);
-    }
-    for Run { first_block, bytes } in runs {
-        let (span, mut leaf) = (first_block / SPAN, Leaf::default());
-        chunks.extend(leaf.overwrite((first_block % SPAN) as usize, bytes));
-        changes.extend(leaf.extents.into_iter().map(|extent| Change::Data { span, extent }));
     }
 }
 

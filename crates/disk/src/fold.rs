@@ -3,8 +3,6 @@
 //! They become patches, which takes only the top page. The rest is upkeep that [`crate::runs`]
 //! chooses, and is left for a later fold if its pages cannot be read.
 
-pub(crate) mod unbundle;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,7 +11,6 @@ use format::{
     BLOCK_BYTES, Change, Chunk, Leaf, PageRef, Patch, PatchRef, Root, SPAN_BLOCKS, SPAN_BYTES,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tree::ChunkSink;
 
@@ -21,9 +18,7 @@ use crate::DiskError;
 use crate::batches::Batches;
 use crate::cache::Reader;
 use crate::compact::Compaction;
-use crate::draft::bundling::Bundling;
 use crate::draft::{Draft, stopped};
-use crate::fold::unbundle::Worn;
 use crate::runs::{Effort, PATCHES_MAX, Run, spans_to_sample};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -33,9 +28,6 @@ const GROUP_SPANS: usize = 32;
 const GROUPS_IN_FLIGHT: usize = 8;
 /// The unchanged data that even a small fold may cut afresh.
 const COMPACTION_BLOCKS: u64 = 2 * SPAN;
-/// The worn bundles that a fold in the background sees to, and that a cut does.
-const WORN_BUNDLES: usize = 2048;
-const WORN_BUNDLES_OF_CUT: usize = 256;
 
 pub(crate) struct Fold<'a> {
     pub reader: &'a Reader,
@@ -48,38 +40,16 @@ pub(crate) struct Fold<'a> {
 impl Fold<'_> {
     /// The draft's parent with its changes.
     pub async fn root(&self, draft: Draft) -> Result<Root, DiskError> {
-        let root = self.map(draft.parent, draft.patch, &draft.bundling).await?;
-        let root = Box::pin(self.unbundle(root, &draft.bundling)).await?;
+        let root = self.map(draft.parent, draft.patch).await?;
         Ok(tree::holes::close(self.reader, &**self.sink, root, &draft.closed).await?)
     }
 
-    async fn unbundle(&self, root: Root, bundling: &Mutex<Bundling>) -> Result<Root, DiskError> {
-        let worn = match self.effort {
-            Effort::Least => Vec::new(),
-            Effort::Little => bundling.lock().worn(WORN_BUNDLES_OF_CUT, false),
-            Effort::Full => bundling.lock().worn(WORN_BUNDLES, true),
-        };
-        if worn.is_empty() {
-            return Ok(root);
-        }
-        let (stored, bundles) = tokio::join!(self.sink.finish(), Worn::read(self.nearby, &worn));
-        stored?;
-        let root = bundles.take_out_of_map(self.nearby, &**self.sink, root).await?;
-        bundling.lock().forget_worn(&worn);
-        Ok(root)
-    }
-
-    async fn map(
-        &self,
-        parent: Root,
-        patch: Patch,
-        bundling: &Mutex<Bundling>,
-    ) -> Result<Root, DiskError> {
+    async fn map(&self, parent: Root, patch: Patch) -> Result<Root, DiskError> {
         if patch.changes.is_empty() {
             return Ok(parent);
         }
         if parent.level() == 0 {
-            return self.push(self.reader, parent, &[patch], Vec::new(), bundling).await;
+            return self.push(self.reader, parent, &[patch], Vec::new()).await;
         }
         let mut patches = tree::patch_refs(self.reader, parent).await?;
         let mut run = Run::new(patch, self.effort);
@@ -87,8 +57,6 @@ impl Fold<'_> {
             let Ok(pages) = tree::patches(self.nearby, older).await else { break };
             patches.truncate(patches.len() - older.len());
             let older = Patch { changes: pages.into_iter().flat_map(|it| it.changes).collect() };
-            let extents = older.extents().map(|(_, span, extent)| (span, extent));
-            bundling.lock().note_worn(run.patch.wears(extents));
             run.merge(&older);
         }
         let (old, own) = (patches.len(), run.patch.paginate());
@@ -102,7 +70,7 @@ impl Fold<'_> {
             pages.extend(new.iter().map(|index| own[index - old].clone()));
             let kept = (0..patches.len()).filter(|index| pushed.binary_search(index).is_err());
             let listed = kept.clone().map(|index| patches[index].clone()).collect();
-            let root = self.push(reader, parent, &pages, listed, bundling).await?;
+            let root = self.push(reader, parent, &pages, listed).await?;
             let new = kept.filter_map(|index| chunks.get(index.checked_sub(old)?).cloned());
             Ok::<_, DiskError>((root, Vec::from_iter(new)))
         };
@@ -134,7 +102,6 @@ impl Fold<'_> {
         parent: Root,
         pushed: &[Patch],
         patches: Vec<PatchRef>,
-        bundling: &Mutex<Bundling>,
     ) -> Result<Root, DiskError> {
         let (mut spans, mut zeroed, mut covered) = (BTreeSet::new(), Vec::new(), RangeSet::new());
         let mut data_blocks = 0;
@@ -169,8 +136,6 @@ impl Fold<'_> {
                 leaves.entry(*span).or_default();
                 let whole = span * SPAN..(span + 1) * SPAN;
                 for patch in pushed.iter().filter(|it| !it.overlapping(whole.clone()).is_empty()) {
-                    let extents = leaves[span].extents.iter();
-                    bundling.lock().note_worn(patch.wears(extents.map(|it| (*span, it))));
                     patch.apply(*span..span + 1, &mut leaves);
                 }
             }

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep_until};
 use crate::DiskError;
 use crate::disks::Need;
 use crate::draft::Draft;
-use crate::draft::bundling::Bundling;
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
@@ -29,8 +28,6 @@ const FOLD_AGE: Duration = Duration::from_secs(30);
 /// Separate writes are drafted ahead of the fold once they would take about this many chunks. That needs
 /// no catalog write of its own, and leaves a cut little to do.
 const DRAFT_STRETCHES: usize = 128;
-/// However well they are bundled, a cut has to store their bytes.
-const STRETCHES_PER_CHUNK_MAX: f64 = 4.0;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal<'a> {
@@ -58,7 +55,6 @@ pub(crate) struct Folding {
     /// Set while folds in the background are being tried again because a chunk was missing.
     has_met_loss: AtomicBool,
     profiled_at: parking_lot::Mutex<Option<Instant>>,
-    bundling: Arc<parking_lot::Mutex<Bundling>>,
 }
 
 /// A fold that has not been committed.
@@ -74,12 +70,6 @@ struct Begun {
 struct Awaited<'a>(&'a watch::Sender<usize>);
 
 impl Folding {
-    /// How many of the next draft's stretches should take no chunk of their own.
-    fn bundled_stretches(&self) -> usize {
-        let per_chunk = self.bundling.lock().runs_per_chunk.clamp(1.0, STRETCHES_PER_CHUNK_MAX);
-        (DRAFT_STRETCHES as f64 * (per_chunk - 1.0)) as usize
-    }
-
     /// Keeps folds from beginning, unless one is under way.
     pub fn forestall(&self) -> Option<impl Drop> {
         self.turn.try_lock().ok()
@@ -213,9 +203,8 @@ impl Attached {
     async fn draft_ahead(&self) {
         let mut turn = self.folding.turn.lock().await;
         let position = {
-            let bundled = self.folding.bundled_stretches();
             let mut state = self.state.lock();
-            state.drafted_stretches = state.overlay.stretches() + bundled;
+            state.drafted_stretches = state.overlay.stretches();
             state.limit()
         };
         let extend = async {
@@ -308,8 +297,7 @@ impl Attached {
         let (parent, hold) = self.shared.catalog.transact(begin).await?;
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
-        let bundling = self.folding.bundling.clone();
-        let draft = Draft { bundling, ..Draft::new(parent.root, parent_position) };
+        let draft = Draft::new(parent.root, parent_position);
         Ok(Begun { hold, edition: parent.edition, parent_position, draft })
     }
 
@@ -446,7 +434,7 @@ impl Attached {
 
     /// Takes up the catalog's root, and lets go of the entries that it includes.
     pub fn adopt(&self, record: &DiskRecord) {
-        let (folded, bundled) = (record.journal.folded, self.folding.bundled_stretches());
+        let folded = record.journal.folded;
         let mut state = self.state.lock();
         if record.edition < state.edition {
             return;
@@ -461,7 +449,7 @@ impl Attached {
             return;
         }
         (state.root, state.folded, state.dirty_since) = (record.root, folded, Instant::now());
-        state.drafted_stretches = bundled;
+        state.drafted_stretches = 0;
         let count = state.entries.partition_point(|entry| entry.position < folded);
         let unfolded = state.entries.split_off(count);
         let overlay = std::mem::replace(&mut state.overlay, unfolded.iter().cloned().collect());

@@ -1,4 +1,5 @@
 //! A chunk that holds several short runs of blocks, from places near one another on one disk.
+//! Only release 0.8.0 wrote these. They are still read, sent, and made again when lost.
 //!
 //! ```text
 //! bundle = contents block+                                        contents fill one block
@@ -7,7 +8,7 @@
 //!
 //! A gap counts from the end of the run before, or from the start of the disk. No read depends on the
 //! contents, since an extent says where its blocks lie in its chunk. They tell the link what to code
-//! each run against, even one that has been overwritten since, and tell a fold where the other runs are.
+//! each run against, even one that has been overwritten since.
 
 use std::ops::Range;
 
@@ -17,8 +18,6 @@ use crate::{BLOCK_BYTES, Change, Chunk, Extent, SPAN_BLOCKS};
 
 const MAGIC: &[u8] = b"FSB1";
 const SPAN: u64 = SPAN_BLOCKS as u64;
-/// All of a bundle's runs lie in one aligned stretch of this many blocks, which is 1 GiB.
-pub const REGION_BLOCKS: u64 = 256 * SPAN;
 
 /// Whole blocks that lie in one span, none of them zeros.
 #[derive(Debug, Clone, PartialEq, Eq)]

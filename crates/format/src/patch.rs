@@ -136,17 +136,6 @@ impl Patch {
         start..end.max(start)
     }
 
-    /// The bundles of which it hides a block, each with that extent's place, given extents by span.
-    pub fn wears<'a>(
-        &self,
-        older: impl Iterator<Item = (u64, &'a Extent)>,
-    ) -> impl Iterator<Item = (Fingerprint, u64)> {
-        older.filter(|(_, extent)| extent.is_bundled).filter_map(|(span, &extent)| {
-            let blocks = Change::Data { span, extent }.blocks();
-            (!self.overlapping(blocks.clone()).is_empty()).then_some((extent.chunk, blocks.start))
-        })
-    }
-
     /// Changes the leaves of `spans`. An absent leaf stands for zeros, and one may be left empty.
     pub fn apply(&self, spans: Range<u64>, leaves: &mut BTreeMap<u64, Leaf>) {
         let blocks = spans.start.saturating_mul(SPAN)..spans.end.saturating_mul(SPAN);
