@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use common::*;
 use format::{Chunk, Fingerprint, Root};
-use link::testing::{Pair, Side};
-use link::{Class, LinkError};
+use link::testing::{Options, Pair, Side};
+use link::{Class, LinkError, PairedSite};
 use tree::{ChunkSource, ReadError};
 
 const DISK_BYTES: usize = 24 * MIB;
@@ -96,6 +96,25 @@ async fn killed_receivers_resend_nothing_confirmed() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_walk_resends_nothing_confirmed() {
     interrupt_at_each_stage(Victim::Walker).await;
+}
+
+/// The first piece leaves before any probe has come back with the new process's clock.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sender_that_restarted_while_idle_sends_nothing_twice() {
+    const PROMPT_LANE: u8 = 23;
+    let Pair { mut east, west, wire } =
+        Pair::with_options(Options { link_nodes: 1, ..Options::default() }).await;
+    let (site, disk) = (west.site(), noise(1, MIB));
+    let root = store(&east, &disk).await;
+    until_quiet(&wire, Duration::from_secs(1), 1).await;
+    let sender = site.catalog().get::<PairedSite>("east").await.unwrap().unwrap().link_nodes;
+    let old = west.link_node(0).wan.pooled(PROMPT_LANE, &sender[0]).await.unwrap();
+    east.restart_link_node(0).await;
+    soon(old.closed()).await;
+    wire.shape(Duration::from_millis(80), 1e9);
+    pull(&west, &west.transfer_from(&east, "job").await, &[wanted(root)]).await;
+    assert_holds(&west, root, &disk).await;
+    assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -93,7 +93,10 @@ impl Flight {
             }
             self.land().await
         };
-        self.outcome = flown.await.map(|()| std::mem::take(&mut self.later));
+        self.outcome = flown
+            .await
+            .inspect_err(|error| tracing::debug!(%error, "a trip failed"))
+            .map(|()| std::mem::take(&mut self.later));
     }
 
     /// A piece that a cut link held up may come long after a cancel, and would be stored as garbage.

@@ -4,6 +4,7 @@
 //! every connection, probes included, which a slow link never is and a cut or a pause always is.
 
 pub mod absence;
+mod life;
 mod paths;
 
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
 use self::absence::Absence;
+use self::life::Life;
 pub use self::paths::Path;
 use self::paths::Paths;
 use crate::LANE;
@@ -41,8 +43,7 @@ struct Health {
     round_trip: Option<Duration>,
     least_round_trip: Option<Duration>,
     down: bool,
-    clock: Option<u16>,
-    /// Cancelled when the peer goes down or has restarted, which retires every path made before that.
+    /// Cancelled when the peer has fallen silent, which retires every path made before that.
     era: CancellationToken,
 }
 
@@ -57,6 +58,7 @@ pub struct Remote {
     paths: Mutex<Paths>,
     probing: AtomicBool,
     pulse: Pulse,
+    life: Life,
     absence: Absence,
 }
 
@@ -73,7 +75,6 @@ impl Remote {
             round_trip: None,
             least_round_trip: None,
             down: false,
-            clock: None,
             era: CancellationToken::new(),
         };
         Arc::new(Remote {
@@ -85,6 +86,7 @@ impl Remote {
             paths: Mutex::default(),
             probing: AtomicBool::new(false),
             pulse: Pulse::default(),
+            life: Life::default(),
             absence: Absence::default(),
         })
     }
@@ -150,29 +152,25 @@ impl Remote {
 
     /// Sets the rate of this node's gate. Returns the reply and the round trip.
     pub async fn steer(&self, bytes_per_s: u64) -> Option<((Stamp, Flow), Duration)> {
-        let reply = self.time(STEER_LANE, &Steer { gate: self.gate, bytes_per_s }).await;
-        reply.inspect(|((stamp, _), _)| self.note(stamp))
+        let (reply, asked) = self.time(STEER_LANE, &Steer { gate: self.gate, bytes_per_s }).await?;
+        self.life.note(asked, reply.0);
+        Some((reply, asked.elapsed()))
     }
 
     /// The peer's clock, and the round trip.
     pub async fn probe(&self) -> Option<(Stamp, Duration)> {
-        self.time(LANE, &Probe).await.inspect(|(stamp, _)| self.note(stamp))
-    }
-
-    /// After a power cut the peer's old connections do not close, but its clock is new.
-    fn note(&self, stamp: &Stamp) {
-        let mut health = self.health.lock();
-        if health.clock.replace(stamp.clock).is_some_and(|clock| clock != stamp.clock) {
-            std::mem::take(&mut health.era).cancel();
-        }
+        let (stamp, asked) = self.time(LANE, &Probe).await?;
+        self.life.note(asked, stamp);
+        Some((stamp, asked.elapsed()))
     }
 
     /// The round trip on the connection of [`Remote::steer`], which this also keeps open.
     pub async fn sound(&self) -> Option<Duration> {
-        Some(self.time(STEER_LANE, &Probe).await?.1)
+        Some(self.time(STEER_LANE, &Probe).await?.1.elapsed())
     }
 
-    async fn time<M: Method>(&self, lane: u8, request: &M) -> Option<(M::Reply, Duration)> {
+    /// The reply, and when the request was sent.
+    async fn time<M: Method>(&self, lane: u8, request: &M) -> Option<(M::Reply, Instant)> {
         let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(lane, &self.peer))
             .await
             .ok()?
@@ -193,7 +191,7 @@ impl Remote {
             (Instant::now(), Some(sent.elapsed()), false);
         health.least_round_trip =
             health.least_round_trip.into_iter().chain(health.round_trip).min();
-        Some((reply, sent.elapsed()))
+        Some((reply, sent))
     }
 
     /// Returns once a guest should stop counting on this peer.

@@ -119,9 +119,13 @@ impl Remote {
 
     fn path(&self, connection: Connection) -> Arc<Path> {
         let closed = self.health.lock().era.child_token();
-        let (watched, retired) = (connection.clone(), closed.clone());
+        let (watched, retired, life) = (connection.clone(), closed.clone(), self.life.clone());
         tokio::spawn(async move {
-            retired.run_until_cancelled(watched.closed()).await;
+            tokio::select! {
+                () = retired.cancelled() => {}
+                () = watched.closed() => {}
+                () = life.ends_behind(&watched) => {}
+            }
             watched.close();
             retired.cancel();
         });

@@ -35,10 +35,8 @@ impl Guest {
         let mut model = noise(1, BLOCKS * BLOCK).to_vec();
         let base = testing::create(&site, &format!("{id}-base"), model.clone()).await;
         let hold = site.open_hold(&format!("snapshot-{id}"), "snapshot").await.unwrap();
-        let run = |&block: &usize| Run {
-            first_block: block as u64,
-            bytes: change(&mut model, block, 1),
-        };
+        let run =
+            |&block: &usize| Run { first_block: block as u64, bytes: change(&mut model, block, 1) };
         let runs = Vec::from_iter(BTreeSet::from_iter(bundled).into_iter().map(run));
         let (mut chunks, changes): (Vec<_>, Vec<_>) = runs.chunks(8).map(bundle::tie).unzip();
         let pages = Patch { changes: changes.concat() }.paginate();
