@@ -112,6 +112,12 @@ impl Lab {
         self.plan.control.ask(Request::Cut(Side::BOTH.into())).await
     }
 
+    /// Lets only those bytes reach `to` that were sent before the last call, until [`Self::heal`]. So if
+    /// a test calls again only once it has seen that something is yet to happen, no news of that crosses.
+    pub async fn step_link(&self, to: Side) -> anyhow::Result<()> {
+        self.plan.control.ask(Request::Step(to)).await
+    }
+
     pub async fn heal(&self) -> anyhow::Result<()> {
         self.plan.control.ask(Request::Cut(Vec::new())).await
     }

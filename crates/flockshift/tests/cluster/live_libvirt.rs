@@ -155,11 +155,8 @@ async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> R
         guests.leave_nothing_behind().await?;
     }
 
-    // A long way makes the pause last long enough to be interrupted.
-    guests.lab.dev(&["link", "set", "--link", "1gbit", "--rtt", "1500ms"]).await?;
-    let job = guests.begin_move("east", "west", &[]).await?;
-    guests.reach_step(&job, "stopping").await?;
-    guests.lab.cut().await?;
+    guests.lab.set_rate("1gbit").await?;
+    let job = guests.move_until_cut_at("stopping", &[]).await?;
     let failure = guests.lab.fails(&["job", "wait", &job]).await?;
     assert!(failure.contains("while the guests were paused"), "{failure}");
     guests.run_on_at("east").await?;
@@ -167,7 +164,6 @@ async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> R
     guests.lab.heal().await?;
     guests.leave_nothing_behind().await?;
 
-    guests.lab.set_rate("1gbit").await?;
     guests.fly("east", "west", &[]).await?;
     assert_eq!(running(libvirts).await?, [0, 1]);
     Ok(())
@@ -176,13 +172,9 @@ async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> R
 #[tokio::test]
 async fn virsh_cannot_resume_a_domain_that_another_host_may_run() -> Result<()> {
     let Sites { guests, libvirts } = &mut launch(1, "1").await?;
-    // A long way makes the hand-over last long enough to be interrupted.
-    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
     // A destination whose agent has restarted refuses the guest.
     for (restarts, home) in [(true, "east"), (false, "west")] {
-        let job = guests.begin_move("east", "west", &[]).await?;
-        guests.reach_step(&job, "handing over").await?;
-        guests.lab.cut().await?;
+        let job = guests.move_until_cut_at("handing over", &[]).await?;
         for libvirt in libvirts.iter() {
             if restarts {
                 guests.lab.kill(&libvirt.host)?;

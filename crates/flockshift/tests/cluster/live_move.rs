@@ -120,17 +120,29 @@ impl Guests {
     }
 
     /// Returns as soon as east has reached the step.
-    pub async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
-        loop {
-            let listed = self.lab.json(&["job", "ls", "east"]).await?;
-            let mut jobs = listed["jobs"].as_array().into_iter().flatten();
-            let shown = jobs.find(|shown| shown["job"] == job).context("no such job")?;
-            ensure!(shown["ended"].is_null(), "{shown}");
-            if shown["step"].as_str().is_some_and(|now| now.contains(step)) {
-                return Ok(());
-            }
+    async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
+        while !self.is_at_step(job, step).await? {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
+        Ok(())
+    }
+
+    /// Begins a move to west, and cuts the link so that nothing which east sends from `step` on arrives.
+    pub async fn move_until_cut_at(&self, step: &str, more: &[&str]) -> anyhow::Result<String> {
+        let (job, lab) = (self.begin_move("east", "west", more).await?, &self.lab);
+        lab.step_link(Side::West).await?;
+        while !self.is_at_step(&job, step).await? {
+            lab.step_link(Side::West).await?;
+        }
+        lab.cut().await.map(|()| job)
+    }
+
+    async fn is_at_step(&self, job: &str, step: &str) -> anyhow::Result<bool> {
+        let listed = self.lab.json(&["job", "ls", "east"]).await?;
+        let mut jobs = listed["jobs"].as_array().into_iter().flatten();
+        let shown = jobs.find(|shown| shown["job"] == job).context("no such job")?;
+        ensure!(shown["ended"].is_null(), "{shown}");
+        Ok(shown["step"].as_str().is_some_and(|now| now.contains(step)))
     }
 
     /// Waits until every guest has gone on at `site`, and checks that none has booted again, lost a
@@ -305,22 +317,18 @@ async fn a_drain_moves_one_hosts_guests_and_leaves_the_others_running() -> anyho
 async fn paused_guests_go_on_at_the_source_if_the_destination_cannot_have_them()
 -> anyhow::Result<()> {
     let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
-    // A long way makes each step of the pause last long enough to be interrupted.
-    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
 
-    let job = guests.begin_move("east", "west", &[]).await?;
-    guests.reach_step(&job, "stopping").await?;
-    guests.lab.cut().await?;
+    let job = guests.move_until_cut_at("stopping", &[]).await?;
     let failure = guests.lab.fails(&["job", "wait", &job]).await?;
     assert!(failure.contains("while the guests were paused"), "{failure}");
     guests.run_on_at("east").await?;
     guests.lab.heal().await?;
     guests.leave_nothing_behind().await?;
 
-    let job = guests.begin_move("east", "west", &[]).await?;
+    let job = guests.move_until_cut_at("handing over", &[]).await?;
     let host = guests.lab.nodes(Side::West, Role::Host).remove(0);
-    guests.reach_step(&job, "handing over").await?;
     guests.lab.kill(&host)?;
+    guests.lab.heal().await?;
     let failure = guests.lab.fails(&["job", "wait", &job]).await?;
     assert!(failure.contains("at site west"), "{failure}");
     guests.run_on_at("east").await?;
@@ -331,12 +339,9 @@ async fn paused_guests_go_on_at_the_source_if_the_destination_cannot_have_them()
 #[tokio::test]
 async fn a_host_that_was_away_when_the_move_failed_resumes_its_guest() -> anyhow::Result<()> {
     let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
-    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
     let host = guests.hosts("east").await?.remove(0);
 
-    let job = guests.begin_move("east", "west", &[]).await?;
-    guests.reach_step(&job, "stopping").await?;
-    guests.lab.cut().await?;
+    let job = guests.move_until_cut_at("stopping", &[]).await?;
     tokio::time::sleep(Duration::from_secs(1)).await;
     guests.lab.pause(&host)?;
     guests.lab.fails(&["job", "wait", &job]).await?;
@@ -351,11 +356,7 @@ async fn paused_guests_go_on_at_the_source_if_their_disks_last_changes_are_late(
 -> anyhow::Result<()> {
     let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
     guests.lab.json(&["copy", "east:tiny", "west"]).await?;
-    // A long way makes the step last long enough to be interrupted.
-    guests.lab.dev(&["link", "set", "--rtt", "750ms"]).await?;
-    let job = guests.begin_move("east", "west", &["--when", "complete"]).await?;
-    guests.reach_step(&job, "last changes").await?;
-    guests.lab.cut().await?;
+    let job = guests.move_until_cut_at("last changes", &["--when", "complete"]).await?;
     let failure = guests.lab.fails(&["job", "wait", &job]).await?;
     assert!(failure.contains("a longer --max-pause"), "{failure}");
     guests.run_on_at("east").await?;

@@ -23,6 +23,8 @@ pub enum Request {
     Carried,
     /// Cuts the directions that lead to these sides, and heals the others.
     Cut(Vec<Side>),
+    /// Holds what goes to this side, but for what was due by the last such request. Healing ends that.
+    Step(Side),
     Reshape(Shape),
     /// Answered with the address that was bound.
     Front(Route),
@@ -69,6 +71,7 @@ async fn apply(emulator: &Emulator, request: Request) -> Result<Value, String> {
         Request::Cut(sides) => {
             Side::BOTH.into_iter().for_each(|to| emulator.set_cut(to, sides.contains(&to)));
         }
+        Request::Step(to) => emulator.pipe(to).step(),
         Request::Reshape(shape) => emulator.reshape(shape),
     }
     Ok(Value::Null)

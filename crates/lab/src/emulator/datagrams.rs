@@ -14,7 +14,6 @@ use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
-use super::pipe::until;
 use super::{Emulator, Route, Side};
 
 const BATCH_BYTES_MAX: usize = 64 << 10;
@@ -60,8 +59,8 @@ impl Emulator {
             if senders.get(&sender).is_none_or(Flying::is_closed) {
                 senders.retain(|_, flying| !flying.is_closed());
                 let far = bind(SocketAddr::new(route.target.ip(), 0))?;
-                senders.insert(sender, deliver(far.clone(), route.target));
-                let back = deliver(near.clone(), sender);
+                senders.insert(sender, self.deliver(route.to, far.clone(), route.target));
+                let back = self.deliver(route.to.other(), near.clone(), sender);
                 tokio::spawn(self.clone().relay_replies(far, back, route.to));
             }
             self.launch(route.to, batch, &senders[&sender]);
@@ -80,15 +79,16 @@ impl Emulator {
             _ = flying.send((due, batch));
         }
     }
-}
 
-fn deliver(socket: Arc<Socket>, to: SocketAddr) -> Flying {
-    let (flying, mut arriving): (Flying, _) = mpsc::unbounded_channel();
-    tokio::spawn(async move {
-        while let Ok(Some((due, batch))) = timeout(IDLE_MAX, arriving.recv()).await {
-            until(due).await;
-            _ = socket.send(to, &batch).await;
-        }
-    });
-    flying
+    fn deliver(&self, side: Side, socket: Arc<Socket>, to: SocketAddr) -> Flying {
+        let ((flying, mut arriving), this): ((Flying, _), _) =
+            (mpsc::unbounded_channel(), self.clone());
+        tokio::spawn(async move {
+            while let Ok(Some((due, batch))) = timeout(IDLE_MAX, arriving.recv()).await {
+                this.pipe(side).arrival(due).await;
+                _ = socket.send(to, &batch).await;
+            }
+        });
+        flying
+    }
 }

@@ -21,6 +21,8 @@ const TURN_BYTES: (f64, f64) = (1500.0, 262_144.0);
 pub struct Pipe {
     shape: parking_lot::Mutex<Shape>,
     cut: watch::Sender<bool>,
+    /// The times of the last two [steps](Self::step).
+    steps: watch::Sender<Option<[Instant; 2]>>,
     /// When the queue will be empty.
     busy_until: parking_lot::Mutex<Instant>,
     /// Tokio's mutex is fair, so connections are admitted in turn.
@@ -33,6 +35,7 @@ impl Pipe {
         Self {
             shape: shape.into(),
             cut: watch::Sender::new(false),
+            steps: watch::Sender::new(None),
             busy_until: Instant::now().into(),
             admission: Mutex::default(),
             carried: AtomicU64::new(0),
@@ -45,6 +48,22 @@ impl Pipe {
 
     pub fn set_cut(&self, cut: bool) {
         self.cut.send_replace(cut);
+        self.steps.send_modify(|steps| *steps = steps.filter(|_| cut));
+    }
+
+    /// Delivers only what was due by the step before this one, until the next or until the link is healed.
+    pub fn step(&self) {
+        let now = Instant::now();
+        self.steps.send_modify(|steps| *steps = Some([steps.map_or(now, |[_, last]| last), now]));
+    }
+
+    /// Waits until what is `due` may be delivered.
+    pub async fn arrival(&self, due: Instant) {
+        until(due).await;
+        let may_pass = |steps: &Option<[Instant; 2]>| steps.is_none_or(|[before, _]| due <= before);
+        if !may_pass(&self.steps.borrow()) {
+            _ = self.steps.subscribe().wait_for(may_pass).await;
+        }
     }
 
     pub fn carried(&self) -> u64 {
@@ -81,7 +100,7 @@ impl Pipe {
         };
         let deliver = async move {
             while let Some((due, bytes)) = arriving.recv().await {
-                until(due).await;
+                self.arrival(due).await;
                 self.whole().await;
                 self.carried.fetch_add(bytes.len() as u64, Relaxed);
                 if to.write_all(&bytes).await.is_err() {
@@ -143,7 +162,7 @@ impl Pipe {
 }
 
 /// A timer costs up to a millisecond even when its time has passed.
-pub(super) async fn until(due: Instant) {
+async fn until(due: Instant) {
     if due > Instant::now() {
         sleep_until(due).await;
     }
