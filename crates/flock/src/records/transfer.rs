@@ -143,6 +143,9 @@ pub struct Slowed {
     /// Their writes take up to this many times as long.
     #[serde(default = "Slowed::factor_min")]
     pub factor: u32,
+    /// If that was raised: when, and from what.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub raised: Option<(Timestamp, u32)>,
 }
 
 impl Slowed {

@@ -95,7 +95,8 @@ pub fn needs_more_than(share: f64, rounds: &[Round], count: usize) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Brake {
     Unused,
-    On(Slowed),
+    /// With the time for which it has been.
+    On(Slowed, Duration),
     Spent,
 }
 
@@ -113,18 +114,24 @@ pub enum Next {
 pub fn next(rounds: &[Round], pause: Option<Duration>, bound: Duration, brake: Brake) -> Next {
     let Some((pause, last)) = pause.zip(rounds.last()) else { return Next::Round };
     let is_outrun = needs_more_than(LOAD_MAX, rounds, 1);
+    let needed = |lasted| factor(last, pause, bound, SLOWED_TIME_PLANNED.saturating_sub(lasted));
     match brake {
-        Brake::Unused if pause > bound && is_outrun => Next::Slow(factor(last, pause, bound)),
+        Brake::Unused if pause > bound && is_outrun => Next::Slow(needed(Duration::ZERO)),
+        // The factor came from one round, before whatever has happened to the link since.
+        Brake::On(slowed, lasted) if pause > bound && needed(lasted) > slowed.factor => {
+            Next::Slow(FACTOR_MAX)
+        }
         // Neither ending may rest on a time that is partly reckoned.
         _ if last.has_gaps => Next::Round,
         _ if pause <= bound => Next::Stop,
         Brake::Spent if is_outrun => Next::GiveUp(pause),
-        Brake::On(Slowed { after_rounds, factor, .. })
-            if needs_more_than(
-                f64::from(factor) * SLOWED_LOAD_MAX,
-                &rounds[after_rounds..],
-                FUTILE_ROUNDS,
-            ) =>
+        Brake::On(Slowed { after_rounds, factor, .. }, _)
+            if !is_near(pause, bound)
+                && needs_more_than(
+                    f64::from(factor) * SLOWED_LOAD_MAX,
+                    &rounds[after_rounds..],
+                    FUTILE_ROUNDS,
+                ) =>
         {
             Next::GiveUp(pause)
         }
@@ -132,11 +139,16 @@ pub fn next(rounds: &[Round], pause: Option<Duration>, bound: Duration, brake: B
     }
 }
 
-/// The least slowing that clears the backlog in good time, or else the most that is allowed.
-fn factor(last: &Round, pause: Duration, bound: Duration) -> u32 {
+/// Rounds vary, so such a forecast may fit after the next.
+pub fn is_near(pause: Duration, bound: Duration) -> bool {
+    pause / 2 <= bound
+}
+
+/// The least slowing that clears the backlog in `time`, or else the most that is allowed.
+fn factor(last: &Round, pause: Duration, bound: Duration, time: Duration) -> u32 {
     let load = last.crossing.div_duration_f64(last.writing);
     // The next round carries what has been written already.
-    let time_s = SLOWED_TIME_PLANNED.saturating_sub(pause).as_secs_f64();
+    let time_s = time.saturating_sub(pause).as_secs_f64();
     let clears = |it: &u32| (1. - load / f64::from(*it)) * time_s >= (pause - bound).as_secs_f64();
     (Slowed::factor_min()..FACTOR_MAX).find(clears).unwrap_or(FACTOR_MAX)
 }

@@ -333,7 +333,9 @@ impl Source<'_> {
         match next {
             Next::Round | Next::Slow(_) => {
                 if let Next::Slow(factor) = next {
-                    moving.slowed = Some(Slowed { since: now, after_rounds: rounds, factor });
+                    let since = moving.slowed.map_or(now, |before| before.since);
+                    let raised = moving.slowed.map(|before| (now, before.factor));
+                    moving.slowed = Some(Slowed { since, after_rounds: rounds, factor, raised });
                 }
                 moving.round_began = Some(now);
                 Step::Begin

@@ -14,7 +14,6 @@ use crate::samples::{West, cargo, flock, name, time};
 use crate::{MoveRequest, When};
 
 const LINK_RATE: f64 = 1e6;
-/// What a round costs beside its bytes.
 const FIXED_S: f64 = 0.3;
 
 fn secs(seconds: f64) -> Duration {
@@ -30,6 +29,8 @@ pub struct Source {
     /// The share of the link that the guest's writes need, and the seconds of it that are unsent.
     load: f64,
     backlog_s: f64,
+    /// What a round costs beside its bytes.
+    fixed_s: f64,
 }
 
 impl Source {
@@ -40,7 +41,7 @@ impl Source {
         let task = Outgoing::new(&flock, &name("west"), true, plan);
         let job = Job { created: time(), ..Job::new(&name("east"), &flock, task) };
         let (meter, progress) = Default::default();
-        Self { job, flock, now: time(), meter, progress, load, backlog_s }
+        Self { job, flock, now: time(), meter, progress, load, backlog_s, fixed_s: FIXED_S }
     }
 
     fn complete(max_pause_s: Option<f64>, backlog_s: f64, load: f64) -> Self {
@@ -100,8 +101,8 @@ impl Source {
     fn round(&mut self, cut_s: f64) {
         let half_s = std::mem::take(&mut self.backlog_s) / 2.;
         self.apply(Event::Loaded(self.now));
-        self.wait(FIXED_S + 2. * half_s + cut_s);
-        self.meter = Meter::after_cut(secs(FIXED_S));
+        self.wait(self.fixed_s + 2. * half_s + cut_s);
+        self.meter = Meter::after_cut(secs(self.fixed_s));
         for is_after_cut in [false, cut_s > 0.] {
             if is_after_cut {
                 self.meter = Meter::default();
@@ -147,6 +148,46 @@ fn guests_that_outrun_the_link_are_slowed_at_once_and_for_a_minute_only() {
         assert_eq!(source.plan().slowing_left(source.now), secs(58.));
         assert_eq!(source.rounds() == Step::Stopping, gets_through);
     }
+}
+
+#[test]
+fn guests_are_slowed_further_before_their_move_is_given_up() {
+    let mut source = Source::complete(Some(4.5), 3., 1.2);
+    (0..2).for_each(|_| source.round(0.));
+    assert_eq!(source.plan().slowed.unwrap().factor, 2);
+    let since = source.plan().slowed.unwrap().since;
+    (source.fixed_s, source.load) = (2., 1.5);
+    source.round(5.);
+    assert_eq!(source.rounds(), Step::Stopping);
+    assert!(source.fixed_s + source.backlog_s <= 4.5);
+    assert_eq!(source.plan().slowed.map(|it| (it.since, it.factor)), Some((since, 4)));
+}
+
+#[test]
+fn a_few_slow_rounds_near_the_bound_fail_no_move() {
+    let mut source = Source::complete(Some(4.5), 3., 1.9);
+    (0..3).for_each(|_| source.round(0.));
+    for fixed_s in [3., 3.3, 3.6, 3.9] {
+        source.fixed_s = fixed_s;
+        source.round(0.);
+    }
+    source.fixed_s = FIXED_S;
+    assert_eq!(source.rounds(), Step::Stopping);
+}
+
+#[test]
+fn a_live_move_does_not_slow_its_guests_to_fit_an_old_forecast_of_memory() {
+    let (when, max_pause_s) = (When::Complete, Some(3.));
+    let request = MoveRequest { live: true, when, max_pause_s, ..Default::default() };
+    let (mut source, mut pause_s) = (Source::new(Some(request), 40., 0.25), 2.6);
+    while source.rounds() == Step::Copying {
+        source.wait(1.);
+        let pause = secs(std::mem::replace(&mut pause_s, 0.8));
+        let pass = Pass { bytes: 1, bytes_per_s: 0, pause };
+        source.apply(Event::MemorySent { pass, trip: Duration::ZERO });
+        source.hear(source.arrived());
+    }
+    assert_eq!((source.job.task.step, source.plan().slowed), (Step::Stopping, None));
 }
 
 #[test]

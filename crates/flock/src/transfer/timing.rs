@@ -49,16 +49,20 @@ impl Move {
     /// How long the guests would take, at full speed, to write what they have since the last cut.
     pub fn unsent(&self, now: Timestamp) -> Duration {
         let Some((cut, _)) = self.cut else { return Duration::ZERO };
-        let slowed = self.slowing_left(cut).saturating_sub(self.slowing_left(now));
-        let factor = self.slowed.map_or(1, |it| it.factor);
-        between(cut, now).saturating_sub(slowed) + slowed / factor
+        let Some(Slowed { factor, raised, .. }) = self.slowed else { return between(cut, now) };
+        let writing = |from, to, factor| {
+            let slowed = self.slowing_left(from).saturating_sub(self.slowing_left(to));
+            between(from, to).saturating_sub(slowed) + slowed / factor
+        };
+        let (raised, before) = raised.map_or((cut, factor), |(at, from)| (at.max(cut), from));
+        writing(cut, raised.min(now), before) + writing(raised, now, factor)
     }
 
     fn brake(&self, now: Timestamp) -> Brake {
         match self.slowed {
             None => Brake::Unused,
             Some(_) if self.slowing_left(now).is_zero() => Brake::Spent,
-            Some(slowed) => Brake::On(slowed),
+            Some(slowed) => Brake::On(slowed, between(slowed.since, now)),
         }
     }
 
@@ -77,9 +81,20 @@ impl Move {
     }
 
     pub fn after_round(&self, now: Timestamp) -> Next {
-        match self.bound() {
-            Some(bound) => forecast::next(&self.rounds, self.pause(now), bound, self.brake(now)),
-            None => forecast::next_unbounded(&self.rounds),
+        let Some(bound) = self.bound() else { return forecast::next_unbounded(&self.rounds) };
+        let (pause, brake) = (self.pause(now), self.brake(now));
+        match (&self.live, &self.rounds[..]) {
+            // A short round that makes no headway is mostly fixed costs. Memory falls behind meanwhile,
+            // so it gets its turn, and the turns decide whether the guests are slowed.
+            (Some(live), [.., last])
+                if forecast::needs_more_than(LOAD_MAX, &self.rounds, 1)
+                    && last.crossing <= live.max_pause
+                    && !last.has_gaps
+                    && pause.is_some() =>
+            {
+                Next::Stop
+            }
+            _ => forecast::next(&self.rounds, pause, bound, brake),
         }
     }
 
@@ -106,13 +121,14 @@ impl Move {
             Some((best, futile)) if both > best.mul_f64(LOAD_MAX) => (best, futile + 1),
             _ => (both, 0),
         };
+        let (futile, next) = match brake {
+            _ if futile < FUTILE_ROUNDS => (futile, Next::Round),
+            Brake::Unused => (0, Next::Slow(Slowed::factor_min())),
+            Brake::On(..) if forecast::is_near(both, live.max_pause) => (futile, Next::Round),
+            _ => (futile, Next::GiveUp(pause)),
+        };
         (live.missed, live.is_due) = (Some((best, futile)), false);
-        match (futile, brake) {
-            (0, _) => Next::Round,
-            (_, Brake::Unused) => Next::Slow(Slowed::factor_min()),
-            (..=FUTILE_ROUNDS, Brake::On(_)) => Next::Round,
-            _ => Next::GiveUp(pause),
-        }
+        next
     }
 
     /// How much longer guests that a live move has paused can wait for anything.
