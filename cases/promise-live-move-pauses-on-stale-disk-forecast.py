@@ -6,7 +6,7 @@ import time
 from cluster import cluster, noise
 from real_guests import console, kill_qemus, load, vm
 from two_sites import jobs
-from verdict import CONTROL, conclude, need
+from verdict import CONTROL, SetUpFailed, conclude, need, until
 
 # Each second at most, 512 KiB go to the disk and 512 KiB to new memory. The link carries 2 MB.
 SCRIPT = """sleep 2; n=0; while n=$((n + 1)); do
@@ -15,6 +15,8 @@ SCRIPT = """sleep 2; n=0; while n=$((n + 1)); do
   dd if=/dev/urandom of={} bs=64k count=8 2> /dev/null
   wait; echo WROTE
 done"""
+# What the link carries in 400 s and in 1 s. A busy machine takes longer over it.
+BYTES_MAX, STALL_BYTES = 800_000_000, 2_000_000
 
 
 def check():  # In the control it fills no memory.
@@ -36,7 +38,11 @@ def check():  # In the control it fills no memory.
             need(lambda: "WROTE" in console(c, "east:f", "a")(), 90, "the guest")
             flags = "--live", "--when", "complete", "--max-pause", "3s", "--detach"
             job, began = c.run("move", "east:f", "west", *flags)["job"], time.monotonic()
-            view = need(ended, 400, "the move's end", 0.3)
+            start = carried = c.link_bytes()
+            while not (view := until(ended, 30, 0.3)):
+                before, carried = carried, c.link_bytes()
+                if not before + STALL_BYTES < carried < start + BYTES_MAX:
+                    raise SetUpFailed(f"the move has not ended after {carried - start} bytes")
             print(*steps, sep="\n")
             return view["state"] == "done", f"the move is {view['state']}: {view['error']}"
         finally:
