@@ -1,4 +1,3 @@
-# Expected to fail
 """Growing a disk does not freeze for good a guest that is writing UEFI variables under a low I/O limit.
 
 The control makes no resize."""

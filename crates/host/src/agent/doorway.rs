@@ -114,7 +114,8 @@ impl Passage {
         };
         let found = (0..).zip(disks.iter()).find(|(_, (name, _))| name.as_str() == self.name);
         let (number, (name, disk)) = found.ok_or(Errno::IO)?;
-        Ok(Export::for_guest(disk.clone(), served.clone(), number, throttles.of(name)))
+        let is_flash = self.flash_opening.is_some();
+        Ok(Export::for_guest(disk.clone(), served.clone(), number, is_flash, throttles.of(name)))
     }
 
     fn is_blank(&self) -> bool {

@@ -132,6 +132,7 @@ impl nbd::Exports for Caller {
             read_only: pass.is_none(),
             served: None,
             flash: Some(self.door.flash.clone()).filter(|it| it.disk.as_ref() == Some(disk_name)),
+            is_flash: false,
             throttle: self.door.throttles.of(disk_name),
             pass,
         })
@@ -146,6 +147,8 @@ pub struct Export {
     served: Option<(Arc<Served>, u8)>,
     /// For UEFI variables that someone else's hypervisor writes.
     flash: Option<Arc<Flash>>,
+    /// For those that a steered guest writes. Its [doorway](super::doorway) repeats what fails.
+    is_flash: bool,
     throttle: Throttle,
     pass: Option<Pass>,
 }
@@ -155,10 +158,11 @@ impl Export {
         disk: Arc<LiveDisk>,
         served: Arc<Served>,
         number: u8,
+        is_flash: bool,
         throttle: Throttle,
     ) -> Self {
         let (size, served) = (disk.capacity(), Some((served, number)));
-        Self { size, disk, read_only: false, served, flash: None, throttle, pass: None }
+        Self { size, disk, read_only: false, served, flash: None, is_flash, throttle, pass: None }
     }
 
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
@@ -167,6 +171,16 @@ impl Export {
             served.note(*disk, offset, part);
             offset += part.len() as u64;
         }
+    }
+
+    /// Fails if `admission` has to wait while the guest's requests are recalled. QEMU would not repeat a
+    /// write to UEFI variables, and answers nobody until it is made, so that one is let through.
+    async fn unless_recalled<'a>(
+        &'a self,
+        admission: impl Future<Output = &'a LiveDisk>,
+    ) -> Result<&'a LiveDisk, Errno> {
+        let admitted = self.throttle.unless_recalled(admission).await;
+        admitted.or(self.is_flash.then_some(&*self.disk)).ok_or(Errno::NO_SPACE)
     }
 
     /// The disk, once its limit allows a request that carries `bytes`.
@@ -216,7 +230,7 @@ impl nbd::Export for Export {
             self.throttle.brake().pass().await;
             self.admitted(data.len() as u64).await
         };
-        let disk = self.throttle.unless_recalled(admitted).await.ok_or(Errno::NO_SPACE)?;
+        let disk = self.unless_recalled(admitted).await?;
         self.note(offset, std::slice::from_ref(&data));
         let Some(flash) = &self.flash else {
             return disk.write(offset, data, fua).await.map_err(errno);
@@ -226,7 +240,7 @@ impl nbd::Export for Export {
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
-        let disk = self.throttle.unless_recalled(self.admitted(0)).await.ok_or(Errno::NO_SPACE)?;
+        let disk = self.unless_recalled(self.admitted(0)).await?;
         disk.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
