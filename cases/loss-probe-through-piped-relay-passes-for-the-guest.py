@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """On a host with no hooks, a plain `stop` is refused while a client behind a relay has yet to dial again,
 also if the relay takes all its clients over one pipe, and another has come and gone. With --control
 there is no other client."""

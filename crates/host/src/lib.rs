@@ -21,6 +21,7 @@ mod placement;
 mod process;
 mod qemu;
 mod record;
+mod relay;
 mod spec;
 mod status;
 mod strays;

@@ -1,9 +1,8 @@
 //! Following a process that is not the agent's child.
 
-use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 
-use procfs::process::{FDTarget, Stat};
+use procfs::process::Stat;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
@@ -57,19 +56,9 @@ impl Process {
         Some(Self { pid, started, is_end_user, counts_sectors })
     }
 
-    /// Whether others may reach a disk through it: it has a socket on the network, or one that
-    /// listens or was accepted. True if that cannot be found out.
+    /// Whether others may reach a disk through it.
     pub fn may_relay(self) -> bool {
-        let look = || {
-            let process = procfs::process::Process::new(self.pid)?;
-            let files = Vec::from_iter(process.fd()?.flatten().map(|file| file.target));
-            let dialled = process.unix()?.into_iter().filter(|socket| socket.path.is_none());
-            let dialled = HashSet::<_>::from_iter(dialled.map(|socket| socket.inode));
-            let is_way_in = |it: &_| matches!(it, FDTarget::Socket(it) if !dialled.contains(it));
-            procfs::ProcResult::Ok(files.is_empty() || files.iter().any(is_way_in))
-        };
-        // The kernel's list may skip a socket while others come and go.
-        !self.is_end_user && (0..3).all(|_| look().unwrap_or(true))
+        !self.is_end_user && crate::relay::has_way_in(self.pid)
     }
 
     pub fn is_qemu(&self) -> bool {
