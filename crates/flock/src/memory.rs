@@ -6,11 +6,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use format::Name;
-use host::{HostError, Route, Transit};
+use host::{HostError, Hosts, Route, Transit};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::pace::{Cause, Pace, Step};
-use crate::runner::Runner;
 use crate::transfer::forecast::Pass;
 use crate::{Error, Flocks, Result};
 
@@ -100,22 +99,27 @@ async fn rehearse(flocks: &Flocks, transits: &[Transit]) -> Duration {
 }
 
 /// Awaits the launches' `ending`, which pauses their guests and has its own bound, and then waits until
-/// the other hosts have loaded them. Fails if that takes more than its [`patience`].
+/// the other hosts have loaded them and `confirm` it. Fails if that takes more than its [`patience`].
 pub async fn pause(
-    runner: &Runner,
+    hosts: &Hosts,
     transits: &[Transit],
     ending: impl Future<Output = Result<()>>,
+    confirm: impl Future<Output = Result<()>>,
     max_pause: Duration,
     purpose: Purpose,
 ) -> Result<u64> {
+    let (hosts, transits) = (hosts.clone(), transits.to_vec());
     let overdue = tokio::time::sleep(patience(max_pause));
-    let (hosts, transits) = (runner.flocks.hosts.clone(), transits.to_vec());
     let finishing = tokio::spawn(async move { hosts.finish_sending(&transits).await });
     let finishing = AbortOnDropHandle::new(finishing);
     ending.await?;
+    let loaded = async {
+        let sent = finishing.await.map_err(|_| unanswered(purpose))?.map_err(lost)?;
+        confirm.await.map(|()| sent.bytes)
+    };
     tokio::select! {
         biased;
-        Ok(sent) = finishing => Ok(sent.map_err(lost)?.bytes),
+        loaded = loaded => loaded,
         () = overdue => Err(unanswered(purpose)),
     }
 }
@@ -158,6 +162,14 @@ pub fn lost(error: HostError) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_host_that_falls_silent_after_loading_the_guests_does_not_lengthen_their_pause() {
+        let (west, silent) = (crate::samples::West::start().await, std::future::pending());
+        let (ending, bound) = (async { Ok(()) }, Duration::from_millis(200));
+        let paused = pause(&west.flocks.hosts, &[], ending, silent, bound, Purpose::Drain).await;
+        assert_eq!(paused, Err(unanswered(Purpose::Drain)));
+    }
 
     #[test]
     fn a_failed_drain_advises_no_option_of_a_move() {

@@ -17,8 +17,6 @@ use crate::runner::Runner;
 use crate::{Error, Flocks, Result, memory, relief, vms};
 
 const PAUSE_AIM: Duration = Duration::from_secs(1);
-/// Nobody has asked for a bound, and a failure would cost the guests a second pause.
-const PAUSE_MAX: Duration = Duration::from_secs(6);
 
 type Evacuating = Job<Evacuation>;
 
@@ -347,13 +345,9 @@ async fn carry(runner: &Runner, host: &Name, may_reassign: bool) -> Result<()> {
     relief::or_seek(runner, sent).await?;
     let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
     let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
-    memory::pause(
-        runner,
-        &leaving,
-        vms::pass_on(runner, &paused),
-        PAUSE_MAX,
-        memory::Purpose::Drain,
-    )
-    .await?;
-    hosts.confirm_loaded(&landing).await.map_err(memory::lost)
+    let confirm = async { hosts.confirm_loaded(&landing).await.map_err(memory::lost) };
+    let (ending, purpose) = (vms::pass_on(runner, &paused), memory::Purpose::Drain);
+    memory::pause(hosts, &leaving, ending, confirm, memory::DRAIN_PAUSE_MAX, purpose)
+        .await
+        .map(drop)
 }

@@ -121,9 +121,11 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
     let (transits, assigned) = runner.update(check).await?;
     let deadline = tokio::time::Instant::now() + memory::patience(live.max_pause).min(AGES);
     memory::pause(
-        runner,
+        &runner.flocks.hosts,
         &transits,
         vms::take_away_by(runner, &assigned, deadline),
+        // The destination confirms as it takes the flock.
+        async { Ok(()) },
         live.max_pause,
         memory::Purpose::Move,
     )
