@@ -87,7 +87,12 @@ END
   virsh dumpxml default:tiny:tiny | grep '<reconnect'
   await has_written 5
   # The agent tells libvirt's QEMUs apart by this file.
-  sudo -u flockshift cat /run/libvirt/qemu/default:tiny:tiny.pid
+  domain=$(sudo -u flockshift cat /run/libvirt/qemu/default:tiny:tiny.pid)
+  # It slows one for a live move by these signals.
+  for signal in STOP CONT; do
+    systemd-run --wait -p User=flockshift -p "$(systemctl show -p AmbientCapabilities flockshift)" \
+      sh -c "kill -$signal $domain"
+  done
 
   systemctl restart flockshift
   await has_written $(($(last_write) + 10))

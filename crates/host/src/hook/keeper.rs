@@ -53,6 +53,8 @@ impl Keeper {
         let Order { kind, limit, .. } = self.order;
         let dir = LaunchDir(self.order.dir.clone());
         set_child_subreaper(Some(getpid()))?;
+        // A hook may start a hypervisor, which must not get the node's capabilities.
+        rustix::thread::clear_ambient_capability_set()?;
         let deadline = Instant::now() + limit;
         let gives_up = || Instant::now() > deadline || self.is_forsaken();
         let Some(mut turn) = Turn::take(&self.order.turn, kind, gives_up)? else {

@@ -39,7 +39,9 @@ pub fn build_if_asked() {
 fn build(mut words: impl Iterator<Item = OsString>) -> Result<(), String> {
     let order = serde_json::from_slice(words.next().unwrap_or_default().as_encoded_bytes());
     match order.map_err(|error| error.to_string())? {
-        Order::Run => {}
+        Order::Run => {
+            rustix::thread::clear_ambient_capability_set().map_err(|error| error.to_string())?;
+        }
         Order::Bind { pid } => {
             bind_socket(pid).map_err(|error| format!("cannot listen for its QEMU: {error}"))?;
         }
