@@ -1,25 +1,39 @@
-# Expected to fail: see the README's known issues.
-"""Under the packaged QEMU hook, a domain cannot dial another's monitor, not even while that one starts.
-With --control it tries only afterwards."""
+"""Under the packaged QEMU hook, a process of QEMU's user gets no answer from another domain's monitor, not
+even while that one starts, nor from the agent by posing as that monitor. With --control it tries only afterwards."""
 
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from monitor_reach import dials
-from two_domains import RUN, ask, launch_of, two_domains
-from verdict import CONTROL, conclude, enter_namespace, need, until
+from two_domains import RUN, launch_of, two_domains
+from verdict import CONTROL, conclude, enter_namespace, need
+
+
+def answer_at(socket: Path) -> str:
+    """What a guest that has broken out of QEMU hears there, once it has greeted as a monitor does."""
+    command = ["socat", "-t", "3", "-", f"unix:{socket},shut-none"]
+    said = subprocess.run(
+        command, input='{"QMP": {}}\n', capture_output=True, text=True, user="libvirt-qemu", group=0
+    )
+    return said.stdout
 
 
 def check() -> tuple[bool, str]:
     with two_domains() as c, ThreadPoolExecutor() as pool:
         launch = "launch", "east:f", "--disks-only", "--vm"
         need(lambda: c.works(*launch, "a", timeout=200), 30, "the launch")
-        own, second = launch_of("a") / "q/qmp", pool.submit(c.works, *launch, "b")
+        need(lambda: not answer_at(launch_of("a") / "q/qmp"), 0, "a's monitor to be closed")
+        own, second = launch_of("a") / "q/qmp", pool.submit(c.works, *launch, "b", timeout=200)
         (monitor,) = need(lambda: set(RUN.glob("launches/*/q/qmp")) - {own}, 120, "b", 0.002)
         if CONTROL:
             second.result()
-        has_dialled = bool(until(lambda: dials(ask, monitor), 2, 0))
-        second.result()
-        return not has_dialled, f"domain a dialled b's monitor: {has_dialled}"
+        dialled, posed = pool.submit(answer_at, monitor), ""
+        while not second.done():
+            posed += answer_at(monitor.parents[1] / "mon.sock")
+        if heard := dialled.result() + posed:
+            return False, f"the intruder heard {heard[:60]!r}"
+        need(second.result, 0, "b's launch")
+        return True, "b started, and the intruder heard nothing"
 
 
 enter_namespace()

@@ -39,8 +39,18 @@ done
 [ -z "$xml" ] || { echo "libvirt has a domain $name already; destroy it" >&2; exit 1; }
 
 argument() { printf "<qemu:arg value='%s'/>" "$@"; }
-arguments=$(argument -chardev "socket,id=flockshift,server=on,wait=off,path=$FLOCKSHIFT_MONITOR" \
-  -mon chardev=flockshift,mode=control)
+arguments=$(argument -chardev "socket,id=flockshift,server=on,wait=off,path=$FLOCKSHIFT_MONITOR")
+monitor=flockshift
+# All of libvirt's QEMUs are one user, and can dial each other. So that socket only shows that this one
+# lives, and its monitor dials the agent, which checks who it is. Agents before 0.9.0 do not listen.
+if [ -n "${FLOCKSHIFT_AGENT-}" ]; then
+  # QEMU 9.2 renamed the option, and 10.2 dropped the old name.
+  qemu=$(LC_ALL=C virsh version | sed -n 's/^Running hypervisor: QEMU //p')
+  if printf '%s\n' 10.1 "$qemu" | sort -CV; then again=reconnect-ms=100; else again=reconnect=1; fi
+  monitor=flockshift-agent
+  arguments=$arguments$(argument -chardev "socket,id=$monitor,$again,path=$FLOCKSHIFT_AGENT")
+fi
+arguments=$arguments$(argument -mon "chardev=$monitor,mode=control")
 edits=
 if [ "$FLOCKSHIFT_ACTION" = receive ]; then
   # Another host chose this text.

@@ -158,14 +158,19 @@ impl LaunchDir {
         self.hook_file().exists()
     }
 
-    /// Where a QEMU that a hook started makes its sockets.
+    /// Where a QEMU that a hook started makes its socket.
     pub fn qemus_folder(&self) -> PathBuf {
         self.0.join("q")
     }
 
     /// Where QEMU listens for the memory of a guest that arrives.
     pub fn incoming_socket(&self) -> PathBuf {
-        if self.is_hooked() { self.qemus_folder().join("ram") } else { self.0.join("ram.sock") }
+        self.0.join("ram.sock")
+    }
+
+    /// Where the monitor of a QEMU that a hook started may dial the agent.
+    pub fn agent_socket(&self) -> PathBuf {
+        self.0.join("mon.sock")
     }
 
     pub fn guest_agent_socket(&self) -> PathBuf {

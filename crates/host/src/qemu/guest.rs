@@ -133,6 +133,7 @@ impl Guest {
                     sleep(REPEAT_EVERY).await;
                     stream = dial(&dir).await?;
                 };
+                let stream = if is_hooked { hooked::monitor(stream, &dir).await } else { stream };
                 let listener =
                     is_hooked.then(|| Process::behind(&stream)).flatten().filter(Process::is_qemu);
                 let qmp = Qmp::greet(stream, counted).await?;

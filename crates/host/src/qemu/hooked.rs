@@ -10,12 +10,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use format::Name;
+use rustix::net::RecvFlags;
 use serde::{Deserialize, Serialize};
+use tokio::io::Interest;
+use tokio::net::UnixStream;
 
 use super::kill::has_no_monitor;
 use super::{Guest, Hardware, lost};
 use crate::VmSpec;
 use crate::hook::{self, Hook, Kind};
+use crate::libvirt::Domain;
 use crate::paths::{self, LaunchDir};
 use crate::process::Process;
 
@@ -55,6 +59,42 @@ impl Origin {
         Hook::new(&self.program, &self.flock, &self.vm)
             .with("FLOCKSHIFT_ACTION", action)
             .with("FLOCKSHIFT_MONITOR", dir.qmp_socket())
+            .with("FLOCKSHIFT_AGENT", dir.agent_socket())
+    }
+}
+
+/// The monitor of the QEMU that listens at the other end of `dialled`. That is either the monitor
+/// itself, which others could dial too, or only shows that QEMU lives, and the monitor dials the agent.
+///
+/// It waits out every failure, since a QEMU that lives must not be taken for gone.
+pub(super) async fn monitor(dialled: UnixStream, dir: &LaunchDir) -> UnixStream {
+    let is_own = |stream: &UnixStream| {
+        Origin::of(dir).is_ok_and(|it| Domain::of(&it.flock, &it.vm).admits(stream))
+    };
+    let dials = async {
+        loop {
+            if let Ok(listener) = crate::bind_for_group(&dir.agent_socket()) {
+                while let Ok((stream, _)) = listener.accept().await {
+                    if is_own(&stream) {
+                        return stream;
+                    }
+                }
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    };
+    let greets_or_ends = async {
+        let peek = || Ok(rustix::net::recv(&dialled, &mut [0], RecvFlags::PEEK)?);
+        _ = dialled.async_io(Interest::READABLE, peek).await;
+        let has_ended =
+            async || dialled.ready(Interest::READABLE).await.is_ok_and(|it| it.is_read_closed());
+        while !is_own(&dialled) && !has_ended().await {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    };
+    tokio::select! {
+        stream = dials => stream,
+        () = greets_or_ends => dialled,
     }
 }
 
@@ -97,7 +137,7 @@ pub fn note_origin(program: &Path, flock: &str, vm: &Name, dir: &LaunchDir) -> i
     open_to_group(dir)
 }
 
-/// QEMU may be another user's. It makes its sockets in a folder that holds nothing the agent trusts.
+/// QEMU may be another user's. It makes its socket in a folder that holds nothing the agent trusts.
 fn open_to_group(dir: &LaunchDir) -> io::Result<()> {
     paths::create_private(&dir.qemus_folder())?;
     admit_qemus(dir, true);
@@ -107,7 +147,7 @@ fn open_to_group(dir: &LaunchDir) -> io::Result<()> {
 
 /// All of a hypervisor's QEMUs may be one user, so their folder is open only while the launch's own has a
 /// socket to make there. Does nothing if there is no such folder.
-pub fn admit_qemus(dir: &LaunchDir, are_admitted: bool) {
+pub(super) fn admit_qemus(dir: &LaunchDir, are_admitted: bool) {
     let mode = Permissions::from_mode(if are_admitted { 0o2730 } else { 0o2700 });
     let _or_there_is_none = set_permissions(dir.qemus_folder(), mode);
 }

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::unix::net::UnixStream;
-use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::command::BRIDGE;
 use super::features::Features;
-use super::{Guest, Outflow, Phase, Wish, stutter};
+use super::{Guest, Outflow, Phase, Wish, cell, stutter};
 use crate::paths::LaunchDir;
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
@@ -249,9 +248,9 @@ impl Guest {
         Ok(())
     }
 
-    /// Has a QEMU that was started to take a guest over listen at `socket`.
-    /// Returns how many [further channels](memory::multifd) it expects.
-    pub async fn receive_at(&self, socket: &Path) -> io::Result<u8> {
+    /// Connects to a QEMU that was started to take a guest over. Returns its main stream, and then any
+    /// [further channels](memory::multifd).
+    pub async fn receive(&self, dir: &LaunchDir) -> io::Result<Vec<tokio::net::UnixStream>> {
         self.fit_closed_latch().await?;
         let has_channels = !self.is_hooked && self.release().await? <= CHANNELS_RELEASE_MAX;
         if has_channels {
@@ -262,9 +261,23 @@ impl Guest {
         // With none, QEMU frees a timer that it uses at the card's next reset. The frame waits until
         // the guest runs, so it draws no traffic here before that.
         self.set(json!({"announce-rounds": 1})).await?;
-        self.execute("migrate-incoming", json!({"uri": format!("unix:{}", socket.display())}))
-            .await?;
-        Ok(if has_channels { CHANNELS } else { 0 })
+        // Its hypervisor's other QEMUs could reach any socket that it made.
+        if self.is_hooked {
+            let (ours, qemus) = tokio::net::UnixStream::pair()?;
+            let name = json!({"fdname": "memory"});
+            self.execute_with("getfd", name, Some(qemus.into_std()?.into())).await?;
+            self.execute("migrate-incoming", json!({"uri": "fd:memory"})).await?;
+            return Ok(vec![ours]);
+        }
+        let uri = format!("unix:{}", dir.incoming_socket().display());
+        self.execute("migrate-incoming", json!({"uri": uri})).await?;
+        let socket =
+            self.process().and_then(cell::inside).as_ref().unwrap_or(dir).incoming_socket();
+        let mut streams = Vec::new();
+        for _ in 0..=if has_channels { CHANNELS } else { 0 } {
+            streams.push(tokio::net::UnixStream::connect(&socket).await?);
+        }
+        Ok(streams)
     }
 
     /// Waits until the whole guest is in this QEMU.

@@ -24,7 +24,7 @@ mod tests;
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
-pub use hooked::{admit_qemus, note_origin};
+pub use hooked::note_origin;
 pub use kill::{clear_away, has_ended, kill, own_process};
 pub use kvm::kvm_works;
 pub use migration::Hardware;

@@ -16,7 +16,7 @@ use super::siblings::{Share, Siblings};
 use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::qemu::{Guest, Wish, admit_qemus, cell};
+use crate::qemu::{Guest, Wish};
 use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
@@ -53,14 +53,8 @@ impl Arrival {
         }
         doorway.lead_to(Behind::Nothing);
         *held.doorway.lock() = Some(doorway);
-        let socket = &dir.incoming_socket();
-        admit_qemus(dir, true);
-        let channels = guest.receive_at(socket).await.map_err(failed)?;
-        let cell = guest.process().and_then(cell::inside);
-        let socket = &cell.as_ref().unwrap_or(dir).incoming_socket();
-        let uuid = spec.uuid.unwrap_or_default();
-        let feed = Feed::connect(socket, channels, uuid).await.map_err(failed)?;
-        admit_qemus(dir, false);
+        let streams = guest.receive(dir).await.map_err(failed)?;
+        let feed = Feed::open(streams, spec.uuid.unwrap_or_default()).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
         Ok(Self {
             guest,

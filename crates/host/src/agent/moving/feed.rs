@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSlice};
-use std::path::Path;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -24,17 +23,14 @@ pub struct Feed {
 }
 
 impl Feed {
-    pub async fn connect(socket: &Path, channels: u8, guest: uuid::Uuid) -> io::Result<Self> {
-        let mut sockets = vec![UnixStream::connect(socket).await?];
-        for channel in 0..channels {
-            let mut socket = UnixStream::connect(socket).await?;
+    pub async fn open(mut sockets: Vec<UnixStream>, guest: uuid::Uuid) -> io::Result<Self> {
+        for (channel, socket) in (0..).zip(&mut sockets[1..]) {
             socket.write_all(&multifd::greeting(channel, guest.into_bytes())).await?;
-            sockets.push(socket);
         }
         for socket in &sockets {
             let _only_costs_wake_ups = set_socket_send_buffer_size(socket, BUFFER_BYTES);
         }
-        let loader = Loader::new(channels.into()).into();
+        let loader = Loader::new(sockets.len() - 1).into();
         Ok(Self { sockets: sockets.into(), loader, receipts: Mutex::default() })
     }
 
