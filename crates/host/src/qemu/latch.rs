@@ -22,7 +22,7 @@ impl Guest {
             // They are there already if an earlier move failed.
             _ = self.execute("blockdev-add", catch(false)).await;
             _ = self.execute("blockdev-add", latch()).await;
-            self.fit_handle().await?;
+            self.fit_handle().await;
             self.execute("blockdev-reopen", json!({"options": [catch(false)]})).await?;
         }
         Ok(())
@@ -33,21 +33,16 @@ impl Guest {
         if self.is_hooked {
             self.execute("blockdev-add", catch(true)).await?;
             self.execute("blockdev-add", latch()).await?;
-            self.fit_handle().await?;
+            self.fit_handle().await;
         }
         Ok(())
     }
 
-    /// Where a disk was given by `-drive`, QEMU 10.0 neither lets go of nor takes back a node that is
-    /// below no drive. So the latch gets a drive, which no device uses. QMP has no command for that.
-    async fn fit_handle(&self) -> io::Result<()> {
-        let disks = self.execute("query-block", json!({})).await?;
-        let is_drive = |disk: &Value| disk["device"] != "" && disk["inserted"].is_object();
-        if disks.as_array().is_some_and(|disks| disks.iter().any(is_drive)) {
-            let drive = format!("if=none,id={HANDLE},driver=blkdebug,image={LATCH},readonly=on");
-            _ = self.human(&format!("drive_add 0 {drive}")).await;
-        }
-        Ok(())
+    /// Gives the latch a drive, which no device uses, so that it cannot be deleted as a stray node. Where
+    /// a disk was given by `-drive`, QEMU 10.0 would also skip it. QMP has no command for that.
+    async fn fit_handle(&self) {
+        let drive = format!("if=none,id={HANDLE},driver=blkdebug,image={LATCH},readonly=on");
+        _ = self.human(&format!("drive_add 0 {drive}")).await;
     }
 
     /// Once the stream has ended. Fails if the guest has run since, and the stream is then of no use.
