@@ -42,10 +42,21 @@ element="<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.
 [ -z "$arguments" ] || edits="$edits
 \\|</qemu:commandline>|{s||$arguments&|;h}
 \\|</domain>|{x;/./{x;b};x;s|</domain>|$element$arguments</qemu:commandline>&|}"
-# A card sends only from its own address, unless the template gives it another filter. libvirt cannot
-# filter a switch's virtual port, or anything in a user's session. Each card ends a record.
+# A card sends only from its own address, unless the template gives it another filter. libvirt can filter
+# only on a plain bridge, and nothing in a user's session. Each card ends a record.
 filter='/<interface[^>]*type=.(bridge|network|ethernet)/{/<(filterref|virtualport)/!s|</interface>|<filterref filter="no-mac-spoofing"/>&|}'
 case $LIBVIRT_DEFAULT_URI in *:///session*) filter= ;; esac
+if [ -n "$filter" ] && grep -q "type=.network" "$template"; then
+  virsh net-list --name | grep . >"$work/networks" || true
+  while IFS= read -r network; do
+    case $(virsh net-dumpxml --network "$network") in
+      *'<virtualport'*) ;;
+      *'<bridge '* | '') continue ;;
+    esac
+    filter="/<source[^>]*network=.$(printf %s "$network" | sed 's,[][\\/.*^$+?(){}|],\\&,g')[\"']/b
+$filter"
+  done <"$work/networks"
+fi
 sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' -e "$edits" "$template" |
   sed 's|</interface>|&\x00|g' | sed -z -E "$filter" | tr -d '\0' >"$work/domain.xml"
 # The agent reports one line, and virsh gives the cause over several.
