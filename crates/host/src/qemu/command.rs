@@ -112,9 +112,7 @@ impl Machine<'_> {
                 add("-device", device.to_string());
             }
         }
-        // QEMU makes the devices that are not given in JSON first: the screen, and the agent's channel.
-        let first_slot =
-            1 + usize::from(self.kernel.is_none()) + usize::from(spec.freeze) + spec.disk_slots();
+        let first_slot = 1 + usize::from(self.kernel.is_none()) + spec.disk_slots();
         for (i, (tap, nic)) in self.cards().enumerate() {
             add("-netdev", format!("tap,id=net{i},fd={tap}"));
             let netdev = format!("net{i}");
@@ -126,7 +124,13 @@ impl Machine<'_> {
         }
         if spec.freeze {
             add("-chardev", format!("socket,id=agent,server=on,wait=off,fd={}", self.agent_fd()));
-            add("-device", "virtio-serial-pci,max_ports=2".into());
+            // QEMU makes what is not given in JSON first, which moves each disk up a slot. Running
+            // guests have it so, except where the last disk would land on the first card.
+            let slot = match self.cards().count() {
+                cards @ 1.. if spec.empty_slots == 0 => format!(",addr={:x}", first_slot + cards),
+                _ => String::new(),
+            };
+            add("-device", format!("virtio-serial-pci,max_ports=2{slot}"));
             add("-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0".into());
         }
         all
