@@ -116,9 +116,9 @@ impl Guest {
             Some(from) => origin.hook("receive", dir).with("FLOCKSHIFT_MACHINE", &from.machine),
             None => origin.hook("start", dir),
         };
-        // A guest that has booted without the device cannot gain it now.
-        let has_device = takes_over.is_none_or(|from| from.generation.is_some());
-        let spec = &VmSpec { generation: spec.generation.filter(|_| has_device), ..spec.clone() };
+        // A guest that has booted keeps the id that it was shown, or stays without one.
+        let generation = takes_over.map_or(spec.generation, |from| from.generation);
+        let spec = &VmSpec { generation, ..spec.clone() };
         let hook = hook.with_disks(spec, |disk| paths::uri(dir.disk_socket(), disk));
         hook.run(Kind::Start, hook::START_TIME_MAX, dir).await.map_err(io::Error::other)?;
         Self::adopt(dir).await.ok_or_else(|| {

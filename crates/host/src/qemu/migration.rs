@@ -62,7 +62,7 @@ pub struct Hardware {
     /// For added disks. A guest that release 0.5.0 started has none.
     #[serde(default)]
     pub(crate) has_bridge: bool,
-    /// Of its device, if it has one. Nil under the QEMU hook, which may choose its own.
+    /// Of its device, if it has one. Release 0.8.0 gives none under the QEMU hook.
     #[serde(default)]
     pub(crate) generation: Option<uuid::Uuid>,
 }
@@ -71,8 +71,14 @@ impl Hardware {
     /// Whether this machine can take over a guest that was shown `shown`. A later QEMU emulates more of
     /// the same model, which a running guest does not notice. A real processor must be the same.
     pub(crate) fn can_take(&self, shown: &Self) -> bool {
-        let is_alike = *self == Self { features: self.features.clone(), ..shown.clone() };
-        self == shown || (is_alike && !self.kvm && self.features.includes(&shown.features))
+        // A QEMU hook may choose its own.
+        let is_hooks = self.is_hooked && self.generation.is_some();
+        let generation = if is_hooks { self.generation } else { shown.generation };
+        let is_alike =
+            *self == Self { features: self.features.clone(), generation, ..shown.clone() };
+        let has_features = self.features == shown.features
+            || (!self.kvm && self.features.includes(&shown.features));
+        is_alike && has_features
     }
 }
 
@@ -85,9 +91,8 @@ impl Guest {
         let features = get(cpu.clone(), "feature-words").await?;
         let memory = self.query("query-memory-size-summary").await?;
         let generation = self.query("query-vm-generation-id").await.ok();
-        let generation = generation.and_then(|reply| reply["guid"].as_str()?.parse().ok());
         Ok(Hardware {
-            generation: generation.map(|id| if self.is_hooked { uuid::Uuid::nil() } else { id }),
+            generation: generation.and_then(|reply| reply["guid"].as_str()?.parse().ok()),
             machine: name(get("/machine".into(), "type").await?, "-machine"),
             cpu_model: name(get(cpu, "type").await?, "-x86_64-cpu"),
             features: Features::of(&features),
