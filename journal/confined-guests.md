@@ -47,5 +47,4 @@ The service gets `CAP_NET_ADMIN`. The bridge helper inherits that, so it no long
 A user for each domain would need changes to the permissions of libvirt's own folders. An AppArmor rule for each needs root at each start. So the agent checks who dials: libvirt writes each domain's process number, before QEMU starts,
 to a file that only root can change. A command line can be forged, and cgroups' names are shortened. Cards get libvirt's own filter, which unlike ours comes back at `virsh restore`.
 
-QEMU itself listens at the second monitor, so the agent cannot check who dials that. Its folder is now open only until the agent has the monitor, and again while a socket for memory is made or the guest is off.
-A QEMU that has been broken out of can win that race. Closing it needs QEMU to dial the agent, which changes the hook's contract and how a guest is known to be gone.
+The agent cannot check who dials a monitor at which QEMU listens. Closing its folder as soon as the agent had it left a race, so [the monitor now dials the agent](bugs/leak-libvirt-guest-dials-monitor-of-starting-domain.md).

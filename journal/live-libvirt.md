@@ -51,7 +51,7 @@ At the source the child can be made read-only only after the stream has ended, w
 which no `cont` and `stop` can bring back, and only then sends the last batch. A guest that was resumed in between fails its move, so it has run at one place only.
 
 QEMU 7.2 and 10.0 both refuse at both ends. Release 10 accepts `cont` while it loads, but then follows the state that the source saved, which is paused.
-The agent's own guests have no second master, and get no latch. An operator who deletes the node through `virsh qemu-monitor-command` defeats it.
+The agent's own guests have no second master, and get no latch. An operator who [takes it apart](bugs/promise-latch-can-be-taken-apart-through-monitor.md) through `virsh qemu-monitor-command` defeats it.
 
 ## What was run
 

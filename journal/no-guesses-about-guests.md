@@ -32,7 +32,7 @@ process. So there is no proof, and the question is which processes to doubt.
 |---|---|
 | Only a connection that writes speaks for one that wrote | A tool that writes passes for the guest |
 | Doubt every program that is not known by name | Any script on libnbd would need `--force` after each restart of the agent |
-| Doubt a process by which others could come in | Chosen: one with a socket on the network, or a named one. A relay that carries several clients over a pipe or a dialled Unix socket is missed |
+| Doubt a process by which others could come in | Chosen: one with a socket on the network, or a named one. Later also [one with a channel both ways](bugs/loss-probe-through-piped-relay-passes-for-the-guest.md) to another program |
 
 ## Two older cases that these changes broke
 

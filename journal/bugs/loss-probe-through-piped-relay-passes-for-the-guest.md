@@ -1,8 +1,18 @@
-# A relay with several clients on one pipe counts as one client
+# A relay with several clients on one pipe counted as one client
 
-**Open.** Known from reading the code, and shown by a model. On a host with no status hook, one client's clean exit lets a plain `stop` fence another that has yet to dial again.
+Known from reading the code, and shown by a model. On a host with no status hook, one client's clean exit let a plain `stop` fence another that had yet to dial again.
 
-**Why it stays.** The relay sends the same bytes, and has the same descriptors, as a script with piped input and output that dials again and leaves. The manual promises that
-such a script's launch can be stopped. [The other options](../no-guesses-about-guests.md#two-clients-of-one-relay) lost earlier. A status hook settles it.
+**Cause.** Only a process with a named or a network socket was taken for a relay.
 
-**Test.** The case of this name, expected to fail.
+**Fix.** So is one with a channel both ways to another program: a Unix socket whose other end is not the agent's, or pipes in and out that one process holds, or that no visible process does.
+A script in a pipeline has another program at each end, and is still believed.
+
+**What lost.** Doubting every process with a pipe would catch any script that runs a command. A pipe's times would show whether it is in use, but newer kernels do not keep them.
+The crate for `sock_diag` would add four dependencies for one request of 40 bytes.
+
+**What is left.** A relay that goes by a terminal, by files, or by two different programs is missed. A status hook settles it.
+
+**Tests.** The case of this name, and those in `host/src/relay.rs`.
+
+**Cost.** A script that is driven through pipes, as by `ssh HOST SCRIPT`, needs `--force` once its connection has broken. It cannot be told from that relay.
+So does one in another network namespace. Such a second dial can read every process's descriptors once.

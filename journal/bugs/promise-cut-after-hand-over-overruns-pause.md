@@ -12,6 +12,10 @@ run at the destination, so going on at the source would run them twice. One of t
 | The destination waits for a confirmation before it runs them | The same doubt then falls on the confirmation |
 | A third site decides | A pair of sites has none, and it can be cut off too |
 
+Any protocol has a last letter before which the source may go on and after which the destination may. Silence from that moment leaves each side unable to act, so a shorter
+protocol or a later hand-over moves the moment, and does not remove it. It lasts one trip over the link, plus the age of the destination's last answer, which is at most a second.
+Asking once more just before would take that second off, and add a round trip to every pause. Once the destination has the flock, a slow attach there cannot be undone either.
+
 Before the hand-over, [every wait for a fold or for the other site is bounded](promise-slow-fold-overruns-live-pause.md). Going back still takes the source's catalog,
 since only that can rule a hand-over out, and the disks' journals.
 

@@ -24,3 +24,20 @@ While that does not fit and still shrinks by a tenth, the move takes another tur
 Load can defeat any forecast. Trying again after a miss was not built: it needs new QEMUs at the destination, and all memory again.
 
 **Cost.** Such a move can take a few more turns.
+
+## Under load
+
+In 0.9.0's CI the case took 269 s, and once passed its limit of 400 s. The further turns were suspected, but took 4 s of 275 in a logged run. There were two causes.
+
+**The case measured the machine.** About 145 MB must cross beside writes of 1.03 MB/s. At the link's 2 MB/s that takes 150 s. At a load of 250 a copy got 1.35 MB/s through the emulator, where plain TCP got 1.9,
+and the same move then needs 450 s. The case now waits for as many bytes as the link carries in 400 s, and fails if it stalls.
+
+**The move gave up for nothing.** With ten busy loops on its two cores it failed after 362 s. One slow answer had left the disks 1.4 s of the bound, and their rounds levelled at 1.8 s, which is mostly fixed costs.
+That counted as outrunning the link, so the minute of slowing began while memory was still 30 s behind. Once it was over, one slow round failed the move.
+
+**Fix.** A round within `--max-pause` that makes no headway gives memory its turn. Guests are then slowed after three turns without headway, as the manual says, where it was one.
+A slowed move within twice its bound goes on for the whole minute.
+
+**Test.** `a_live_move_does_not_slow_its_guests_to_fit_an_old_forecast_of_memory`.
+
+**Cost.** A move that cannot get through takes a few more turns to fail.

@@ -18,7 +18,8 @@ running guests lack, and another user's QEMU takes no signals from the agent at 
 **Fix.** The same slices, with both faults of that attempt removed. Each QEMU now has a session of its own, and one that an earlier agent started is an orphan already. A small process makes
 the slices, and continues QEMU when the agent dies. If that process is killed too, this agent or the next does.
 
-**What is left.** Another user's QEMU, as under `qemu:///system`, is still not slowed. That needs a new action of the QEMU hook, which existing hooks would take for a start.
+**Another user's QEMU,** as under `qemu:///system`, takes the signals since the service has `CAP_KILL`. A new action of the QEMU hook lost, since existing hooks would take it for a start.
+`scripts/system/run.sh` checks that the service's rights stop and continue a domain under AppArmor. No whole move was run that way. The price is that a node's user can signal any process of its machine.
 
 **Tests.** The case of this name, and `hang-slowed-guest-stays-stopped-when-agent-dies`, which guards against the first attempt's fault.
 

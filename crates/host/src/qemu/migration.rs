@@ -197,7 +197,7 @@ impl Guest {
         qemu.and_then(|qemu| stutter::begin(qemu, dir)).map(Some).map_err(|error| {
             io::Error::other(format!(
                 "it outruns the link, and cannot be slowed, since its QEMU takes no signal from the \
-                 agent ({error}). It runs on"
+                 agent ({error}); give the node CAP_KILL. It runs on"
             ))
         })
     }

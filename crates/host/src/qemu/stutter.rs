@@ -20,7 +20,7 @@ const MOMENT: Duration = Duration::from_millis(10);
 /// Longer than any move asks for.
 const TIME_MAX: Duration = Duration::from_secs(65);
 
-/// The slowing lasts until the socket is dropped. Fails for another user's QEMU.
+/// The slowing lasts until the socket is dropped. Another user's QEMU needs `CAP_KILL`.
 pub fn begin(qemu: Process, dir: &LaunchDir) -> io::Result<UnixStream> {
     qemu.signal(Signal::CONT)?;
     let (named, (near, far)) = (serde_json::to_string(&qemu)?, UnixStream::pair()?);
