@@ -7,7 +7,7 @@ Found by the model that closed the monitors of running domains. It took a guest 
 **Fix.** The packaged hook has the monitor dial the agent, which takes it only from the domain's own process. QEMU still listens at the old path, with nothing behind it, so
 a guest is known to be gone as before. The agent takes whichever comes first, a greeting there or a call, and so older hooks and running guests need no mark. Memory goes by a descriptor.
 
-| Option | Why it lost |
+| Option, not built | Why it lost |
 |---|---|
 | A group for each domain, and an ACL on the folder | libvirt refuses to give a shared file, such as a kernel, two owners |
 | A socket with no permissions | Its owner, and so any QEMU, can change them |
