@@ -83,7 +83,8 @@ pub async fn recover(
     rekeyed.map_or(Ok(()), |node| restore::enrol(folder, &mut records, node))?;
     let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
     let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
-    if let Some(name) = lost.iter().find(|name| !is_known(name)) {
+    // Only a log with every confirmed change is sure to have every node.
+    if let Some(name) = lost.iter().find(|name| plan == Plan::Elect && !is_known(name)) {
         bail!("the site has no node {name}; it has {}", listed(nodes.iter().map(|it| &it.name)));
     }
 
