@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 2 minutes
 """A lost node's copies are made again if the site has room, and a small rack is not overfilled.
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 3 minutes
 """A site that has grown since its backup gets through steps 4 to 6 of a restore, before any `gc`.
 

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 # Takes 13 minutes
 """A node that was given up is let back in when it returns, and the site settles.
 

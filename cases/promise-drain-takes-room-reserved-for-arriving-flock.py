@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A drain is refused if the other nodes have no room, and room that a move has reserved is none.
 
 The moved flock fits on four storage nodes and not on three. The control has no drain.

@@ -44,7 +44,7 @@ impl Site {
             }
             if !overfilled.is_empty() {
                 return Err(AdminError::Refused(format!(
-                    "the data of {name} does not fit on {}; delete snapshots and run `gc`, or join another node first",
+                    "the data of {name} does not fit on {}, beside any room that arriving flocks have reserved; delete snapshots and run `gc`, or join another node first",
                     Vec::from_iter(overfilled.iter().map(Name::as_str)).join(", ")
                 )));
             }
@@ -65,7 +65,7 @@ impl Site {
             return Ok(Vec::new());
         };
         node.state = NodeState::Draining;
-        Ok(self.would_overfill(layout, &nodes).await)
+        Box::pin(self.would_overfill(layout, &nodes)).await
     }
 
     /// A node in maintenance keeps its data however long it is down. Turning it off also calls off a drain.

@@ -5,23 +5,26 @@ use std::collections::BTreeMap;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::layout::{COPIES, Member, PARTITIONS, Row, Table};
+use crate::budget::Purse;
+use crate::layout::{COPIES, Member, PARTITIONS, QUORUM, Row, Table};
 
 /// How many of a donor's partitions are compared before one is moved.
 const CANDIDATES_MAX: usize = 24;
 /// A rack may be this far over its share, in copies of each partition, before it gets a second copy of any.
 const RACK_SLACK: f64 = 0.25;
+/// The same once the other racks have no room for that.
+const TIGHT_RACK_SLACK: f64 = 0.02;
 
-/// What becomes of a rack whose weight would give it every copy of some partitions.
+/// What becomes of a rack whose weight would give it every copy of some partitions, or a second of a few.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum HeavyRack {
-    /// It keeps two at most, and the other racks get more than their share.
+    /// It goes without those, and the other racks get more than their share.
     Capped,
     /// The other racks have no room for that.
     ByWeight,
 }
 
-/// The rack that [`HeavyRack`] is about, in a site that has one and others besides.
+/// The rack whose weight would give it every copy of some partitions, in a site that has one and others besides.
 pub(crate) fn heavy_rack(members: &[Member]) -> Option<&str> {
     let (takers, rack_of) = (takers(members), racks(members));
     let limits = |heavy| rack_limits(members, &takers, &rack_of, heavy);
@@ -29,6 +32,26 @@ pub(crate) fn heavy_rack(members: &[Member]) -> Option<&str> {
     let rack =
         (0..members.len()).find(|&rack| by_weight[rack] == COPIES && capped[rack] < COPIES)?;
     Some(&members[rack].rack)
+}
+
+/// The members that get more than their share while other racks are capped. Empty if none is.
+pub(crate) fn burdened(members: &[Member]) -> Vec<&Member> {
+    let (takers, rack_of) = (takers(members), racks(members));
+    let limits = |heavy| rack_limits(members, &takers, &rack_of, heavy);
+    let (by_weight, capped) = (limits(HeavyRack::ByWeight), limits(HeavyRack::Capped));
+    let is_capped = |member: &usize| capped[rack_of[*member]] < by_weight[rack_of[*member]];
+    let (capped, others): (Vec<usize>, Vec<usize>) = takers.iter().copied().partition(is_capped);
+    others.into_iter().filter(|_| !capped.is_empty()).map(|member| &members[member]).collect()
+}
+
+/// Whether a rack has more copies of some partition than [`HeavyRack::Capped`] allows.
+pub(crate) fn exceeds_caps(members: &[Member], table: &Table) -> bool {
+    let (takers, rack_of) = (takers(members), racks(members));
+    let limits = rack_limits(members, &takers, &rack_of, HeavyRack::Capped);
+    table.0.iter().any(|row| {
+        let racks = || row.iter().filter(|&it| members[it].weight > 0).map(|it| rack_of[it]);
+        racks().any(|rack| racks().filter(|&other| other == rack).count() > limits[rack])
+    })
 }
 
 /// Returns a table that gives every partition to members of non-zero weight. It starts from `start`,
@@ -39,17 +62,26 @@ pub(crate) fn balance(
     stored: &Table,
     heavy: HeavyRack,
 ) -> Table {
-    let mut plan = Plan::new(members, stored, heavy);
-    for (partition, row) in start.0.iter().enumerate() {
-        for member in row.iter().filter(|&member| members[member].weight > 0) {
-            if plan.fits(partition, member, None) {
-                plan.add(partition, member);
-            }
+    Plan::new(members, stored, heavy, None).run(start)
+}
+
+/// As [`balance`], as far as the members' `purses` reach. A copy that has nowhere to go stays, even on a
+/// member that is leaving, and a third copy that was lost is not made.
+pub(crate) fn balance_within<'a>(
+    members: &'a [Member],
+    start: &Table,
+    stored: &'a Table,
+    heavy: HeavyRack,
+    purses: Vec<Purse<'a>>,
+) -> Table {
+    let mut table = Plan::new(members, stored, heavy, Some(purses)).run(start);
+    // So that a plan which moves nothing is seen to.
+    for (row, &before) in table.0.iter_mut().zip(&start.0) {
+        if row.len() == before.len() && row.iter().all(|member| before.contains(member)) {
+            *row = before;
         }
     }
-    plan.fill_vacancies();
-    plan.level();
-    Table(plan.rows)
+    table
 }
 
 struct Plan<'a> {
@@ -62,14 +94,44 @@ struct Plan<'a> {
     rack_limit: Vec<usize>,
     rows: Vec<Row>,
     held: Vec<Vec<usize>>,
+    /// None if room is no object.
+    purses: Option<Vec<Purse<'a>>>,
 }
 
 impl<'a> Plan<'a> {
-    fn new(members: &'a [Member], stored: &'a Table, heavy: HeavyRack) -> Self {
+    fn new(
+        members: &'a [Member],
+        stored: &'a Table,
+        heavy: HeavyRack,
+        purses: Option<Vec<Purse<'a>>>,
+    ) -> Self {
         let (takers, rack_of) = (takers(members), racks(members));
         let rack_limit = rack_limits(members, &takers, &rack_of, heavy);
         let (rows, held) = (vec![Row::EMPTY; PARTITIONS], vec![Vec::new(); members.len()]);
-        Self { members, stored, takers, rack_of, rack_limit, rows, held }
+        Self { members, stored, takers, rack_of, rack_limit, rows, held, purses }
+    }
+
+    fn run(mut self, start: &Table) -> Table {
+        // In the order in which receivers copy, so a move that is cut short keeps what it has done.
+        for (partition, row) in start.0.iter().enumerate() {
+            let is_needed = self.stored.0[partition].len() < QUORUM;
+            for member in row.iter().filter(|&member| self.members[member].weight > 0) {
+                if self.fits(partition, member, None)
+                    && (is_needed || self.affords(partition, member, |it| it.can_keep(partition)))
+                {
+                    self.add(partition, member);
+                }
+            }
+        }
+        self.fill_vacancies();
+        self.level();
+        Table(self.rows)
+    }
+
+    fn affords(&self, partition: usize, member: usize, can: impl Fn(&Purse<'a>) -> bool) -> bool {
+        self.purses
+            .as_ref()
+            .is_none_or(|purses| self.stored.0[partition].contains(member) || can(&purses[member]))
     }
 
     fn fits(&self, partition: usize, member: usize, leaving: Option<usize>) -> bool {
@@ -84,6 +146,11 @@ impl<'a> Plan<'a> {
     fn add(&mut self, partition: usize, member: usize) {
         self.rows[partition] = self.rows[partition].iter().chain([member]).collect();
         self.held[member].push(partition);
+        if let Some(purses) = &mut self.purses
+            && !self.stored.0[partition].contains(member)
+        {
+            purses[member].pay(partition);
+        }
     }
 
     /// Compares partitions per unit of weight, after giving each member some extra partitions.
@@ -94,21 +161,35 @@ impl<'a> Plan<'a> {
     }
 
     fn fill_vacancies(&mut self) {
-        for partition in 0..PARTITIONS {
-            while self.rows[partition].len() < COPIES.min(self.takers.len()) {
-                // Ties fall at random, so that a node shares partitions with many others and is repaired by many.
-                let lightest = (self
-                    .takers
-                    .iter()
-                    .copied()
-                    .filter(|&member| self.fits(partition, member, None)))
-                .min_by(|&a, &b| {
-                    self.compare_load((a, 1), (b, 1))
-                        .then_with(|| dice(partition, a).cmp(&dice(partition, b)))
-                });
-                self.add(partition, lightest.expect("the racks' limits add up to a whole row"));
+        let mut partitions = Vec::from_iter(0..PARTITIONS);
+        partitions.sort_by_key(|&partition| self.stored.0[partition].len());
+        for partition in partitions {
+            while self.rows[partition].len() < COPIES.min(self.takers.len())
+                && let Some(member) = self.choose(partition)
+            {
+                self.add(partition, member);
             }
         }
+    }
+
+    /// The racks' limits add up to a whole row, so only lack of room leads past the first choice.
+    fn choose(&self, partition: usize) -> Option<usize> {
+        let row = self.rows[partition];
+        let others = || self.takers.iter().copied().filter(move |&member| !row.contains(member));
+        let roomy = || others().filter(|&it| self.affords(partition, it, Purse::can_take_any));
+        // Ties fall at random, so that a node shares partitions with many others and is repaired by many.
+        let by_load = |&a: &usize, &b: &usize| {
+            self.compare_load((a, 1), (b, 1))
+                .then_with(|| dice(partition, a).cmp(&dice(partition, b)))
+        };
+        (roomy().filter(|&member| self.fits(partition, member, None)).min_by(by_load))
+            .or_else(|| self.stored.0[partition].iter().find(|&member| !row.contains(member)))
+            .or_else(|| roomy().min_by(by_load))
+            .or_else(|| {
+                // With fewer owners, a write would be confirmed on one copy.
+                let purses = self.purses.as_ref().filter(|_| row.len() < QUORUM)?;
+                others().max_by_key(|&member| purses[member].bytes())
+            })
     }
 
     /// Moves copies from the fullest members to the emptiest while that lowers the higher load of the two.
@@ -141,9 +222,15 @@ impl<'a> Plan<'a> {
     fn cheapest_move(&self, donor: usize, receiver: usize) -> Option<usize> {
         let held = &self.held[donor];
         let first = dice(held.len(), receiver) as usize % held.len();
+        let has_room = |partition| {
+            let donor = self.purses.as_ref().map(|purses| &purses[donor]);
+            self.affords(partition, receiver, |purse| {
+                purse.can_take_any() || donor.is_some_and(|it| purse.can_relieve(it, partition))
+            })
+        };
         (first..held.len())
             .chain(0..first)
-            .filter(|&at| self.fits(held[at], receiver, Some(donor)))
+            .filter(|&at| self.fits(held[at], receiver, Some(donor)) && has_room(held[at]))
             .take(CANDIDATES_MAX)
             .min_by_key(|&at| {
                 let (stored, row) = (self.stored.0[held[at]], self.rows[held[at]]);
@@ -187,10 +274,12 @@ fn rack_limits(
         nodes.iter_mut().filter(has_others).for_each(|nodes| *nodes = (*nodes).min(COPIES - 1));
     }
     let racks = 0..members.len();
-    let mut limits: Vec<usize> = racks
-        .clone()
-        .map(|rack| ((fair[rack] - RACK_SLACK).ceil() as usize).max(1).min(nodes[rack]))
-        .collect();
+    let limit = |rack: usize| {
+        let with = |slack: f64| (fair[rack] - slack).ceil() as usize;
+        let least = if heavy == HeavyRack::ByWeight { with(TIGHT_RACK_SLACK) } else { 1 };
+        with(RACK_SLACK).max(least.clamp(1, COPIES - 1)).min(nodes[rack])
+    };
+    let mut limits: Vec<usize> = racks.clone().map(limit).collect();
     while limits.iter().sum::<usize>() < copies {
         let unmet = |rack: usize| fair[rack] - limits[rack] as f64;
         let roomy = racks.clone().filter(|&rack| limits[rack] < nodes[rack]);

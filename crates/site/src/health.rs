@@ -8,13 +8,14 @@ use catalog::{CatalogError, Members, Node, NodeState, Role, reach};
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rpc::Peer;
+use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Trouble;
 use crate::balance::{HeavyRack, heavy_rack};
-use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
+use crate::budget::site_room;
+use crate::layout::{COPIES, Layout, PARTITIONS, Partition, QUORUM};
 use crate::storage::copy::FETCH_BYTES_MAX;
 use crate::wire::{Inspect, Report};
 use crate::{Loss, Site, fill};
@@ -195,25 +196,32 @@ impl Site {
             let by_weight = dues.iter_mut().zip(fill::next_shares(&planned));
             by_weight.filter(|(_, share)| *share > 0).for_each(|(due, share)| *due = share);
         }
-        let ask = async |member: &Member, (share, due): (u64, u64)| {
-            let name = &member.name;
-            let reports =
-                tokio::time::timeout(ROOM_TIMEOUT, self.inspect([name].into_iter(), false))
-                    .await
-                    .ok()?;
-            let report = reports.get(name)?;
+        let ask = async |at: usize| {
+            let name = &layout.members[at].name;
+            let mut reports =
+                timeout(ROOM_TIMEOUT, self.inspect([name].into_iter(), false)).await.ok()?;
+            Some((at, reports.remove(name)?))
+        };
+        let asks = Vec::from_iter((0..layout.members.len()).map(ask));
+        let reports = Vec::from_iter(futures::future::join_all(asks).await.into_iter().flatten());
+        let owned = fill::shares(&layout.owners, layout.members.len());
+        // Receivers hold more than they own, so it takes the least as the size of a partition.
+        let size = |(at, report): &(usize, Report)| report.live_bytes.checked_div(owned[*at]);
+        let partition_bytes = reports.iter().filter_map(size).min().unwrap_or(0);
+        let room = |(at, report): &(usize, Report)| {
+            let (share, due) = (shares[*at], dues[*at]);
             let free = if report.full { 0 } else { report.free_bytes };
             let leaving = report.live_bytes / share.max(1) * share.saturating_sub(due);
-            (free + leaving).saturating_mul(PARTITIONS as u64).checked_div(due)
+            let coming = match share > owned[*at] {
+                true => (partition_bytes * share).saturating_sub(report.live_bytes),
+                false => 0,
+            };
+            (free + leaving)
+                .saturating_sub(coming)
+                .saturating_mul(PARTITIONS as u64)
+                .checked_div(due)
         };
-        let shares = shares.into_iter().zip(dues);
-        let asks: Vec<_> =
-            layout.members.iter().zip(shares).map(|(member, share)| ask(member, share)).collect();
-        let mut rooms: Vec<u64> =
-            futures::future::join_all(asks).await.into_iter().flatten().collect();
-        rooms.sort_unstable();
-        // Writes go on with one node full, if there is a third copy to do without.
-        rooms.get(usize::from(rooms.len() >= COPIES)).copied()
+        site_room(reports.iter().filter_map(room).collect())
     }
 
     pub(crate) async fn survey(&self) -> Result<(Option<Layout>, Health), CatalogError> {
@@ -235,8 +243,15 @@ impl Site {
             Some(layout) => self.irreplaceable(layout, &nodes, &members).await?,
             None => Vec::new(),
         };
-        let heard = Heard { reports, unreached, unready_voters: unready? };
+        let (mut has_a_step, mut lacks_room) = (false, false);
+        if let Some(layout) = layout.as_ref().filter(|it| it.is_cramped && !it.is_moving()) {
+            let wanted = crate::plan::wanted_members(Some(layout), nodes.iter(), is_up, &[]);
+            has_a_step = Box::pin(self.next_layout(layout, wanted)).await?.is_some();
+            lacks_room = !has_a_step;
+        }
+        let heard = Heard { reports, unreached, unready_voters: unready?, lacks_room };
         let mut health = assess(layout.as_ref(), &nodes, is_up, &heard, has_lost, &awaited);
+        health.rebalancing |= has_a_step;
         health.rebalancing |= self.awaits_a_drain(layout.as_ref(), &nodes).await?;
         if !self.catalog().is_vouched_for(&members).await? {
             let problem = "too few storage nodes are up for the catalog to take any change, even a \
@@ -299,16 +314,22 @@ impl Site {
         nodes: impl Iterator<Item = &'a Name>,
         flush: bool,
     ) -> BTreeMap<Name, Report> {
+        self.ask_those_up(nodes, &Inspect { flush }).await
+    }
+
+    pub(crate) async fn ask_those_up<'a, M: Method>(
+        &self,
+        nodes: impl Iterator<Item = &'a Name>,
+        request: &M,
+    ) -> BTreeMap<Name, M::Reply> {
         let members = self.members();
         let peers = nodes
             .filter(|name| members.is_up(name))
             .filter_map(|name| Some(members.get(name)?.peer()));
         let ask = |peer: rpc::Peer| async move {
-            let report = self
-                .endpoint()
-                .call_on(INSPECT_LANE, &peer, &Inspect { flush }, INSPECT_TIMEOUT)
-                .await;
-            Some((peer.name, report.ok()?))
+            let reply =
+                self.endpoint().call_on(INSPECT_LANE, &peer, request, INSPECT_TIMEOUT).await;
+            Some((peer.name, reply.ok()?))
         };
         let asks: Vec<_> = peers.map(ask).collect();
         futures::future::join_all(asks).await.into_iter().flatten().collect()
@@ -320,6 +341,8 @@ struct Heard {
     reports: BTreeMap<Name, Report>,
     unreached: Vec<Name>,
     unready_voters: Vec<Name>,
+    /// More is due to move, and none of it fits.
+    lacks_room: bool,
 }
 
 /// Lost chunks count only if `has_lost`: once surveyed, they are named as damage or nothing needs them.
@@ -327,7 +350,7 @@ fn assess(
     layout: Option<&Layout>,
     nodes: &[Node],
     is_up: impl Fn(&Name) -> bool,
-    Heard { reports, unreached, unready_voters }: &Heard,
+    Heard { reports, unreached, unready_voters, lacks_room }: &Heard,
     has_lost: bool,
     awaited: &[Name],
 ) -> Health {
@@ -382,6 +405,9 @@ fn assess(
         problems.push(Trouble::new("no storage", "no storage node has started yet"));
     } else if fewest < copies || repair_chunks + repair_partitions > 0 {
         let repair = match awaited {
+            [] if *lacks_room && layout.is_some_and(Layout::lacks_owners) => {
+                "needs room: delete snapshots and run `gc`, or join another node".into()
+            }
             [] => "runs by itself".into(),
             _ => format!(
                 "waits for {}: start each, or use `node remove --force` if it is lost for good",
@@ -398,6 +424,13 @@ fn assess(
         Trouble::of("log gaps", name, format!(
             "{name}: a part of its log gives read errors, and may hold the only copy of a chunk; \
              mend its disk, or have three runs of `gc` or a `node remove` find every chunk elsewhere"
+        ))
+    }));
+    let leaving = wanted.iter().filter(|member| *lacks_room && member.weight == 0);
+    problems.extend(leaving.map(|member| &member.name).map(|name| {
+        Trouble::of("drain lacks room", name, format!(
+            "{name}: the rest of its data does not fit on the other nodes, beside any room that \
+             arriving flocks have reserved; delete snapshots and run `gc`, or join another node"
         ))
     }));
     let full = names(&described, |node| node.full);

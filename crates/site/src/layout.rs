@@ -12,7 +12,7 @@ use format::{Fingerprint, Name};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::balance::HeavyRack;
+use crate::balance::{HeavyRack, exceeds_caps};
 use crate::loss::absent::Partitions;
 
 const PARTITION_BITS: u32 = 12;
@@ -153,6 +153,9 @@ pub struct Layout {
     /// What each node held or stood in for when it was given up, until it has handed that over.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) absentees: BTreeMap<Name, Partitions>,
+    /// Lack of room has kept it from what weights and racks ask for, so more may move when there is some.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_cramped: bool,
 }
 
 impl Record for Layout {
@@ -197,7 +200,17 @@ impl Layout {
 
     /// Who will own the partition once the move, if any, is over.
     pub(crate) fn next_owners(&self, partition: Partition) -> Row {
-        self.next.as_ref().unwrap_or(&self.owners).0[partition.index()]
+        self.next_table().0[partition.index()]
+    }
+
+    pub(crate) fn next_table(&self) -> &Table {
+        self.next.as_ref().unwrap_or(&self.owners)
+    }
+
+    /// Whether some partition has fewer owners than the site has nodes for.
+    pub(crate) fn lacks_owners(&self) -> bool {
+        let takers = self.members.iter().filter(|member| member.weight > 0).count();
+        self.owners.0.iter().any(|row| row.len() < COPIES.min(takers))
     }
 
     pub(crate) fn holds(&self, member: usize, partition: Partition) -> bool {
@@ -214,12 +227,9 @@ impl Layout {
         )
     }
 
-    /// Whether a rack has every copy of some partition, once the move, if any, is over.
+    /// Whether a rack is over its cap in some partition, once the move, if any, is over.
     pub(crate) fn heavy_rack(&self) -> HeavyRack {
-        let is_in_one_rack = |row: Row| {
-            row.len() == COPIES && row.iter().all(|a| row.iter().all(|b| self.share_a_rack(a, b)))
-        };
-        match Partition::all().any(|partition| is_in_one_rack(self.next_owners(partition))) {
+        match exceeds_caps(&self.members, self.next_table()) {
             true => HeavyRack::ByWeight,
             false => HeavyRack::Capped,
         }
@@ -250,11 +260,13 @@ impl Layout {
 
     /// The layout after every new owner has caught up.
     pub(crate) fn finish_move(&self) -> Self {
-        let kept: Vec<Member> =
-            self.members.iter().filter(|member| member.weight > 0).cloned().collect();
-        let owners = self.renumber(self.next.as_ref().unwrap_or(&self.owners), &kept);
-        let absentees = self.absentees.clone();
-        Self { version: self.version + 1, members: kept, owners, next: None, absentees }
+        let stays = |&(at, member): &(usize, &Member)| {
+            member.weight > 0 || self.next_table().rows_with(at).next().is_some()
+        };
+        let kept = self.members.iter().enumerate().filter(stays);
+        let members = Vec::from_iter(kept.map(|(_, member)| member.clone()));
+        let owners = self.renumber(self.next_table(), &members);
+        Self { version: self.version + 1, members, owners, next: None, ..self.clone() }
     }
 
     /// Rewrites one of this layout's tables for another list of members, leaving out nodes that are not on it.

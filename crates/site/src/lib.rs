@@ -6,6 +6,7 @@
 
 mod admin;
 mod balance;
+mod budget;
 mod client;
 mod fill;
 mod health;
@@ -35,7 +36,7 @@ pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use loss::{Damage, Doubt, Loss};
 pub use plan::Settings;
 pub use proof::{Lookup, Proof};
-pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
+pub use records::{Generation, Hold, HoldError, HoldRecord, Pin, Reservation};
 pub use restored::{LostWitnesses, NewerNode, Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
 pub use store::{is_unreadable, slack};

@@ -235,8 +235,7 @@ pub(crate) async fn dispensable(
 
 /// Whether a node that the layout has given up may have a chunk that is needed and is nowhere else.
 pub(crate) async fn may_need_absentees(tx: &Txn, layout: &Layout) -> Result<bool, CatalogError> {
-    let is_short = |partition| layout.owners(partition).len() < layout.next_owners(partition).len();
-    Ok(Loss::may_last(tx).await? || Partition::all().any(is_short))
+    Ok(Loss::may_last(tx).await? || layout.lacks_owners())
 }
 
 /// None if the node has nothing to lose, as in a new site, whose nodes all start empty.

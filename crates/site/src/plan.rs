@@ -7,7 +7,8 @@ use catalog::{Node, NodeState, Role};
 use format::Name;
 use tokio::time::Instant;
 
-use crate::balance::{HeavyRack, balance, heavy_rack};
+use crate::balance::{HeavyRack, balance, balance_within, burdened};
+use crate::budget::Budget;
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, Row, Table};
 
 #[derive(Clone, Debug)]
@@ -121,7 +122,8 @@ pub(crate) fn replan(
 ) -> Option<Layout> {
     let is_current = |layout: &Layout| {
         layout.members == members
-            && (layout.heavy_rack() == heavy || heavy_rack(&members).is_none())
+            && !layout.is_cramped
+            && (burdened(&members).is_empty() || layout.heavy_rack() == heavy)
     };
     if layout.is_some_and(is_current) || members.iter().all(|member| member.weight == 0) {
         return None;
@@ -134,6 +136,7 @@ pub(crate) fn replan(
             members,
             next: None,
             absentees: BTreeMap::new(),
+            is_cramped: false,
         });
     };
     let owners = layout.renumber(&layout.owners, &members);
@@ -143,12 +146,36 @@ pub(crate) fn replan(
     if let Some(unfinished) = layout.next.as_ref().filter(|_| next != owners) {
         next = balance(&members, &layout.renumber(unfinished, &members), &owners, heavy);
     }
-    let is_as_planned = *layout.next.as_ref().unwrap_or(&layout.owners) == next;
-    if layout.members == members && is_as_planned {
-        return None;
+    let (next, absentees) = (Some(next), layout.absentees.clone());
+    let planned = Layout { version, members, owners, next, absentees, is_cramped: false };
+    differs(layout, &planned).then_some(planned)
+}
+
+/// As [`replan`], with as much of the move as there is room for. A move that is under way may be cut short.
+pub(crate) fn replan_within(
+    layout: &Layout,
+    members: Vec<Member>,
+    heavy: HeavyRack,
+    budget: Budget,
+) -> Option<Layout> {
+    let version = layout.version + 1;
+    let ideal = replan(Some(layout), members, version, heavy);
+    let whole = ideal.as_ref().unwrap_or(layout);
+    let budget = budget.for_plan(whole);
+    if budget.covers(whole) || (ideal.is_none() && budget.bears(layout)) {
+        return ideal;
     }
-    let next = Some(next);
-    Some(Layout { version, members, owners, next, absentees: layout.absentees.clone() })
+    let start = layout.renumber(layout.next_table(), &whole.members);
+    let mut planned = Layout { version, next: Some(start), is_cramped: true, ..whole.clone() };
+    let (start, purses) = (planned.next_table(), budget.purses(&planned));
+    planned.next = Some(balance_within(&whole.members, start, &whole.owners, heavy, purses));
+    differs(layout, &planned).then_some(planned)
+}
+
+fn differs(layout: &Layout, planned: &Layout) -> bool {
+    layout.members != planned.members
+        || layout.next_table() != planned.next_table()
+        || layout.is_cramped != planned.is_cramped
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use rpc::Peer;
 
 use super::*;
+use crate::balance::heavy_rack;
 
 fn name(index: usize) -> Name {
     Name::new(format!("n{index:04}")).unwrap()
@@ -92,6 +93,19 @@ fn a_heavy_rack_keeps_two_copies_at_most_or_else_its_share() {
     }
     for racks in [0, 1, 2] {
         assert_eq!(heavy_rack(&members(8, racks)), None);
+    }
+}
+
+#[test]
+fn a_small_rack_keeps_a_copy_of_everything_or_else_its_share() {
+    let nodes = members(5, 3);
+    assert_eq!(Vec::from_iter(burdened(&nodes).iter().map(|it| it.name.clone())), [name(2)]);
+    let change = |from: &Layout, heavy| replan(Some(from), nodes.clone(), 2, heavy);
+    let by_weight = change(&first(nodes.clone()), HeavyRack::ByWeight).unwrap().finish_move();
+    assert!(spread(&by_weight) <= 1 && change(&by_weight, HeavyRack::ByWeight).is_none());
+    assert_eq!(fewest_racks(&change(&by_weight, HeavyRack::Capped).unwrap().finish_move()), 3);
+    for (count, racks) in [(6, 3), (299, 3), (8, 2), (8, 1), (5, 0)] {
+        assert!(burdened(&members(count, racks)).is_empty(), "{count} nodes in {racks} racks");
     }
 }
 

@@ -218,3 +218,13 @@ impl Pin {
 impl Record for Pin {
     const TABLE: &str = "pin";
 }
+
+/// The most that a transfer may still store, in one copy. Copies that move about leave it that room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reservation {
+    pub bytes: u64,
+}
+
+impl Record for Reservation {
+    const TABLE: &str = "reservation";
+}

@@ -277,6 +277,25 @@ pub(crate) struct Report {
     pub last_error: Option<String>,
 }
 
+/// Asks what a node has of each partition, and how much room.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakeStock {
+    pub layout: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Stock {
+    /// The bytes of each, in order.
+    pub partitions: Vec<u64>,
+    pub usage: store::Usage,
+    /// Packs that give them are not compacted.
+    pub has_read_errors: bool,
+    /// It could not copy all of some partition that the layout in question moves to it.
+    pub has_failed_to_receive: bool,
+}
+
+rpc::method!(TakeStock, "site.stock.v1" -> Stock);
+
 /// What a node has left to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Work {

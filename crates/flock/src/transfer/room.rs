@@ -15,6 +15,7 @@ use catalog::{Record, Txn};
 use futures::{StreamExt, stream};
 use link::{Transfer, Wanted};
 use serde::{Deserialize, Serialize};
+use site::Reservation;
 
 use super::destination::Event;
 use super::incoming;
@@ -33,16 +34,6 @@ const MEASURED_AT_ONCE: usize = 8;
 const MEASURING_TIME_MAX: Duration = Duration::from_secs(10);
 
 const SHARDS: u64 = 256;
-
-/// The most that a transfer may still store, in one copy. See [`keys`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Reservation {
-    bytes: u64,
-}
-
-impl Record for Reservation {
-    const TABLE: &str = "reservation";
-}
 
 /// Half of the room that was free when all reservations were last added up, shared among the shards.
 #[derive(Serialize, Deserialize)]

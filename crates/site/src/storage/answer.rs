@@ -14,7 +14,7 @@ use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
     Answer, Ask, AskClaiming, ENTRIES_MAX, HasPassedOn, Holder, Inspect, IsInStep, List, Question,
-    READS_MAX, Report, RoundId, Version,
+    READS_MAX, Report, RoundId, Stock, TakeStock, Version,
 };
 
 /// Threads at the disk for one kind of request. Bulk reads get few, so that a guest's read finds a short
@@ -339,6 +339,20 @@ impl Service {
         };
         let Some(layout) = layout else { return false };
         self.offer_list(&layout, List::of(strays), has_room).await.is_ok()
+    }
+
+    pub(super) async fn take_stock(self: Arc<Self>, _: Call, request: TakeStock) -> Stock {
+        let take = move |service: &Self| {
+            let moment = service.store.moment(Partition::all().map(Partition::range).collect());
+            let has_failed_to_receive = service.chores.lock().has_failed_to_receive(request.layout);
+            Stock {
+                partitions: moment.digests.iter().map(|digest| digest.bytes).collect(),
+                usage: service.store.usage(),
+                has_read_errors: service.store.has_read_errors(),
+                has_failed_to_receive,
+            }
+        };
+        self.on_disk(take).await
     }
 
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {

@@ -413,6 +413,13 @@ impl Chores {
         }
     }
 
+    /// Whether a pull of a partition that is moving here, under this layout, has left chunks behind.
+    pub fn has_failed_to_receive(&self, version: u64) -> bool {
+        let mut pulls = self.peers.values().flat_map(|chores| &chores.pulls);
+        self.layout.as_ref().is_some_and(|layout| layout.version == version)
+            && pulls.any(|(&partition, &(_, lag))| lag == Lag::Chunks && !self.owns(partition))
+    }
+
     pub fn is_missing(&self, id: Fingerprint) -> bool {
         self.damaged.contains(&id) || self.lost.contains_key(&id)
     }

@@ -1,7 +1,7 @@
 //! Passes on and deletes chunks of partitions that this node does not hold: those that it used to
 //! own, and those that it took as a stand-in.
 //!
-//! Nothing is deleted here until every present owner has acknowledged it: a stand-in has one of two
+//! Nothing is deleted here until every owner, present and next, has acknowledged it: a stand-in has one of two
 //! copies, and a node that was given up for lost may come back with the last one.
 
 use std::collections::{HashMap, HashSet};
@@ -71,7 +71,7 @@ impl Service {
         });
         let digests = digests.await.map_err(text)?;
 
-        // A node that is about to be let back in, or whose layout is changing, may need what it has.
+        // A node that is about to be let back in may need what it has.
         let members = self.site.members();
         let returning = layout.position(&self.me).is_none()
             && members
@@ -82,9 +82,7 @@ impl Service {
         }
         let is_up = |name: &Name| members.is_up(name);
         let (ready, mut waiting): (Vec<_>, Vec<_>) =
-            digests.into_iter().partition(|&(partition, _)| {
-                !layout.is_moving() && layout.holders(partition).all(is_up)
-            });
+            digests.into_iter().partition(|&(partition, _)| layout.holders(partition).all(is_up));
         let mut outcome = Ok(());
         for part in ready.chunks(PARTITIONS_AT_ONCE) {
             match self.offer_strays(layout, part, is_up).await {

@@ -140,6 +140,7 @@ pub fn serve_with(
     });
     router.handle_with(&service, Service::testify);
     router.handle_with(&service, Service::inspect);
+    router.handle_with(&service, Service::take_stock);
     router.handle_with(&service, Service::is_in_step);
     router.handle_with(&service, Service::has_passed_on);
     router.handle_with(&service, Service::compare);

@@ -11,21 +11,22 @@ use format::Name;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Site;
-use crate::balance::{HeavyRack, heavy_rack};
+use crate::balance::{HeavyRack, burdened};
 use crate::layout::{Layout, Member};
 use crate::plan::{Outages, Settings, is_pressing, replan, wanted_members};
 
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(5);
-/// How often a site with a heavy rack looks at how full the other racks are.
-const RACK_PERIOD: Duration = Duration::from_secs(10);
+/// How often a layout that depends on the nodes' room is looked at again: soon after it was made, then less.
+const REVIEW_MIN: Duration = Duration::from_secs(1);
+const REVIEW_MAX: Duration = Duration::from_secs(10);
 /// How often a node that was given up, and is back, is asked whether it has handed over.
 const ABSENTEE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(site: Site, me: Name, settings: Settings) {
     let (mut views, mut membership) = (site.views(), site.catalog().members());
-    let (outages, rack_due) = (Outages::default(), Instant::now());
-    let mut planner = Planner { site, settings, outages, wanted: None, moving: None, rack_due };
+    let outages = Outages::default();
+    let mut planner = Planner { site, settings, outages, wanted: None, moving: None, review: None };
     loop {
         let members = Arc::clone(&membership.borrow_and_update());
         let layout = views.borrow_and_update().as_ref().map(|view| Arc::clone(&view.layout));
@@ -55,7 +56,8 @@ struct Planner {
     wanted: Option<(Vec<Member>, Instant)>,
     /// The version of the move being watched, and since when.
     moving: Option<(u64, Instant)>,
-    rack_due: Instant,
+    /// The version of the layout being reviewed, since when, and when next.
+    review: Option<(u64, Instant, Instant)>,
 }
 
 impl Planner {
@@ -100,14 +102,20 @@ impl Planner {
             wake.push(Some(due));
         } else {
             self.wanted = None;
-            if let Some(layout) = layout.as_ref().filter(|_| heavy_rack(&wanted).is_some()) {
-                if self.rack_due <= now {
-                    self.rack_due = now + RACK_PERIOD;
-                    if self.site.judge_heavy_rack(layout, &wanted).await != layout.heavy_rack() {
-                        self.replan(members, overdue).await?;
-                    }
+            if let Some(layout) = &layout
+                && (layout.is_moving() || layout.is_cramped || !burdened(&wanted).is_empty())
+            {
+                self.review.take_if(|(version, ..)| *version != layout.version);
+                let (_, since, due) =
+                    self.review.get_or_insert((layout.version, now, now + REVIEW_MIN));
+                let is_due = *due <= now;
+                if is_due {
+                    *due = now + (since.elapsed() / 2).clamp(REVIEW_MIN, REVIEW_MAX);
                 }
-                wake.push(Some(self.rack_due));
+                wake.push(Some(*due));
+                if is_due && self.is_outgrown(layout).await? {
+                    self.replan(members, overdue).await?;
+                }
             }
         }
 
@@ -125,6 +133,22 @@ impl Planner {
             wake.push(Some(Instant::now() + (since.elapsed() / 4).clamp(POLL_MIN, POLL_MAX)));
         }
         Ok(wake.into_iter().flatten().min())
+    }
+
+    /// Whether the nodes' room may call for another plan.
+    async fn is_outgrown(&self, layout: &Layout) -> Result<bool, CatalogError> {
+        if layout.is_moving() {
+            let (budget, moving) =
+                (self.site.budget(layout, &layout.members).await?, layout.clone());
+            if !crate::blocking(move || budget.for_plan(&moving).bears(&moving)).await {
+                return Ok(true);
+            }
+        }
+        if layout.is_cramped {
+            return Ok(!layout.is_moving());
+        }
+        Ok(!burdened(&layout.members).is_empty()
+            && self.site.judge_heavy_rack(layout, &layout.members).await != layout.heavy_rack())
     }
 
     /// A backup's layout may be older than one that nodes have seen, so it needs a version above them all.
@@ -152,12 +176,12 @@ impl Planner {
         let nodes = Vec::from_iter(nodes.into_iter().map(|(_, node)| node));
         let wanted =
             wanted_members(layout.as_ref(), nodes.iter(), |name| members.is_up(name), &overdue);
-        let heavy = match &layout {
-            Some(layout) => self.site.judge_heavy_rack(layout, &wanted).await,
-            None => HeavyRack::Capped,
+        let planned = match &layout {
+            Some(layout) => Box::pin(self.site.next_layout(layout, wanted)).await?,
+            None => crate::blocking(move || replan(None, wanted, 1, HeavyRack::Capped)).await,
         };
         let planned = crate::blocking(move || {
-            let planned = replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1, heavy)?;
+            let planned = planned?;
             Some(layout.iter().fold(planned, |planned, old| planned.noting_absentees(old, &nodes)))
         });
         match planned.await {
