@@ -35,6 +35,7 @@ mod runner;
 #[cfg(test)]
 mod samples;
 mod sparing;
+mod subject;
 mod take_back;
 mod tally;
 mod terms;
@@ -69,6 +70,7 @@ pub use recover::{ForgottenSite, after_restore};
 pub use reply::*;
 pub use request::*;
 pub use retention::Keep;
+pub use subject::Subject;
 pub use tally::{Stored, Tally};
 pub use transfer::map::JobMap;
 pub use unpair::{GoneSite, Stranded, Unpaired};

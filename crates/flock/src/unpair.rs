@@ -24,7 +24,7 @@ use crate::records::{
     Flock, Job, Key, Outcome, Plan, Progress, Run, Schedule, Severed, Step, Task, is_scheduled,
 };
 use crate::transfer::{dependents, needs, sever};
-use crate::{Error, Flocks, ForgottenSite, Result, Right, Until, acquaintance, sparing};
+use crate::{Error, Flocks, ForgottenSite, Result, Right, Subject, Until, acquaintance, sparing};
 
 /// How long a command waits for jobs to end, or for nodes to store a pairing.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -416,6 +416,7 @@ async fn cut_off(
 async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
     let is_gone = tx.get::<GoneSite>(other).await?.is_some();
     acquaintance::unpair(tx, other, is_gone).await?;
+    Subject::pairing(other).note_change(tx, None);
     let paired = tx.get::<PairedSite>(other).await?;
     if let Some(site) = &paired {
         trust_in(site).record_withdrawal(tx).await?;

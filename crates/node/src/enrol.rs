@@ -8,8 +8,7 @@ use rpc::{Holder, KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::admission::Roll;
-use crate::admission::partners::Reference;
+use crate::admission::{Reference, References, Roll};
 use crate::certificate::SiteAuthority;
 use crate::revoke::{self, Revoked};
 use crate::{Folder, Options, Settings, data};
@@ -40,7 +39,7 @@ struct Welcome {
     cert_pem: String,
     seeds: Vec<Peer>,
     roll: Roll,
-    reference: Option<Reference>,
+    references: References,
     /// Whether the node's record in the catalog is new or different.
     changed: bool,
 }
@@ -70,10 +69,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     // Only now, so that a join that was refused can be tried under another name.
     data::claim(&settings, &access.ca_pem)?;
     folder.save_roll(&welcome.roll)?;
-    if let Some(reference) = welcome.reference {
-        let me = Holder { name: node.name.clone(), key: folder.key_id()?, authority: None };
-        folder.add_reference(&me, reference)?;
-    }
+    folder.add_references(welcome.references)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     folder.save_place(&node)?;
     if settings.has(Role::Host) {
@@ -86,7 +82,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
 }
 
 /// The site's side of [`join`].
-pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
+pub(crate) async fn admit(folder: Folder, catalog: Catalog, request: Value) -> Result<Value, Problem> {
     let Request { node, public_pem } = serde_json::from_value(request)
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
@@ -124,8 +120,10 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     let keys = catalog.transact(keys::enrolled).await?;
     let roll = Roll { keys, ..catalog.transact(Roll::in_catalog).await? };
     let joiner = Holder { name: node.name, key, authority: None };
-    let reference = Reference::new(&catalog.endpoint().identity().key_pem, &joiner);
-    Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, reference, changed }))
+    let own = rpc::joined(rpc::spawn_blocking(move || folder.references())).await;
+    let mut references = own.unwrap_or_default();
+    references.add(Reference::new(&catalog.endpoint().identity().key_pem, &joiner).into_iter().collect());
+    Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, references, changed }))
 }
 
 /// The node may be running as it was, so its new addresses and roles wait for its next start.
@@ -204,6 +202,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         }
         require_may_enrol(&tx, name, key).await?;
     }
+    flock::Subject::node(name).note_change(&tx, None);
     tx.put(name, &node);
     tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
     Ok(true)

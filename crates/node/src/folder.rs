@@ -11,13 +11,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flock::{Pledge, Withdrawal};
 use format::Name;
-use rpc::{Holder, Identity, KeyId, NodeKey, Peer};
+use rpc::{Identity, KeyId, NodeKey, Peer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Settings;
-use crate::admission::partners::Reference;
-use crate::admission::{Doorman, Roll};
+use crate::admission::{Doorman, References, Roll};
 use crate::revoke::Refused;
 
 const LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -207,20 +206,17 @@ impl Folder {
         self.update(ROLL, |known: &mut Option<Roll>| _ = known.as_mut().map(change))
     }
 
-    /// From the nodes through which this one has joined.
-    pub(crate) fn references(&self) -> anyhow::Result<Vec<Reference>> {
+    pub(crate) fn references(&self) -> anyhow::Result<References> {
         self.json_or_default(REFERENCES)
     }
 
-    /// Keeps one from each author, and none that is for an earlier key.
-    pub(crate) fn add_reference(&self, me: &Holder, new: Reference) -> anyhow::Result<()> {
-        let mut kept = self.references().unwrap_or_default();
-        kept.retain(|it| it.author(me).is_some());
-        if kept.iter().any(|it| it.author(me) == new.author(me)) {
-            return Ok(());
-        }
-        kept.push(new);
-        self.save_json(REFERENCES, &kept)
+    /// Replaces a file that cannot be read, since other nodes give them again.
+    pub(crate) fn add_references(&self, new: References) -> anyhow::Result<()> {
+        let _turn = self.1.lock();
+        let kept = self.references().unwrap_or_default();
+        let mut all = kept.clone();
+        all.add(new);
+        if all == kept { Ok(()) } else { self.save_json(REFERENCES, &all) }
     }
 
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {

@@ -100,7 +100,6 @@ async fn serve(
     let mut vital = JoinSet::new();
     let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
     let doorman = Doorman::start(&folder, &catalog, &router)?;
-    partners::give_references(&endpoint, &router);
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
     memory::serve(&folder, &router);
@@ -299,6 +298,7 @@ impl Node {
         listen(&wan, wan_address, &wan_router).await?;
 
         let [catalog, records] = [(); 2].map(|()| site.catalog().clone());
+        let folder = folder.clone();
         let server = api::Server {
             listener,
             certificate,
@@ -307,7 +307,7 @@ impl Node {
             site: site.clone(),
             link,
             flocks: flocks.with_lock_max(settings.lock_max_s),
-            enrol: Arc::new(move |request| Box::pin(enrol::admit(catalog.clone(), request))),
+            enrol: Arc::new(move |request| Box::pin(enrol::admit(folder.clone(), catalog.clone(), request))),
             remember: Arc::new(move || Box::pin(memory::spread(records.clone()))),
         };
         let served = api::serve(server, stop.clone());

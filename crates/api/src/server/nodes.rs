@@ -76,7 +76,7 @@ async fn change_node(
     let done = once_in_steps(
         &api,
         request_id.as_deref(),
-        ("node", &node),
+        flock::Subject::node(&node),
         ("node", &node, action),
         change,
     )

@@ -8,7 +8,7 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use catalog::{Catalog, CatalogError, Record, Txn};
-use flock::Attempt;
+use flock::{Attempt, Subject};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -74,16 +74,6 @@ impl Record for Acting {
     const TABLE: &'static str = "api_acting";
 }
 
-/// The request that last changed a node or a pairing. Keyed by that subject.
-#[derive(Serialize, Deserialize)]
-struct Latest {
-    request: Option<String>,
-}
-
-impl Record for Latest {
-    const TABLE: &'static str = "api_latest";
-}
-
 /// Runs `change` unless `what` has been done or refused under `request_id` before. It counts as done
 /// from its first commit, so whatever follows that must be safe to leave out.
 pub async fn once(
@@ -104,11 +94,10 @@ pub async fn once(
 pub async fn once_in_steps(
     api: &Api,
     request_id: Option<&str>,
-    subject: impl Serialize,
+    subject: Subject,
     what: impl Serialize,
     change: impl Future<Output = Result<(), Problem>>,
 ) -> Reply<Empty> {
-    let subject = blake3::hash(&crate::to_postcard(&subject));
     let change = Box::pin(change);
     let outcome = match request_id {
         Some(id) => {
@@ -117,7 +106,7 @@ pub async fn once_in_steps(
         }
         None => {
             let note = move |tx: Txn| {
-                tx.put(&subject.to_hex(), &Latest { request: None });
+                subject.note_change(&tx, None);
                 std::future::ready(Ok(()))
             };
             catalog::provided(note, change).await
@@ -133,7 +122,7 @@ struct RequestCopy {
     asked: Option<Timestamp>,
     number: u64,
     /// Only for a change of several commits.
-    subject: Option<blake3::Hash>,
+    subject: Option<Subject>,
 }
 
 impl RequestCopy {
@@ -182,8 +171,7 @@ impl RequestCopy {
         tx: &Txn,
     ) -> Result<Option<Result<(), Problem>>, CatalogError> {
         let Some(subject) = self.subject else { return Ok(Some(Ok(()))) };
-        let latest = tx.get::<Latest>(&subject.to_hex()).await?;
-        let is_overtaken = latest.is_some_and(|it| it.request != Some(self.key.to_string()));
+        let is_overtaken = subject.has_changed_since(tx, &self.key.to_hex()).await?;
         Ok(is_overtaken.then(|| {
             Err(Code::Failed.because(
                 "this request was cut off after it had begun to act, and another has changed the same \
@@ -203,7 +191,7 @@ impl RequestCopy {
         self.answer(&tx).await?.map_or(Ok(()), |_| Err(CatalogError::Unavailable))?;
         tx.put(&self.key.to_hex(), &Acting { at: Timestamp::now(), copy: self.number });
         if let Some(subject) = self.subject {
-            tx.put(&subject.to_hex(), &Latest { request: Some(self.key.to_string()) });
+            subject.note_change(&tx, Some(self.key.to_string()));
         }
         Ok(())
     }
@@ -271,7 +259,7 @@ mod tests {
 
     fn in_steps(request: &str) -> RequestCopy {
         let copy = RequestCopy::new(blake3::hash(request.as_bytes()), None);
-        RequestCopy { subject: Some(blake3::hash(b"it")), ..copy }
+        RequestCopy { subject: Some(Subject::node(&Name::new("it").unwrap())), ..copy }
     }
 
     async fn set(catalog: &Catalog) -> Result<(), Problem> {

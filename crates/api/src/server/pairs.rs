@@ -4,7 +4,7 @@ use axum::Extension;
 use axum::extract::State;
 use catalog::Node;
 use catalog::keys::{self, PartnerKeys};
-use flock::Unpaired;
+use flock::{Subject, Unpaired};
 use format::Name;
 use link::PairedSite;
 use rpc::Peer;
@@ -72,7 +72,7 @@ async fn pair(
     };
     let what = ("pair", name, &site.ca_pem, replace);
     api.lasting(
-        once_in_steps(&api, request.request_id.as_deref(), ("site", name), what, record).await,
+        once_in_steps(&api, request.request_id.as_deref(), Subject::pairing(name), what, record).await,
     )
     .await
 }
@@ -93,7 +93,7 @@ async fn unpair(
         unpaired = Box::pin(api.flocks.unpair(&site, force)).await?;
         Ok(())
     };
-    once_in_steps(&api, request_id.as_deref(), ("site", &site), ("unpair", &site, force), end)
+    once_in_steps(&api, request_id.as_deref(), Subject::pairing(&site), ("unpair", &site, force), end)
         .await
         .map(drop)?;
     api.lasting(Ok(unpaired.into())).await

@@ -1,21 +1,24 @@
-//! Nodes whose keys a restore could not gather, since no node that it reached knew them.
+//! Nodes that joined while another was away, or after the backup that their site was restored from.
 //!
-//! Each has a [`Reference`] from the node that enrolled it, which a backup is not enough to forge.
-//! Its author may be a lost machine, so a reference alone only adds locks and revokes credentials.
+//! Each shows its [`References`] to those that refuse it. With no catalog to ask, they let it in. A restored
+//! catalog that lacks its key only takes its locks and revoked credentials, since the chain may begin at a
+//! lost machine.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::keys::KnownKey;
-use catalog::{CatalogError, Enrolment, Node, Restored, Txn};
+use catalog::{Catalog, CatalogError, Enrolment, Node, Record, Restored, Txn};
 use flock::ForgottenSite;
 use futures::future::join_all;
-use rpc::{Holder, Router};
+use parking_lot::Mutex;
+use rpc::{Holder, KeyId, Router};
+use site::Reprieve;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::partners::Reference;
-use super::{ASK_TIMEOUT, Doorman, OTHERS_ASKED};
+use super::{ASK_TIMEOUT, Doorman, References};
 use crate::enrol;
 use crate::memory::Memory;
 
@@ -25,12 +28,46 @@ const REPEAT_MIN: Duration = Duration::from_secs(2);
 /// From a node that was taken for a stranger.
 #[derive(Serialize, Deserialize)]
 struct Introduce {
-    references: Vec<Reference>,
+    references: References,
     /// Its [`Memory`], as JSON.
     memory: String,
 }
 
-rpc::method!(Introduce, "node.introduce.v1" -> (), Stranger);
+rpc::method!(Introduce, "node.introduce.v2" -> (), Stranger);
+
+/// The references that were good when they were shown.
+pub(super) type Introduced = Mutex<HashMap<Holder, References>>;
+
+/// Says that every node which is newer than this record has references. Release 0.8.0 gave none.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AllReferred {}
+
+impl Record for AllReferred {
+    const TABLE: &str = "all_referred";
+}
+
+impl AllReferred {
+    pub const KEY: &str = "site";
+
+    /// Records it, once the nodes that a restored backup of 0.8.0 lacks have had their time.
+    pub async fn note(catalog: Catalog) {
+        let note = async || {
+            if catalog.get::<Self>(Self::KEY).await?.is_none() {
+                catalog.wait::<Reprieve>(Reprieve::KEY, |it| it.is_none()).await?;
+                catalog.put(Self::KEY, &Self {}).await?;
+            }
+            Ok::<_, CatalogError>(())
+        };
+        while note().await.is_err() {
+            sleep(REPEAT_MIN).await;
+        }
+    }
+
+    /// Whether a node may be missing that has nothing but its certificate to show.
+    async fn is_in_doubt(tx: Txn) -> Result<bool, CatalogError> {
+        Ok(tx.get::<Self>(Self::KEY).await?.is_none() && Reprieve::holds(&tx).await?)
+    }
+}
 
 pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
     router.handle_with(doorman, |it, call, word| async move {
@@ -59,24 +96,35 @@ impl Doorman {
         }
     }
 
-    /// By an enrolled node, or by the machine whose place this one has taken.
-    fn is_referred(&self, caller: &Holder, references: &[Reference]) -> bool {
-        let authors = references.iter().take(OTHERS_ASKED).filter_map(|it| it.author(caller));
-        let authors = Vec::from_iter(authors);
-        self.roll().keys.iter().any(|(name, key)| {
-            authors.contains(&key) && (name == self.me.name || !self.endpoint().is_revoked(&key))
-        })
+    /// Whether they lead back to an enrolled node or, if `or_predecessor`, to a machine whose place this one
+    /// has taken.
+    fn is_referred(&self, holder: &Holder, references: &References, or_predecessor: bool) -> bool {
+        let is_revoked = |key: &KeyId| self.endpoint().is_revoked(key);
+        let counts = |(name, key): &(_, _)| !is_revoked(key) || or_predecessor && *name == self.me.name;
+        let known = Vec::from_iter(self.roll().keys.iter().filter(counts).map(|(_, key)| key));
+        references.vouch_for(holder, |key| known.contains(key), is_revoked)
+    }
+
+    /// This node would let their author in, so it risks no more by letting the holder in.
+    pub(super) fn has_good_references(&self, holder: &Holder) -> bool {
+        let shown = self.introduced.lock().get(holder).cloned();
+        shown.is_some_and(|references| self.is_referred(holder, &references, false))
     }
 
     async fn hear_latecomer(&self, caller: &Holder, word: &Introduce) -> Option<()> {
         let (catalog, Holder { name, key, .. }) = (&self.catalog, caller);
-        self.is_referred(caller, &word.references).then_some(())?;
+        let is_referred = self.is_referred(caller, &word.references, true);
+        if is_referred {
+            self.introduced.lock().insert(caller.clone(), word.references.clone());
+        } else {
+            catalog.transact(AllReferred::is_in_doubt).await.ok()?.then_some(())?;
+        }
         catalog.get::<Restored>(Restored::KEY).await.ok()??;
         let memory: Memory = serde_json::from_str(&word.memory).ok()?;
         memory.locks_and_credentials().repeat(catalog).await.ok()?;
 
         // A member that has been missing since the restore is let in, at its own address.
-        (!ForgottenSite::has_heard(catalog, name).await.ok()?).then_some(())?;
+        (is_referred && !ForgottenSite::has_heard(catalog, name).await.ok()?).then_some(())?;
         let peer = catalog.get::<Node>(name).await.ok()??.peer();
         let found = timeout(ASK_TIMEOUT, self.endpoint().connect_to_anyone(&peer)).await;
         (found.ok()?.ok()?.peer() == caller).then_some(())?;

@@ -1,11 +1,12 @@
 //! Only an enrolled key is a node. See journal/enrolled-keys.md.
 //!
 //! A node judges by its [`Roll`]. About any other key it asks the catalog, or without one the nodes that
-//! it knows. The authority's signature alone counts only for [`rebuilding`] a site that does not work.
+//! it knows, and last of all goes by that key's [`references`]. The authority's signature alone counts only for [`rebuilding`] a site that does not work.
 
 mod latecomers;
 pub(crate) mod partners;
 pub(crate) mod rebuilding;
+mod references;
 mod roll;
 
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::latecomers::AllReferred;
+pub(crate) use self::references::{Reference, References};
 pub(crate) use self::roll::Roll;
 use crate::Folder;
 
@@ -48,6 +51,7 @@ pub(crate) struct Doorman {
     roll: ArcSwapOption<Roll>,
     inquiries: AtomicUsize,
     claims: rebuilding::Claims,
+    introduced: latecomers::Introduced,
 }
 
 impl Doorman {
@@ -61,6 +65,7 @@ impl Doorman {
             catalog: catalog.clone(),
             inquiries: AtomicUsize::new(0),
             claims: rebuilding::Claims::default(),
+            introduced: latecomers::Introduced::default(),
         });
         catalog.endpoint().set_gate(doorman.clone());
         router.handle_with(&doorman, |it, _, Knows(name, key)| async move {
@@ -68,6 +73,7 @@ impl Doorman {
         });
         rebuilding::serve(&doorman, router);
         latecomers::serve(&doorman, router);
+        references::serve(&doorman, router);
         Ok(doorman)
     }
 
@@ -75,7 +81,9 @@ impl Doorman {
     pub async fn follow(self: Arc<Self>) -> watch::Receiver<Roll> {
         let roll = Roll::follow(&self.catalog).await;
         let mut news = roll.clone();
-        news.mark_changed();
+        self.change(|roll| roll.update(&news.borrow()));
+        tokio::spawn(self.clone().collect_references());
+        tokio::spawn(AllReferred::note(self.catalog.clone()));
         tokio::spawn(async move {
             while news.changed().await.is_ok() {
                 self.change(|roll| roll.update(&news.borrow()));
@@ -153,7 +161,7 @@ impl Doorman {
         let found = tokio::select! {
             Some(found) = self.ask_catalog(holder) => found,
             true = by_peers => Standing::Enrolled,
-            else => Standing::Stranger,
+            else => if self.has_good_references(holder) { Standing::Enrolled } else { Standing::Stranger },
         };
         if found == Standing::Stranger && self.accept_missed_rebuild(holder).await {
             return Standing::Enrolled;

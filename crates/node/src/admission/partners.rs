@@ -1,7 +1,7 @@
 //! Only a paired site's enrolled keys speak for it.
 //!
 //! Each site tells the others of its keys whenever they change. News from a key that is itself new counts
-//! if a known key has signed for it. A site that has kept none of its keys is believed only at the
+//! if its [`References`] lead back to a known key. A site that has kept none of its keys is believed only at the
 //! addresses that its link nodes had, or once it is paired again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,11 +15,11 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use link::PairedSite;
-use rpc::{Backoff, Endpoint, Gate, Holder, KeyId, NodeKey, Router, Standing};
+use rpc::{Backoff, Endpoint, Gate, Holder, KeyId, Router, Standing};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{ASK_TIMEOUT, Doorman, ask};
+use super::{Doorman, References, ask};
 use crate::revoke::Refused;
 
 const FAR_TIMEOUT: Duration = Duration::from_secs(4);
@@ -41,47 +41,10 @@ rpc::method!(AskKeys, "node.ask-keys.v1" -> Option<NodeKeys>, Stranger);
 struct TellKeys {
     enrolled: NodeKeys,
     revoked: BTreeSet<KeyId>,
-    references: Vec<Reference>,
+    references: References,
 }
 
-rpc::method!(TellKeys, "node.tell-keys.v1" -> bool, Stranger);
-
-/// Asks a node of the caller's own site for a [`Reference`].
-#[derive(Serialize, Deserialize)]
-struct Refer;
-
-rpc::method!(Refer, "node.refer.v1" -> Option<Reference>);
-
-/// One node's word that another is enrolled.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Reference {
-    public_pem: String,
-    signature: Vec<u8>,
-}
-
-impl Reference {
-    fn text(Holder { name, key: KeyId(key), .. }: &Holder) -> Vec<u8> {
-        format!("Flockshift node {name} has the enrolled key {key}").into_bytes()
-    }
-
-    pub fn new(key_pem: &str, holder: &Holder) -> Option<Self> {
-        let key = NodeKey::from_pem(key_pem).ok()?;
-        Some(Self { signature: key.sign(&Self::text(holder)).ok()?, public_pem: key.public_pem })
-    }
-
-    /// The key that has signed for `holder`.
-    pub fn author(&self, holder: &Holder) -> Option<KeyId> {
-        let holds = NodeKey::has_signed(&self.public_pem, &Self::text(holder), &self.signature);
-        KeyId::of_pem(&self.public_pem).ok().filter(|_| holds)
-    }
-}
-
-/// Every node's part.
-pub(crate) fn give_references(endpoint: &Endpoint, router: &Router) {
-    router.handle_with(endpoint, |endpoint, call, Refer| async move {
-        Reference::new(&endpoint.identity().key_pem, &call.holder)
-    });
-}
+rpc::method!(TellKeys, "node.tell-keys.v2" -> bool, Stranger);
 
 struct Border {
     doorman: Arc<Doorman>,
@@ -151,14 +114,14 @@ impl Border {
         let enrolled = self.catalog.transact(keys::enrolled).await.ok()?;
         let revoked = BTreeMap::from_iter(self.catalog.list("").await.ok()?);
         let revoked = Refused::of(revoked.iter()).here;
-        let mut news = TellKeys { enrolled, revoked, references: Vec::new() };
+        let mut news = TellKeys { enrolled, revoked, references: References::default() };
         for peer in &site.link_nodes {
             let call = async {
                 let connection = self.wan.connect(peer).await?;
                 if connection.call(&news).await? {
                     return Ok(true);
                 }
-                news.references = self.references().await;
+                news.references = self.doorman.references().await;
                 connection.call(&news).await
             };
             if timeout(TELL_TIMEOUT, call).await == Ok(Ok(true)) {
@@ -166,16 +129,6 @@ impl Border {
             }
         }
         None
-    }
-
-    async fn references(&self) -> Vec<Reference> {
-        let (endpoint, peers) = (self.catalog.endpoint(), self.doorman.witnesses());
-        let calls = Vec::from_iter(peers.iter().map(|it| endpoint.call(it, &Refer, ASK_TIMEOUT)));
-        let given = join_all(calls).await.into_iter().flatten().flatten();
-        // The partner may know only nodes that have left since this one joined.
-        let folder = self.doorman.folder.clone();
-        let kept = rpc::joined(rpc::spawn_blocking(move || folder.references())).await;
-        kept.unwrap_or_default().into_iter().chain(given).collect()
     }
 
     /// The holder's site, and those of its keys that are not revoked. A site that was paired under
@@ -193,9 +146,9 @@ impl Border {
     async fn hear(&self, caller: &Holder, news: &TellKeys) -> Option<()> {
         let (site, known) = self.site_of(caller).await?;
         let known = BTreeSet::from_iter(known.unwrap_or_default().iter().map(|(_, key)| key));
-        let references = news.references.iter().take(2 * super::OTHERS_ASKED);
-        let authors = BTreeSet::from_iter(references.filter_map(|it| it.author(caller)));
-        if authors.is_disjoint(&known) && self.wan.standing(caller).await < Standing::Enrolled {
+        let is_referred =
+            news.references.vouch_for(caller, |it| known.contains(it), |it| self.wan.is_revoked(it));
+        if !is_referred && self.wan.standing(caller).await < Standing::Enrolled {
             return None;
         }
         self.record(&site, &news.enrolled, &news.revoked).await.ok()
@@ -280,26 +233,5 @@ impl Gate for Border {
                 Some(_) => Standing::Stranger,
             }
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_reference_holds_only_for_its_name_and_key_and_only_under_its_authors() {
-        let holder = |name: &str, key: &str| Holder {
-            name: name.parse().unwrap(),
-            key: KeyId(key.into()),
-            authority: None,
-        };
-        let (author, other) = (NodeKey::generate().unwrap(), NodeKey::generate().unwrap());
-        let reference = Reference::new(&author.key_pem, &holder("e1", "ab")).unwrap();
-        assert_eq!(reference.author(&holder("e1", "ab")), KeyId::of_pem(&author.public_pem).ok());
-        assert_eq!(reference.author(&holder("e2", "ab")), None);
-        assert_eq!(reference.author(&holder("e1", "cd")), None);
-        let forged = Reference { public_pem: other.public_pem, ..reference };
-        assert_eq!(forged.author(&holder("e1", "ab")), None);
     }
 }
