@@ -325,6 +325,7 @@ pub fn after_restore(
             dump.put(&job.id, &unassigned());
         }
         flock.begin_generation();
+        crate::lock::arrivals::doubt(dump, &mut flock)?;
         flock.backed_up = flock.last_order();
         // Those of a flock that was being fenced are about to be saved as a snapshot.
         if let Some(disks) = &mut flock.disks {

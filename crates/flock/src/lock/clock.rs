@@ -34,8 +34,12 @@ impl Clock {
         Self { now_ms: 0, origin: Timestamp::now() }
     }
 
+    pub fn in_backup(dump: &Dump) -> Result<Self, CatalogError> {
+        Ok(dump.get(KEY)?.unwrap_or_else(Self::started))
+    }
+
     pub fn start_in_backup(dump: &mut Dump) -> Result<Self, CatalogError> {
-        let clock = dump.get(KEY)?.unwrap_or_else(Self::started);
+        let clock = Self::in_backup(dump)?;
         dump.put(KEY, &clock);
         Ok(clock)
     }

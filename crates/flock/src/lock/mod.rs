@@ -3,6 +3,7 @@
 //! [`seal`] fails any transaction that loses a locked snapshot. Whatever thins snapshots out asks
 //! [`Locks`] first, and passes over those. See journal/locks.md.
 
+pub(crate) mod arrivals;
 pub(crate) mod clock;
 mod pledge;
 mod policy;
@@ -69,15 +70,22 @@ impl Locks {
 
     /// `None` if it is not locked.
     pub fn until(&self, entry: &Entry) -> Option<Timestamp> {
-        let date = |end_ms: u64| (end_ms > self.clock.now_ms).then(|| self.clock.date(end_ms));
-        let own = self.own.snapshots.get(&entry.label.id).and_then(|end| match date(end.at_ms) {
+        let own = self.own.snapshots.get(&entry.label.id).and_then(|end| match self.date(end.at_ms) {
             Some(late) if late.duration_since(end.date) > LATENESS_UNSHOWN => Some(late),
             Some(_) => Some(end.date),
             None => (Timestamp::now() < end.date).then_some(end.date),
         });
-        let project = self.policy.as_ref().and_then(|it| date(it.end_ms(entry.came_ms)?));
-        // Only a whole snapshot gets a lock of its own, but a restored backup may list it as arriving.
-        own.max(project.filter(|_| entry.is_finished()))
+        own.max(self.of_project(entry))
+    }
+
+    fn of_project(&self, entry: &Entry) -> Option<Timestamp> {
+        let policy = self.policy.as_ref().filter(|_| entry.is_finished() || entry.may_have_come.is_some());
+        self.date(policy?.end_ms(entry.came_ms)?)
+    }
+
+    /// `None` once the lock clock has passed it.
+    fn date(&self, end_ms: u64) -> Option<Timestamp> {
+        (end_ms > self.clock.now_ms).then(|| self.clock.date(end_ms))
     }
 
     fn require_none(&self, flock: &Key, entry: &Entry) -> Result<()> {
@@ -97,18 +105,6 @@ pub async fn spare(tx: &Txn, flock: &Flock, doomed: &mut BTreeSet<String>) -> Re
         let locks = Locks::of(tx, &flock.key).await?;
         for entry in flock.snapshots.iter().filter(|entry| locks.until(entry).is_some()) {
             doomed.remove(&entry.label.id);
-        }
-    }
-    Ok(())
-}
-
-/// For the end of a job that will bring no more. A snapshot that waits for it and is locked had come
-/// before the site was restored, so it stays, like any other that a backup lists.
-pub async fn outlast(tx: &Txn, flock: &mut Flock, job: &str) -> Result<()> {
-    for entry in Vec::from_iter(flock.snapshots.iter().filter(|it| it.waits_for(job)).cloned()) {
-        if Locks::of(tx, &flock.key).await?.until(&entry).is_some() {
-            let description = flock.contents(tx, &entry).await?;
-            flock.put_snapshot(tx, &entry.label, &description, None);
         }
     }
     Ok(())

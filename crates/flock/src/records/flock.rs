@@ -205,9 +205,20 @@ pub struct Entry {
     /// When it was finished here by the lock clock, or 0 if its project had never had a lock.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub came_ms: u64,
+    /// A restored backup lists it as arriving. It may have been whole, and so locked, before the restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub may_have_come: Option<Come>,
     /// How many pins [keep its former roots](Flock::keep_former_roots).
     #[serde(default, skip_serializing_if = "is_zero")]
     pub former_pins: u64,
+}
+
+/// What a look at the site's data has shown of a snapshot that [may have come](Entry::may_have_come).
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Come {
+    Unchecked,
+    Whole,
 }
 
 fn is_zero(bytes: &u64) -> bool {
@@ -228,6 +239,7 @@ impl Entry {
             interim_of: None,
             is_recalled: false,
             came_ms: 0,
+            may_have_come: None,
             former_pins: 0,
         }
     }
@@ -761,6 +773,7 @@ impl Flock {
             index
         });
         self.snapshots[index].also_in.retain(|_| arriving.is_some());
+        self.snapshots[index].may_have_come.take_if(|_| arriving.is_none());
         self.snapshots[index].arriving = arriving;
         self.snapshots[index].logical_bytes = description.logical_bytes();
         self.snapshots[index].missing_bytes = missing_bytes;

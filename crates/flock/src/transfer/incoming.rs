@@ -16,8 +16,9 @@ use super::prepare::prepare;
 use super::{dependents, fetch, hold, room, wants, word};
 use crate::commands::launch::choose_mode;
 use crate::handover::Arrival;
+use crate::lock::arrivals;
 use crate::records::{
-    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Reached, Run, Schedule, is_scheduled,
+    Cargo, Come, Entry, Flock, Incoming, Job, Outcome, Placed, Reached, Run, Schedule, is_scheduled,
 };
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Result, mend, vms};
@@ -79,8 +80,12 @@ async fn receive(runner: &Runner) -> Result<()> {
     let giving_way = runner.persist(|| {
         runner.update(|tx, job: Received| async move { hold::catch_up(&tx, &job, cargo).await })
     });
-    let (launched, fetched, gave_way) = tokio::join!(launching, fetching, giving_way);
-    launched.and(fetched).and(gave_way)?;
+    // Only a restore leaves anything to check, and that has severed the job.
+    let checking = runner.persist(|| async {
+        if job.severed.is_some() { Box::pin(arrivals::check(runner)).await } else { Ok(()) }
+    });
+    let (launched, fetched, gave_way, checked) = tokio::join!(launching, fetching, giving_way, checking);
+    launched.and(fetched).and(gave_way).and(checked)?;
     // Whatever comes next interrupts this runner or ends its run.
     std::future::pending().await
 }
@@ -162,7 +167,7 @@ pub async fn record(
             (Effect::FreeHosts, _) => host::give_up_transits(tx, id).await?,
             (Effect::Placed(vms), _) => tx.put(id, &Placed(vms)),
             (Effect::CloseIfUnused(part), flock) => {
-                if !dependents::exist(tx, job).await? {
+                if !dependents::exist(tx, job).await? && !arrivals::awaits_check(tx, flock.as_deref(), id).await? {
                     effects.extend(job.apply(flock, now, Event::Unused(part))?);
                 }
             }
@@ -240,7 +245,7 @@ async fn close(
 ) -> Result<()> {
     if let Some(flock) = flock {
         pass_on(tx, job, flock).await?;
-        crate::lock::outlast(tx, flock, &job.id).await?;
+        arrivals::outlast(tx, flock, &job.id).await?;
         flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id));
         flock.drop_rounds(tx, &job.id, job.part() == Some(Outcome::Done));
     }
@@ -266,6 +271,7 @@ async fn pass_on(tx: &Txn, job: &Received, flock: &mut Flock) -> Result<()> {
             && heir.task.transfer.is_some()
             && heir.task.target == job.task.target
         {
+            entry.may_have_come.take_if(|it| *it == Come::Unchecked);
             let (label, cargo) = (entry.label.clone(), heir.cargo(tx).await?);
             flock.put_snapshot(tx, &label, &cargo.description, heir.task.transfer);
             break;

@@ -1,0 +1,83 @@
+//! Snapshots that a restored backup lists as arriving, though they may have come and been locked since.
+//!
+//! Only a whole snapshot gets a lock of its own. A project's lock names none, so it covers these until the
+//! site's data shows that one had not come.
+
+use catalog::{CatalogError, Dump, Txn};
+
+use super::Locks;
+use super::clock::Clock;
+use crate::records::{Come, Entry, Flock, Job};
+use crate::runner::{Runner, interrupt};
+use crate::{Error, Result};
+
+/// For a flock of a backup that is about to become the catalog. The caller saves it.
+pub fn doubt(dump: &Dump, flock: &mut Flock) -> Result<(), CatalogError> {
+    let is_due = |it: &&mut Entry| it.arriving.is_some() && it.interim_of.is_none();
+    for entry in flock.snapshots.iter_mut().filter(is_due) {
+        (entry.may_have_come, entry.came_ms) = (Some(Come::Unchecked), Clock::in_backup(dump)?.start_ms());
+    }
+    Ok(())
+}
+
+fn unchecked<'a>(flock: &'a Flock, job: &str) -> Option<&'a Entry> {
+    flock.snapshots.iter().find(|it| it.waits_for(job) && it.may_have_come == Some(Come::Unchecked))
+}
+
+/// Whether the job must stay open until its [`check`].
+pub async fn awaits_check(tx: &Txn, flock: Option<&Flock>, job: &str) -> Result<bool> {
+    let Some((flock, entry)) = flock.and_then(|it| Some((it, unchecked(it, job)?))) else {
+        return Ok(false);
+    };
+    Ok(Locks::of(tx, &flock.key).await?.of_project(entry).is_some())
+}
+
+/// Finds out whether the snapshot that the job brings had come.
+pub async fn check(runner: &Runner) -> Result<()> {
+    let read = |tx: Txn, job: Job| async move {
+        let Some(flock) = job.find_flock(&tx).await? else { return Ok(None) };
+        let Some(entry) = unchecked(&flock, &job.id) else { return Ok(None) };
+        let matters = awaits_check(&tx, Some(&flock), &job.id).await?;
+        Ok(Some((entry.label.clone(), flock.contents(&tx, entry).await?, matters)))
+    };
+    let Some((label, description, matters)) = runner.update(read).await? else { return Ok(()) };
+    let mut stays = false;
+    if matters {
+        // Boot profiles are only hints, and may have been replaced.
+        let files = description.specs().flat_map(|vm| vm.blobs());
+        let roots = Vec::from_iter(description.images().map(|(.., image)| image.root).chain(files));
+        let broken = runner.flocks.survey_maps(&roots).await?;
+        stays = !roots.iter().any(|root| broken.has_lost(root));
+        if stays && !broken.among(roots).is_empty() {
+            return Err(Error::Unavailable(format!(
+                "snapshot {} may have come, and been locked, before this site was restored; that \
+                 shows once every storage node has answered, so see `status`",
+                label.name
+            )));
+        }
+    }
+    let id = &label.id;
+    let record = |tx: Txn, job: Job| async move {
+        if let Some(mut flock) = job.find_flock(&tx).await?
+            && let Some(entry) = flock.entry_mut(id).filter(|it| it.may_have_come.is_some())
+        {
+            entry.may_have_come = stays.then_some(Come::Whole);
+            flock.save(&tx);
+        }
+        // The job may have been waiting to close.
+        if matters { interrupt(&tx, &job.id).await } else { Ok(()) }
+    };
+    runner.update(record).await
+}
+
+/// For the end of a job that will bring no more. A snapshot that waits for it and is locked had come
+/// before the site was restored, so it stays, like any other that a backup lists.
+pub async fn outlast(tx: &Txn, flock: &mut Flock, job: &str) -> Result<()> {
+    for entry in Vec::from_iter(flock.snapshots.iter().filter(|it| it.waits_for(job)).cloned()) {
+        if Locks::of(tx, &flock.key).await?.until(&entry).is_some() {
+            let description = flock.contents(tx, &entry).await?;
+            flock.put_snapshot(tx, &entry.label, &description, None);
+        }
+    }
+    Ok(())
+}
