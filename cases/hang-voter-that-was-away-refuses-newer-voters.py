@@ -1,4 +1,3 @@
-# Expected to fail
 """The catalog serves while most voters are up, also if one of them was off when the others joined.
 
 In the control it is stopped only after they have joined."""

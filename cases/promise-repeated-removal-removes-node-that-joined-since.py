@@ -1,4 +1,3 @@
-# Expected to fail
 """The repeat of a node's removal that was cut off does not remove a node that has joined under that name since.
 
 A client removes a lost node by force, and hangs up ever later, until the node is gone. A new machine joins under

@@ -48,7 +48,7 @@ pub struct Flocks {
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
     pub(crate) vigils: Arc<plan::vigil::Vigils>,
-    pub(crate) circles: Arc<plan::third_sites::Circles>,
+    pub(crate) contacts: Arc<plan::third_sites::Contacts>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max: Duration,
@@ -70,6 +70,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
+    crate::detour::serve(&flocks, wan);
     crate::unpair::serve(&flocks, wan);
     plan::probe::serve(&flocks, wan);
     plan::resume::serve(&flocks, wan);
@@ -208,7 +209,7 @@ impl Flocks {
             deadlines: Arc::default(),
             outages: Arc::default(),
             vigils: Arc::default(),
-            circles: Arc::default(),
+            contacts: Arc::default(),
             throttles: Arc::default(),
             has_many_schedules: Arc::default(),
         }

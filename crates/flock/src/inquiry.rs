@@ -1,6 +1,7 @@
 //! Taking a [census](crate::census), and answering another site's.
 //!
-//! A question carries no term, so it fences nobody. Only paired sites are asked: no site speaks for another.
+//! A question carries no term, so it fences nobody. Only paired sites are asked: a site may [carry](crate::detour)
+//! another's answer, but never speaks for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::acquaintance::{self, Acquaintance};
 use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
+use crate::detour::{Portable, Route};
 use crate::handover::Term;
 use crate::partner::{self, Epochs};
 use crate::records::{Flock, Key, Remnant};
@@ -42,7 +44,7 @@ impl Record for Succession {
 
 /// It gets no reply if either epoch is not the one on record there.
 #[derive(Serialize, Deserialize)]
-struct Question {
+pub struct Question {
     epochs: Epochs,
     flock: Key,
     lineage: String,
@@ -244,7 +246,7 @@ impl Inquiry<'_> {
         let Self { flocks, key, lineage } = *self;
         let question =
             |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), claim };
-        partner::call(flocks, site, question, TIMEOUT).await
+        partner::call(flocks, Route::Any, site, question, TIMEOUT).await
     }
 
     async fn explain(&self, obstacle: Obstacle, mut silent: BTreeMap<Name, Error>) -> Error {
@@ -305,6 +307,12 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, question: Question| async move {
         answer(&flocks, &flocks.caller(&call).await?, &question).await
     });
+}
+
+impl Portable for Question {
+    async fn answer(self, flocks: &Flocks, from: &Name) -> Result<Option<Answer>> {
+        answer(flocks, from, &self).await
+    }
 }
 
 async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Option<Answer>> {

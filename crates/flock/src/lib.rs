@@ -9,6 +9,7 @@ mod board;
 pub mod census;
 mod commands;
 mod description;
+mod detour;
 mod error;
 mod flocks;
 pub mod handover;

@@ -12,9 +12,11 @@ use std::time::Duration;
 use catalog::{Epoch, Record, Restored, Txn};
 use format::Name;
 use jiff::Timestamp;
-use rpc::{Call, Method, Router};
+use rpc::{Call, Router};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::detour::{Portable, Route};
 use crate::records::Severed;
 use crate::transfer::sever;
 use crate::{Error, Flocks, Result};
@@ -110,14 +112,24 @@ fn restored_at(known: Epoch, now: Epoch) -> Timestamp {
 
 /// Asks for the receiver's record of the caller, after this change to it.
 #[derive(Serialize, Deserialize)]
-struct Greet(Option<(Epoch, Epoch)>);
+pub(crate) struct Greet(Option<(Epoch, Epoch)>);
 
 rpc::method!(Greet, "flock.greet.v1" -> Result<Partner>);
 
+impl Portable for Greet {
+    async fn answer(self, flocks: &Flocks, from: &Name) -> Result<Partner> {
+        update(flocks, from, self.0).await
+    }
+}
+
 /// Has both sites record each other's present epochs, and returns them as for a letter to `site`.
 pub(crate) async fn meet(flocks: &Flocks, site: &Name) -> Result<Epochs> {
+    meet_by(flocks, Route::Direct, site).await
+}
+
+pub(crate) async fn meet_by(flocks: &Flocks, route: Route, site: &Name) -> Result<Epochs> {
     let before = update(flocks, site, None).await?.epoch;
-    let there = flocks.ask(site, &Greet(None), TIMEOUT).await?;
+    let there = flocks.ask_by(route, site, &Greet(None), TIMEOUT).await?;
     let here = update(flocks, site, Some((before, there.own))).await?;
     if there.ended.contains(&here.own) || here.ended.contains(&there.own) {
         return Err(Error::Unavailable(format!(
@@ -126,30 +138,31 @@ pub(crate) async fn meet(flocks: &Flocks, site: &Name) -> Result<Epochs> {
         )));
     }
     if there.epoch != here.own {
-        flocks.ask(site, &Greet(Some((there.epoch, here.own))), TIMEOUT).await?;
+        flocks.ask_by(route, site, &Greet(Some((there.epoch, here.own))), TIMEOUT).await?;
     }
     Ok(Epochs { from: here.own, to: here.epoch })
 }
 
 /// Makes a call that gets no answer unless it names the epochs on record, meeting `site` if need be.
-pub(crate) async fn call<T, M: Method<Reply = Result<Option<T>>>>(
+pub(crate) async fn call<T: DeserializeOwned + Send, M: Portable<Reply = Result<Option<T>>>>(
     flocks: &Flocks,
+    route: Route,
     site: &Name,
     message: impl Fn(Epochs) -> M,
     timeout: Duration,
 ) -> Result<T> {
     if let Some(epochs) = flocks.transact(|tx| async move { address(&tx, site).await }).await?
-        && let Some(answer) = flocks.ask(site, &message(epochs), timeout).await?
+        && let Some(answer) = flocks.ask_by(route, site, &message(epochs), timeout).await?
     {
         return Ok(answer);
     }
-    let epochs = Box::pin(meet(flocks, site)).await?;
-    flocks.ask(site, &message(epochs), timeout).await?.ok_or_else(|| other_epoch(site))
+    let epochs = Box::pin(meet_by(flocks, route, site)).await?;
+    flocks.ask_by(route, site, &message(epochs), timeout).await?.ok_or_else(|| other_epoch(site))
 }
 
 pub(crate) fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, Greet(change)| async move {
-        update(&flocks, &flocks.caller(&call).await?, change).await
+    wan.handle_with(flocks, |flocks, call: Call, greeting: Greet| async move {
+        greeting.answer(&flocks, &flocks.caller(&call).await?).await
     });
 }
 

@@ -58,7 +58,7 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         isolated: false,
         disks_only: false,
         off: Default::default(),
-        is_held_elsewhere: false,
+        whereabouts: None,
         hides_costs: false,
         wanted: Vec::new(),
     }

@@ -82,7 +82,11 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
 }
 
 /// The site's side of [`join`].
-pub(crate) async fn admit(folder: Folder, catalog: Catalog, request: Value) -> Result<Value, Problem> {
+pub(crate) async fn admit(
+    folder: Folder,
+    catalog: Catalog,
+    request: Value,
+) -> Result<Value, Problem> {
     let Request { node, public_pem } = serde_json::from_value(request)
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
@@ -122,7 +126,8 @@ pub(crate) async fn admit(folder: Folder, catalog: Catalog, request: Value) -> R
     let joiner = Holder { name: node.name, key, authority: None };
     let own = rpc::joined(rpc::spawn_blocking(move || folder.references())).await;
     let mut references = own.unwrap_or_default();
-    references.add(Reference::new(&catalog.endpoint().identity().key_pem, &joiner).into_iter().collect());
+    references
+        .add(Reference::new(&catalog.endpoint().identity().key_pem, &joiner).into_iter().collect());
     Ok(serde_json::json!(Welcome { cert_pem, seeds, roll, references, changed }))
 }
 

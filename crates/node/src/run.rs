@@ -307,7 +307,9 @@ impl Node {
             site: site.clone(),
             link,
             flocks: flocks.with_lock_max(settings.lock_max_s),
-            enrol: Arc::new(move |request| Box::pin(enrol::admit(folder.clone(), catalog.clone(), request))),
+            enrol: Arc::new(move |request| {
+                Box::pin(enrol::admit(folder.clone(), catalog.clone(), request))
+            }),
             remember: Arc::new(move || Box::pin(memory::spread(records.clone()))),
         };
         let served = api::serve(server, stop.clone());

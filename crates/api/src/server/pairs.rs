@@ -72,7 +72,8 @@ async fn pair(
     };
     let what = ("pair", name, &site.ca_pem, replace);
     api.lasting(
-        once_in_steps(&api, request.request_id.as_deref(), Subject::pairing(name), what, record).await,
+        once_in_steps(&api, request.request_id.as_deref(), Subject::pairing(name), what, record)
+            .await,
     )
     .await
 }
@@ -93,9 +94,15 @@ async fn unpair(
         unpaired = Box::pin(api.flocks.unpair(&site, force)).await?;
         Ok(())
     };
-    once_in_steps(&api, request_id.as_deref(), Subject::pairing(&site), ("unpair", &site, force), end)
-        .await
-        .map(drop)?;
+    once_in_steps(
+        &api,
+        request_id.as_deref(),
+        Subject::pairing(&site),
+        ("unpair", &site, force),
+        end,
+    )
+    .await
+    .map(drop)?;
     api.lasting(Ok(unpaired.into())).await
 }
 

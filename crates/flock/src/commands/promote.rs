@@ -9,6 +9,7 @@ use link::PairedSite;
 use super::snapshot::inherit_damage;
 use super::unfolded::Unfoldable;
 use crate::census::{Claim, Role, Trace, Verdict};
+use crate::detour::Route;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Standing, Term};
 use crate::inquiry::{self, Finding, Inquiry, update_trace};
@@ -318,8 +319,11 @@ async fn save_present(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<(Label
 /// Trades terms and schedules with every paired site.
 pub async fn tell_all(flocks: &Flocks, job: &Job, term: &Term) -> Result<()> {
     let plan = flocks.plan(&job.flock, &job.lineage).await?;
-    let letter =
-        Letter { plan, ..Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice) };
+    let letter = Letter {
+        plan,
+        route: Route::Any,
+        ..Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice)
+    };
     let paired = flocks.catalog().list::<PairedSite>("").await?;
     let telling = Vec::from_iter(paired.iter().map(|(_, site)| letter.send(flocks, &site.name)));
     join_all(telling).await.into_iter().try_for_each(|told| told.map(drop))

@@ -15,7 +15,8 @@ use crate::{Error, Result};
 pub fn doubt(dump: &Dump, flock: &mut Flock) -> Result<(), CatalogError> {
     let is_due = |it: &&mut Entry| it.arriving.is_some() && it.interim_of.is_none();
     for entry in flock.snapshots.iter_mut().filter(is_due) {
-        (entry.may_have_come, entry.came_ms) = (Some(Come::Unchecked), Clock::in_backup(dump)?.start_ms());
+        (entry.may_have_come, entry.came_ms) =
+            (Some(Come::Unchecked), Clock::in_backup(dump)?.start_ms());
     }
     Ok(())
 }

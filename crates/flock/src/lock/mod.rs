@@ -70,16 +70,18 @@ impl Locks {
 
     /// `None` if it is not locked.
     pub fn until(&self, entry: &Entry) -> Option<Timestamp> {
-        let own = self.own.snapshots.get(&entry.label.id).and_then(|end| match self.date(end.at_ms) {
-            Some(late) if late.duration_since(end.date) > LATENESS_UNSHOWN => Some(late),
-            Some(_) => Some(end.date),
-            None => (Timestamp::now() < end.date).then_some(end.date),
-        });
+        let own =
+            self.own.snapshots.get(&entry.label.id).and_then(|end| match self.date(end.at_ms) {
+                Some(late) if late.duration_since(end.date) > LATENESS_UNSHOWN => Some(late),
+                Some(_) => Some(end.date),
+                None => (Timestamp::now() < end.date).then_some(end.date),
+            });
         own.max(self.of_project(entry))
     }
 
     fn of_project(&self, entry: &Entry) -> Option<Timestamp> {
-        let policy = self.policy.as_ref().filter(|_| entry.is_finished() || entry.may_have_come.is_some());
+        let policy =
+            self.policy.as_ref().filter(|_| entry.is_finished() || entry.may_have_come.is_some());
         self.date(policy?.end_ms(entry.came_ms)?)
     }
 

@@ -16,10 +16,10 @@ use parking_lot::Mutex;
 use rpc::Router;
 use tokio::time::Instant;
 
+use self::circles::Known;
 pub use self::circles::run;
-use self::circles::{Known, has_way, known};
 use super::probe::{self, insist};
-use crate::records::{Flock, Schedule};
+use crate::records::{Entry, Flock, Schedule};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Error, Flocks, GoneSite, Result, terms};
 
@@ -27,7 +27,7 @@ use crate::{Error, Flocks, GoneSite, Result, terms};
 const PASS_OVER_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
-pub struct Circles {
+pub struct Contacts {
     /// The sites that have answered this node. One may have given this site up while it was down.
     heard: Mutex<BTreeSet<Name>>,
     /// When each site last failed to answer for a flock.
@@ -44,6 +44,17 @@ async fn others(flocks: &Flocks, lost: &Name) -> Result<Vec<Name>> {
     Ok(sites.into_iter().map(|(_, site)| site.name).filter(|site| site != lost).collect())
 }
 
+/// Whether the flock's homes know that site `me` holds it, since they have sent it here themselves. A promise
+/// covers only such a flock.
+fn is_on_record(flock: &Flock, me: &Name, lost: &Name) -> bool {
+    let is_first_hand = |entry: &Entry| {
+        let home = entry.label.term.as_ref().map(|term| &term.home);
+        home.into_iter().chain([lost]).any(|site| entry.shared.contains(site))
+    };
+    flock.snapshots.iter().any(is_first_hand)
+        || flock.readers.iter().all(|it| [me, lost].contains(&it))
+}
+
 /// Fails if the flock may be at `site`, which is silent.
 pub(super) fn rule_out(
     flocks: &Flocks,
@@ -55,8 +66,9 @@ pub(super) fn rule_out(
     let (me, key) = (&flocks.name, &flock.key);
     if flock.readers.contains(site)
         || flock.snapshots.iter().any(|entry| entry.shared.contains(site))
-        || !flocks.circles.heard.lock().contains(lost)
-        || has_way(circles, me, lost, site)
+        || !is_on_record(flock, me, lost)
+        || !flocks.contacts.heard.lock().contains(lost)
+        || circles.has_way(me, lost, site)
     {
         return Err(Error::Conflict(format!(
             "site {site} does not answer, and {key} may have moved there; run the failover again once \
@@ -95,9 +107,9 @@ pub(super) async fn silent(flocks: &Flocks, lost: &Name) -> Result<Vec<Name>> {
 
 /// Trades the flock's term with the other paired sites. Returns those that are silent, if all are ruled out.
 pub(super) async fn consult(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<Vec<Name>> {
-    let (Flock { key, lineage, standing, .. }, missed) = (flock, &flocks.circles.missed);
+    let (Flock { key, lineage, standing, .. }, missed) = (flock, &flocks.contacts.missed);
     let letter = &Letter::new(flocks, key, lineage, &standing.term, Body::Notice);
-    let circles = &known(flocks).await?;
+    let circles = &Known::read(flocks).await?;
     let ask = |site: Name| async move {
         let trade = || async {
             let is_rival = rivals::contends(flocks, &site, key).await?;

@@ -122,7 +122,7 @@ impl Flocks {
                 let doubt = third_sites::require_no_stranger(self, &copy, &task.from).await;
                 found.extend(doubt.err().map(|cause| (key.path(), cause.to_string())));
             }
-            let circles = &third_sites::circles::known(self).await?;
+            let circles = &third_sites::circles::Known::read(self).await?;
             for site in &third_sites::silent(self, &task.from).await? {
                 for Item { flock: key, .. } in &open {
                     let doubt = third_sites::rule_out(

@@ -57,6 +57,7 @@ fn the_first_releases_records_open() {
         interim_of: Some("east-1".into()),
         is_recalled: false,
         came_ms: 0,
+        may_have_come: None,
         former_pins: 0,
     });
     shop.origin = Some(origin.clone());

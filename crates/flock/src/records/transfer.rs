@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Displacement, Flock, Halt, Label, Outcome, SnapshotRef};
 use crate::handover::{Arrival, Departure, Term};
+use crate::plan::third_sites::circles::Whereabouts;
 use crate::{Description, Result, When};
 
 /// A copy or a move, at its source.
@@ -278,9 +279,8 @@ pub struct Cargo {
     /// The VMs that stay stopped at the destination of a move, as they were at its source.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub off: BTreeSet<Name>,
-    /// A site other than these two may hold a copy of the flock.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_held_elsewhere: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub whereabouts: Option<Whereabouts>,
     /// For a dry run. See [`crate::EstimateRequest::hides_costs`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hides_costs: bool,

@@ -18,6 +18,7 @@ impl West {
     fn letter(&self, term: Term) -> Letter {
         let shop = flock("shop");
         Letter {
+            route: Default::default(),
             trial: None,
             epochs: None,
             plan: None,

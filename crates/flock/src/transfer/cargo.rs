@@ -10,6 +10,7 @@ use catalog::Txn;
 use format::{Name, Root};
 use link::Wanted;
 
+use crate::plan::third_sites::circles::Whereabouts;
 use crate::records::{Cargo, Entry, Flock, Key, Label, SnapshotRef};
 use crate::{Description, Result};
 
@@ -42,7 +43,6 @@ impl Cargo {
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
         roots.dedup();
         let (origin, isolated) = (flock.origin.clone(), flock.isolated);
-        let holders = flock.snapshots.iter().flat_map(|entry| &entry.shared);
         Ok((
             Self {
                 round,
@@ -55,9 +55,7 @@ impl Cargo {
                 isolated,
                 disks_only: flock.is_disks_only(),
                 off: left_off(flock),
-                is_held_elsewhere: holders
-                    .chain(&flock.readers)
-                    .any(|site| site != to && *site != flock.standing.term.home),
+                whereabouts: Whereabouts::of(tx, flock, to).await?,
                 hides_costs: false,
                 wanted: Vec::new(),
             },
@@ -159,6 +157,7 @@ mod tests {
             interim_of: None,
             is_recalled: false,
             came_ms: 0,
+            may_have_come: None,
             former_pins: 0,
         };
         flock.snapshots = snapshots.iter().map(entry).collect();

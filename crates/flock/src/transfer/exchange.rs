@@ -12,6 +12,7 @@ use super::outgoing;
 use super::source::Event;
 use super::timing::between;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
+use crate::detour::Route;
 use crate::handover::{Arrival, Ask, Departure};
 use crate::partner::Epochs;
 use crate::protect::deletion::LastPlan;
@@ -73,15 +74,19 @@ pub async fn letter(
         was_heard: task.was_heard(),
         outcome: job.outcome.clone(),
     };
+    // Until the destination hears that a move is off, no census can settle where the flock lives.
+    let is_off =
+        body.ask == Ask::Withdraw || body.outcome.as_ref().is_some_and(|it| *it != Outcome::Done);
+    let route = if body.is_move && is_off { Route::Any } else { Route::Direct };
     let body = Body::Job(Box::new(body));
     let (key, lineage, epochs) = (&job.flock, &job.lineage, epochs?);
     // What such a job knows of the flock may be out of date.
     if job.severed.is_some() || task.step == Step::Parting {
-        return Ok(Letter { epochs, ..Letter::with_no_term(flocks, key, lineage, body) });
+        return Ok(Letter { epochs, route, ..Letter::with_no_term(flocks, key, lineage, body) });
     }
     let term = standing.map_or(&task.term, |standing| &standing.term);
     let news = flock.as_ref().map(|flock| flock.news(&flocks.name, &task.to)).unwrap_or_default();
-    Ok(Letter { plan, news, epochs, ..Letter::new(flocks, key, lineage, term, body) })
+    Ok(Letter { plan, news, epochs, route, ..Letter::new(flocks, key, lineage, term, body) })
 }
 
 fn landing(Move { landing, was, departure, .. }: &Move, flock: Option<&Flock>) -> Landing {

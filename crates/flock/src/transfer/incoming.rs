@@ -84,7 +84,8 @@ async fn receive(runner: &Runner) -> Result<()> {
     let checking = runner.persist(|| async {
         if job.severed.is_some() { Box::pin(arrivals::check(runner)).await } else { Ok(()) }
     });
-    let (launched, fetched, gave_way, checked) = tokio::join!(launching, fetching, giving_way, checking);
+    let (launched, fetched, gave_way, checked) =
+        tokio::join!(launching, fetching, giving_way, checking);
     launched.and(fetched).and(gave_way).and(checked)?;
     // Whatever comes next interrupts this runner or ends its run.
     std::future::pending().await
@@ -167,7 +168,9 @@ pub async fn record(
             (Effect::FreeHosts, _) => host::give_up_transits(tx, id).await?,
             (Effect::Placed(vms), _) => tx.put(id, &Placed(vms)),
             (Effect::CloseIfUnused(part), flock) => {
-                if !dependents::exist(tx, job).await? && !arrivals::awaits_check(tx, flock.as_deref(), id).await? {
+                if !dependents::exist(tx, job).await?
+                    && !arrivals::awaits_check(tx, flock.as_deref(), id).await?
+                {
                     effects.extend(job.apply(flock, now, Event::Unused(part))?);
                 }
             }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate, live, needs, recheck, room, word};
 use crate::acquaintance::{self, Acquaintance};
+use crate::detour::{Portable, Route};
 use crate::handover::{Arrival, Ask, Term};
 use crate::partner::{self, Epochs};
 use crate::protect::notice;
@@ -41,7 +42,7 @@ const BYTES_PER_S_MIN: f64 = 50e3;
 
 /// It gets no answer if either epoch is not the one on record there.
 #[derive(Serialize, Deserialize)]
-struct Post(Epochs, Bytes);
+pub struct Post(Epochs, Bytes);
 
 rpc::method!(Post, "flock.post.v2" -> Result<Option<Bytes>>);
 
@@ -55,6 +56,8 @@ pub struct Letter {
     /// For a [`Body::Job`], as of the transaction that wrote it. They travel beside the letter.
     #[serde(skip)]
     pub epochs: Option<Epochs>,
+    #[serde(skip)]
+    pub route: Route,
     /// For [`Body::Estimate`] of a move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<TrialMove>,
@@ -233,6 +236,7 @@ impl Letter {
             term: term.clone(),
             body,
             epochs: None,
+            route: Route::Direct,
             trial: None,
             plan: None,
             holds: None,
@@ -247,11 +251,18 @@ impl Letter {
         Self::new(flocks, flock, lineage, &Term::none(), body)
     }
 
+    /// One that goes the same way, with nothing but this term.
+    fn notice(&self, flocks: &Flocks, term: &Term) -> Self {
+        Self {
+            route: self.route,
+            ..Self::new(flocks, &self.flock, &self.lineage, term, Body::Notice)
+        }
+    }
+
     /// Sends the letter once, and takes in the term that its answer carries.
     pub async fn send(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
         if let Some(before) = retraction::stand_in(flocks, &self.lineage, &self.term).await? {
-            let knock = Self::new(flocks, &self.flock, &self.lineage, &before, Body::Notice);
-            Box::pin(knock.post(flocks, to)).await?;
+            Box::pin(self.notice(flocks, &before).post(flocks, to)).await?;
             if let Some(term) = retraction::finalise(flocks, &self.lineage, &self.term).await? {
                 let bare = Self { term, plan: None, news: News::default(), ..self.clone() };
                 return Box::pin(bare.post(flocks, to)).await;
@@ -290,19 +301,22 @@ impl Letter {
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
         let post = |epochs| Post(epochs, bytes.clone());
         let reply = match (&self.body, self.epochs) {
-            (Body::Job(_), Some(epochs)) => flocks.ask(to, &post(epochs), timeout).await?,
+            (Body::Job(_), Some(epochs)) => {
+                flocks.ask_by(self.route, to, &post(epochs), timeout).await?
+            }
             (Body::Job(_), None) => None,
-            _ => Some(partner::call(flocks, to, post, timeout).await?),
+            _ => Some(partner::call(flocks, self.route, to, post, timeout).await?),
         };
         let Some(reply) = reply else {
             // The meeting may sever the job, whose letter must then not be sent again.
-            return Box::pin(partner::meet(flocks, to)).await.and(Err(partner::other_epoch(to)));
+            return Box::pin(partner::meet_by(flocks, self.route, to))
+                .await
+                .and(Err(partner::other_epoch(to)));
         };
         let mut answer: Answer = decode(&reply)?;
         // That site may be unable to dial this one.
         if answer.awaits_notice && self.body != Body::Notice {
-            let notice = Self::new(flocks, &self.flock, &self.lineage, &self.term, Body::Notice);
-            Box::pin(notice.post(flocks, to)).await?;
+            Box::pin(self.notice(flocks, &self.term).post(flocks, to)).await?;
         }
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term)
             && notice::heeds(flocks, self, term).await?
@@ -344,23 +358,35 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 
 async fn open(flocks: Flocks, call: Call, Post(epochs, bytes): Post) -> Result<Option<Bytes>> {
     let letter = Letter { epochs: Some(epochs), ..decode(&bytes)? };
-    require_sender(&flocks, &call, &letter.from).await?;
+    let sender = flocks.catalog().get::<PairedSite>(&letter.from).await?;
+    read(&flocks, &letter, epochs, sender.is_some_and(|site| call.is_signed_by(&site.ca_pem))).await
+}
+
+impl Portable for Post {
+    async fn answer(self, flocks: &Flocks, from: &Name) -> Result<Option<Bytes>> {
+        let letter = Letter { epochs: Some(self.0), ..decode(&self.1)? };
+        read(flocks, &letter, self.0, letter.from == *from).await
+    }
+}
+
+/// Any paired site can connect, so `is_genuine` says that the letter is from the one that it names.
+async fn read(
+    flocks: &Flocks,
+    letter: &Letter,
+    epochs: Epochs,
+    is_genuine: bool,
+) -> Result<Option<Bytes>> {
     let from = &letter.from;
+    if !is_genuine {
+        return Err(Error::Invalid(format!(
+            "site {} refused a letter in the name of {from}, because that site did not send it",
+            flocks.name
+        )));
+    }
     if !flocks.transact(|tx| async move { partner::admits(&tx, from, epochs).await }).await? {
         return Ok(None);
     }
-    Ok(Some(encode(&receive(&flocks, &letter).await?)))
-}
-
-/// Any paired site can connect, so the certificate must be from the site that the letter names.
-async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()> {
-    match flocks.catalog().get::<PairedSite>(from).await? {
-        Some(site) if call.is_signed_by(&site.ca_pem) => Ok(()),
-        _ => Err(Error::Invalid(format!(
-            "site {} refused a letter in the name of {from}, because that site did not send it",
-            flocks.name
-        ))),
-    }
+    Ok(Some(encode(&receive(flocks, letter).await?)))
 }
 
 async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {

@@ -14,8 +14,8 @@ use flock::ForgottenSite;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rpc::{Holder, KeyId, Router};
-use site::Reprieve;
 use serde::{Deserialize, Serialize};
+use site::Reprieve;
 use tokio::time::{sleep, timeout};
 
 use super::{ASK_TIMEOUT, Doorman, References};
@@ -100,7 +100,8 @@ impl Doorman {
     /// has taken.
     fn is_referred(&self, holder: &Holder, references: &References, or_predecessor: bool) -> bool {
         let is_revoked = |key: &KeyId| self.endpoint().is_revoked(key);
-        let counts = |(name, key): &(_, _)| !is_revoked(key) || or_predecessor && *name == self.me.name;
+        let counts =
+            |(name, key): &(_, _)| !is_revoked(key) || or_predecessor && *name == self.me.name;
         let known = Vec::from_iter(self.roll().keys.iter().filter(counts).map(|(_, key)| key));
         references.vouch_for(holder, |key| known.contains(key), is_revoked)
     }

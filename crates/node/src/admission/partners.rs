@@ -146,8 +146,11 @@ impl Border {
     async fn hear(&self, caller: &Holder, news: &TellKeys) -> Option<()> {
         let (site, known) = self.site_of(caller).await?;
         let known = BTreeSet::from_iter(known.unwrap_or_default().iter().map(|(_, key)| key));
-        let is_referred =
-            news.references.vouch_for(caller, |it| known.contains(it), |it| self.wan.is_revoked(it));
+        let is_referred = news.references.vouch_for(
+            caller,
+            |it| known.contains(it),
+            |it| self.wan.is_revoked(it),
+        );
         if !is_referred && self.wan.standing(caller).await < Standing::Enrolled {
             return None;
         }

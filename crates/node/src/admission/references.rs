@@ -42,7 +42,12 @@ impl Reference {
     pub fn new(key_pem: &str, Holder { name, key, .. }: &Holder) -> Option<Self> {
         let author = NodeKey::from_pem(key_pem).ok()?;
         let signature = author.sign(&Self::text(name, key)).ok()?;
-        Some(Self { name: name.clone(), key: key.clone(), public_pem: author.public_pem, signature })
+        Some(Self {
+            name: name.clone(),
+            key: key.clone(),
+            public_pem: author.public_pem,
+            signature,
+        })
     }
 
     fn is_for(&self, holder: &Holder) -> bool {
@@ -171,9 +176,11 @@ mod tests {
     #[test]
     fn a_chain_counts_unless_it_passes_a_revoked_key() {
         let [first, second, third] = [(); 3].map(|()| NodeKey::generate().unwrap());
-        let [e1, e2, e3] = [("e1", &first), ("e2", &second), ("e3", &third)].map(|it| holder(it.0, it.1));
+        let [e1, e2, e3] =
+            [("e1", &first), ("e2", &second), ("e3", &third)].map(|it| holder(it.0, it.1));
         let links = [(&second, &e3), (&third, &e2), (&first, &e2)];
-        let chain = References::from_iter(links.map(|it| Reference::new(&it.0.key_pem, it.1).unwrap()));
+        let chain =
+            References::from_iter(links.map(|it| Reference::new(&it.0.key_pem, it.1).unwrap()));
         assert!(chain.vouch_for(&e3, |it| *it == e1.key, |_| false));
         assert!(!chain.vouch_for(&e3, |it| *it == e1.key, |it| *it == e2.key));
         assert!(!chain.vouch_for(&e3, |_| false, |_| false));

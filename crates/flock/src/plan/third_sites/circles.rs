@@ -1,8 +1,8 @@
 //! Which silent sites cannot have a flock.
 //!
-//! Each site tells its partners whom it is paired with. That is a promise: until a partner has heard of a
-//! pairing, no flock of which it may hold a copy comes in along that. So what a site has heard holds however
-//! long it has been cut off. See journal/failover-evidence.md.
+//! Each site tells its partners of every pairing that it knows of. That is a promise: no flock of which a
+//! partner holds a copy comes in by a way that this partner has not heard of. So what a site has heard holds
+//! however long it has been cut off. See journal/failover-evidence.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,44 +13,77 @@ use futures::future::join_all;
 use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout_at};
 
 use crate::acquaintance::{self, Acquaintance};
+use crate::detour::{Portable, Route};
 use crate::partner::own_epoch;
-use crate::plan::probe::PATIENCE;
-use crate::records::Cargo;
+use crate::plan::probe::insist;
+use crate::records::{Cargo, Flock};
 use crate::{Error, Flocks, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(20);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// Every site that one was ever paired with. The caller tells its own, and gets the receiver's.
-#[derive(Serialize, Deserialize)]
-struct Circle(BTreeSet<Name>);
+/// By site, every other that it was ever paired with. They only grow, so the order of messages does not
+/// matter. A caller tells all that it knows, and gets what the receiver does.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Circles(BTreeMap<Name, BTreeSet<Name>>);
 
-rpc::method!(Circle, "flock.circle.v1" -> Result<Circle>);
+rpc::method!(Circles, "flock.circles.v1" -> Result<Circles>);
 
-/// Keyed by the partner's name. Circles only grow, so the order of messages does not matter.
+impl Circles {
+    fn add(&mut self, more: &Self) {
+        for (site, circle) in &more.0 {
+            self.0.entry(site.clone()).or_default().extend(circle.iter().cloned());
+        }
+    }
+
+    fn heard_in<'a>(all: impl IntoIterator<Item = &'a Traded>) -> Self {
+        let mut circles = Self::default();
+        all.into_iter().for_each(|it| circles.add(&it.heard));
+        circles
+    }
+
+    /// The sites from which a flock can have come to `site` other than through `standby`.
+    fn leading_to<'a>(&'a self, site: &'a Name, standby: &'a Name) -> BTreeSet<&'a Name> {
+        let (mut reached, mut next) = (BTreeSet::from([standby, site]), vec![site]);
+        while let Some(at) = next.pop() {
+            // One side of a pairing may have told of it, and the other not.
+            let naming = self.0.iter().filter(|(_, its)| its.contains(at)).map(|(other, _)| other);
+            let paired = self.0.get(at).into_iter().flatten().chain(naming);
+            next.extend(paired.filter(|other| reached.insert(other)));
+        }
+        reached.remove(standby);
+        reached
+    }
+}
+
+/// Keyed by the partner's name.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Traded {
-    heard: BTreeSet<Name>,
+    heard: Circles,
     /// What the partner is sure to have heard.
-    told: BTreeSet<Name>,
+    told: Circles,
     /// This site's epoch and the pairing in which it last asked. A restore loses what was heard, and an
     /// unpairing ends the promise.
     asked_in: Option<(Epoch, u64)>,
 }
 
 impl Record for Traded {
-    const TABLE: &str = "partner_circles";
+    const TABLE: &str = "circles_traded";
 }
 
-/// By site, those that can be relied on.
-pub type Known = BTreeMap<Name, BTreeSet<Name>>;
+async fn heard(tx: &Txn) -> Result<Circles> {
+    Ok(Circles::heard_in(tx.list::<Traded>("").await?.iter().map(|(_, it)| it)))
+}
 
-async fn own(tx: &Txn) -> Result<Circle> {
-    Ok(Circle(acquaintance::all(tx).await?.into_iter().map(|it| it.site).collect()))
+/// All that site `me` knows.
+async fn all(tx: &Txn, me: &Name) -> Result<Circles> {
+    let mut circles = heard(tx).await?;
+    let met = acquaintance::all(tx).await?.into_iter().map(|it| it.site);
+    circles.0.entry(me.clone()).or_default().extend(met);
+    Ok(circles)
 }
 
 /// Each paired site, with what [`Traded::asked_in`] would be now.
@@ -71,113 +104,178 @@ async fn update(tx: &Txn, site: &Name, change: impl FnOnce(&mut Traded)) -> Resu
     Ok(())
 }
 
-pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, Circle(theirs)| async move {
-        let (site, theirs) = (&flocks.caller(&call).await?, &theirs);
+impl Portable for Circles {
+    async fn answer(self, flocks: &Flocks, from: &Name) -> Result<Self> {
+        let theirs = &self;
         let trade = |tx: Txn| async move {
-            update(&tx, site, |it| it.heard.extend(theirs.clone())).await?;
-            own(&tx).await
+            let own = all(&tx, &flocks.name).await?;
+            update(&tx, from, |it| it.heard.add(theirs)).await.map(|()| own)
         };
         flocks.transact(trade).await
+    }
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, theirs: Circles| async move {
+        theirs.answer(&flocks, &flocks.caller(&call).await?).await
     });
 }
 
-/// Trades circles with every partner, at the start and whenever the pairings change.
+/// Trades circles with every partner, at the start and whenever there is news of a pairing.
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
-    let (mut pairs, mut met) =
-        tokio::join!(catalog.mirror::<PairedSite>(""), catalog.mirror::<Acquaintance>(""));
+    let (mut pairs, mut met, mut traded) = tokio::join!(
+        catalog.mirror::<PairedSite>(""),
+        catalog.mirror::<Acquaintance>(""),
+        catalog.mirror::<Traded>("")
+    );
     let insist = async |site: &Name| {
         let mut backoff = rpc::Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
-        while trade(&flocks, site).await.is_none() {
+        while trade(&flocks, site, Route::Direct).await.is_err() {
             backoff.wait().await;
         }
-        flocks.circles.heard.lock().insert(site.clone());
+    };
+    // What others say of this site is no news to pass on.
+    let news = |all: &BTreeMap<_, Traded>| {
+        let mut circles = Circles::heard_in(all.values());
+        circles.0.remove(&flocks.name);
+        circles
     };
     loop {
         met.mark_unchanged();
-        let sites = pairs.borrow_and_update().clone();
+        let (sites, known) = (pairs.borrow_and_update().clone(), news(&traded.borrow()));
         let trades = async {
             join_all(Vec::from_iter(sites.values().map(|it| insist(&it.name)))).await;
             std::future::pending().await
         };
-        tokio::select! {
+        let goes_on = tokio::select! {
             biased;
-            changed = pairs.changed() => if changed.is_err() { return },
-            changed = met.changed() => if changed.is_err() { return },
-            () = trades => {}
+            changed = pairs.changed() => changed.is_ok(),
+            changed = met.changed() => changed.is_ok(),
+            changed = async { traded.wait_for(|now| news(now) != known).await.is_ok() } => changed,
+            never = trades => never,
+        };
+        if !goes_on {
+            return;
         }
     }
 }
 
-async fn trade(flocks: &Flocks, site: &Name) -> Option<()> {
-    let read = |tx: Txn| async move { tokio::try_join!(own(&tx), pairings(&tx)) };
-    let (own, pairings) = &flocks.transact(read).await.ok()?;
-    let theirs = &flocks.link.call(site, own, CALL_TIMEOUT).await.ok()?.ok()?;
+async fn trade(flocks: &Flocks, site: &Name, route: Route) -> Result<()> {
+    let read = |tx: Txn| async move { tokio::try_join!(all(&tx, &flocks.name), pairings(&tx)) };
+    let (own, pairings) = &flocks.transact(read).await?;
+    let theirs = &match route {
+        // This goes on for as long as the site is down, which is no outage of any job's.
+        Route::Direct => flocks
+            .link
+            .call(site, own, CALL_TIMEOUT)
+            .await
+            .map_err(|_| Error::Unreachable(site.to_string()))??,
+        Route::Any => flocks.ask_by(route, site, own, CALL_TIMEOUT).await?,
+    };
+    flocks.contacts.heard.lock().insert(site.clone());
     let note = |it: &mut Traded| {
-        it.heard.extend(theirs.0.clone());
-        it.told.extend(own.0.clone());
+        it.heard.add(theirs);
+        it.told.add(own);
         it.asked_in = pairings.get(site).copied();
     };
-    flocks.transact(|tx| async move { update(&tx, site, note).await }).await.ok()
+    flocks.transact(|tx| async move { update(&tx, site, note).await }).await
 }
 
-pub async fn known(flocks: &Flocks) -> Result<Known> {
-    let read = |tx: Txn| async move {
-        let mut traded = BTreeMap::from_iter(tx.list::<Traded>("").await?);
-        let current = pairings(&tx).await?.into_iter().filter_map(|(site, now)| {
-            let traded = traded.remove(site.as_str()).filter(|it| it.asked_in == Some(now))?;
-            Some((site, traded.heard))
-        });
-        Ok(current.collect())
-    };
-    flocks.transact(read).await
+/// What a failover goes by.
+pub struct Known {
+    circles: Circles,
+    /// The partners whose promise holds.
+    bound: BTreeSet<Name>,
+}
+
+impl Known {
+    pub async fn read(flocks: &Flocks) -> Result<Self> {
+        let read = |tx: Txn| async move {
+            let (traded, now) = (tx.list::<Traded>("").await?, pairings(&tx).await?);
+            let is_bound = |(site, pairing): &(Name, _)| {
+                traded.iter().any(|(key, it)| key == site.as_str() && it.asked_in == Some(*pairing))
+            };
+            let bound = now.into_iter().filter(is_bound).map(|(site, _)| site).collect();
+            Ok(Self { circles: Circles::heard_in(traded.iter().map(|(_, it)| it)), bound })
+        };
+        flocks.transact(read).await
+    }
+
+    /// Whether a flock can have gone from `lost` to `site` other than through `me`. It may have under an
+    /// earlier release, by a site whose circle nobody has heard yet.
+    pub fn has_way(&self, me: &Name, lost: &Name, site: &Name) -> bool {
+        let is_open = |it: &Name| it == lost || !self.circles.0.contains_key(it);
+        !self.bound.contains(site) || self.circles.leading_to(site, me).into_iter().any(is_open)
+    }
+}
+
+/// What the destination of a move or a copy needs in order to keep its promise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    home: Name,
+    /// The other sites that have held the flock, besides the two ends.
+    holders: BTreeSet<Name>,
+    /// As the source has heard them, which covers every way that the flock has come by.
+    circles: Circles,
+}
+
+impl Whereabouts {
+    /// `None` if no site could fail the flock over but `to`.
+    pub async fn of(tx: &Txn, flock: &Flock, to: &Name) -> Result<Option<Self>> {
+        let home = flock.standing.term.home.clone();
+        let held = flock.snapshots.iter().flat_map(|entry| &entry.shared).chain(&flock.readers);
+        let holders = BTreeSet::from_iter(held.filter(|it| ![to, &home].contains(it)).cloned());
+        if holders.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Self { home, holders, circles: heard(tx).await? }))
+    }
+
+    /// Whether a `standby` that has been `told` this much could take the flock from the destination, which
+    /// knows of these `circles`. Any site that has held the flock may be the home that it last heard of.
+    fn misleads(
+        &self,
+        standby: &Name,
+        told: &Circles,
+        circles: &Circles,
+        [from, to]: [&Name; 2],
+    ) -> bool {
+        let unheard = &circles.leading_to(to, standby) - &told.leading_to(to, standby);
+        self.holders.contains(standby)
+            && self.holders.iter().chain([&self.home, from]).any(|site| unheard.contains(site))
+    }
 }
 
 /// Refuses a move or a copy from site `from` that would break this site's promise.
 pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result<()> {
+    let (me, Some(flock)) = (&flocks.name, &cargo.whereabouts) else { return Ok(()) };
+    flocks
+        .transact(|tx| async move { update(&tx, from, |it| it.heard.add(&flock.circles)).await })
+        .await?;
     let find = |tx: Txn| async move {
-        let (paired, traded) = tokio::try_join!(tx.list::<PairedSite>(""), tx.list::<Traded>(""))?;
-        for (site, _) in paired.into_iter().filter(|(_, it)| it.name != *from) {
-            let is_misled = match traded.iter().find(|(other, _)| *other == site) {
-                Some((_, traded)) => !traded.told.contains(from),
+        let (circles, mut misled) = (all(&tx, me).await?, Vec::new());
+        for site in pairings(&tx).await?.into_keys().filter(|site| site != from) {
+            let told = match tx.get::<Traded>(&site).await? {
+                Some(traded) => traded.told,
                 // It was promised nothing, unless a restore has lost the record.
-                None => own_epoch(&tx).await? != Epoch::default(),
+                None if own_epoch(&tx).await? == Epoch::default() => continue,
+                None => Circles::default(),
             };
-            if is_misled {
-                return Ok(Some(site));
-            }
+            misled.extend(flock.misleads(&site, &told, &circles, [from, me]).then_some(site));
         }
-        Ok(None)
+        Ok(misled)
     };
-    let (me, deadline) = (&flocks.name, Instant::now() + PATIENCE);
-    while cargo.is_held_elsewhere
-        && let Some(site) = flocks.transact(find).await?
-    {
-        let is_told = |it: Option<&Traded>| it.is_some_and(|it| it.told.contains(from));
-        let refusal = |_| {
+    for site in Box::pin(flocks.transact(find)).await? {
+        Box::pin(insist(|| trade(flocks, &site, Route::Any))).await.ok_or_else(|| {
             Error::Conflict(format!(
-                "site {site} has not heard that {from} and {me} are paired, so a failover there could \
-                 take the flock from {me}; bring {site} back, or run `site unpair {me} {site} --force` \
-                 if it is lost, and try again"
+                "site {site} has held the flock, and has not heard of the pairings by which it can reach \
+                 {me}, so a failover there could take it from {me}; bring {site} back, or run \
+                 `site unpair {me} {site} --force` if it is lost for good, and try again"
             ))
-        };
-        timeout_at(deadline, flocks.catalog().wait(&site, is_told)).await.map_err(refusal)??;
+        })?;
     }
     Ok(())
-}
-
-/// Whether a flock can have gone from `lost` to `site` other than through `me`. The search begins at `site`,
-/// since a promise is about what comes in.
-pub fn has_way(circles: &Known, me: &Name, lost: &Name, site: &Name) -> bool {
-    let (mut reached, mut next) = (BTreeSet::from([me, site]), vec![site]);
-    while let Some(at) = next.pop() {
-        let Some(circle) = circles.get(at) else { return true };
-        // One side of a pairing may have told of it, and the other not.
-        let naming = circles.iter().filter(|(_, its)| its.contains(at)).map(|(other, _)| other);
-        next.extend(circle.iter().chain(naming).filter(|other| reached.insert(other)));
-    }
-    reached.contains(lost)
 }
 
 #[cfg(test)]
@@ -185,22 +283,60 @@ mod tests {
     use super::*;
     use crate::samples::name;
 
-    /// Each is a site and then its circle, as west has heard.
-    fn may_have_gone_north(told: &[&str]) -> bool {
-        let circles = told.iter().map(|line| {
+    /// Each is a site and then its circle.
+    fn circles(lines: &[&str]) -> Circles {
+        let circles = lines.iter().map(|line| {
             let mut names = line.split(' ').map(name);
             (names.next().unwrap(), names.collect())
         });
-        has_way(&circles.collect(), &name("west"), &name("east"), &name("north"))
+        Circles(circles.collect())
+    }
+
+    fn may_have_gone_north(told: &[&str], bound: &str) -> bool {
+        let known = Known { circles: circles(told), bound: [name(bound)].into() };
+        known.has_way(&name("west"), &name("east"), &name("north"))
     }
 
     #[test]
     fn a_site_is_ruled_out_only_if_every_way_to_it_is_known_to_lead_through_this_one() {
-        assert!(!may_have_gone_north(&["north west"]));
-        assert!(!may_have_gone_north(&["north west south", "south north west", "east west"]));
-        assert!(may_have_gone_north(&["east west"]), "north has said nothing");
-        assert!(may_have_gone_north(&["east west north", "north west"]));
-        assert!(may_have_gone_north(&["east west", "north west east"]));
-        assert!(may_have_gone_north(&["east west", "north west south"]), "south is unknown");
+        let may_have_gone = |told| may_have_gone_north(told, "north");
+        assert!(!may_have_gone(&["north west"]));
+        assert!(!may_have_gone(&["north west south", "south north west", "east west"]));
+        assert!(!may_have_gone(&["north west south", "south north", "east west"]));
+        assert!(may_have_gone(&["east west"]), "north has said nothing");
+        assert!(may_have_gone(&["east west north", "north west"]));
+        assert!(may_have_gone(&["east west", "north west east"]));
+        assert!(may_have_gone(&["east west", "north west south"]), "south is unknown");
+        assert!(may_have_gone_north(&["north west"], "east"), "north has promised nothing");
+    }
+
+    /// Among five sites, for any pairings and any part of them that west has heard of.
+    #[test]
+    fn north_refuses_a_flock_exactly_if_west_would_wrongly_rule_north_out() {
+        let sites = ["east", "west", "north", "south", "far"].map(name);
+        let [east, west, north, ..] = &sites;
+        let pairs = Vec::from_iter((0..5).flat_map(|a| (0..a).map(move |b| (a, b))));
+        let graph = |bits: u32| {
+            let mut all = Circles(sites.iter().map(|it| (it.clone(), [].into())).collect());
+            for (_, (a, b)) in pairs.iter().enumerate().filter(|(bit, _)| bits >> bit & 1 == 1) {
+                all.0.entry(sites[*a].clone()).or_default().insert(sites[*b].clone());
+            }
+            all
+        };
+        let graphs = Vec::from_iter((0..1 << pairs.len()).map(graph));
+        let held_by = |site: &Name| Whereabouts {
+            home: east.clone(),
+            holders: [site.clone()].into(),
+            circles: Circles::default(),
+        };
+        for (bits, actual) in graphs.iter().enumerate() {
+            let can_come = actual.leading_to(north, west).contains(east);
+            for (_, told) in graphs.iter().enumerate().filter(|(some, _)| some & bits == *some) {
+                let known = Known { circles: told.clone(), bound: [north.clone()].into() };
+                let is_unsafe = can_come && !known.has_way(west, east, north);
+                assert_eq!(held_by(west).misleads(west, told, actual, [east, north]), is_unsafe);
+                assert!(!held_by(&sites[3]).misleads(west, told, actual, [east, north]));
+            }
+        }
     }
 }
