@@ -35,7 +35,12 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         s.run("site", "backup", "west", "backup.json")
     need(lambda: s.run("site", "unpair", "west", "east"), 60, "the unpairing")
     restore(s, "west", "backup.json")
-    if not until(lambda: all(it["ended"] for it in s.run("job", "ls", "west")["jobs"] if it["kind"] == "copy"), 90):
+    if not until(
+        lambda: all(
+            it["ended"] for it in s.run("job", "ls", "west")["jobs"] if it["kind"] == "copy"
+        ),
+        90,
+    ):
         return False, f"the copies never end: {s.attempt('job', 'ls', 'west')[1]}"
     if not until(lambda: flocks() == ["shop"], 60) or s.attempt("rm", "west:shop", "--yes")[0]:
         return False, f"shop is locked and half never came, but west has {flocks()}"

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """A silent site to which no chain of pairings leads from the lost one holds up no failover, whatever partners it has.
 
 The pairings are east-west, west-north and north-south. East is lost and north is down. In the control there is no south."""

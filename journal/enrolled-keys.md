@@ -20,6 +20,7 @@ So a removed machine signed itself a new key and came back, and a stolen backup 
 - Partners tell each other their lists, and `site pair` carries the first. A link node that is new to the partner collects signatures from its site's other nodes.
   A chain of signatures made at each join lost to that, since it breaks when the signer is removed, and a rebuilt node has none.
 - Each node does keep the one signature from its own join, for [a partner that was down](bugs/promise-partner-that-was-down-never-follows-moved-site.md) and [a restore that missed it](bugs/loss-rebuilt-site-does-not-hear-lock-that-newer-node-keeps.md).
+- That was not enough for [a voter that was away](bugs/hang-voter-that-was-away-refuses-newer-voters.md). So chains came back beside the lists, with signatures from several nodes, which mends both of their faults.
 - The command line pins each URL's key and asks the other URLs about it. It cannot fail closed, because a configuration must keep working when its one-node site is rebuilt from a backup.
 - Under a lock, the list must have the key before the join. Only a node can write it there, by `node admit`.
 

@@ -43,6 +43,25 @@ rules a site out only if every site that is joined to it has made the promise. T
 Two guesses were wrong, as a tester (a model) showed. Copies need the guard too, since one can be promoted by force. And a site that is given up with
 `site unpair --force` while it is down is promised nothing more, and does not know. So a link node still rules nobody out until it has reached the lost site itself.
 
+### A promise about each flock
+
+That promise was too coarse both ways. It held up moves for partners that had never held the flock, and it said nothing of a partner's partners, so failovers waited for them.
+
+Now sites pass on all pairings that they hear of, and a cargo names the flock's holders and the pairings that its source knows. The destination refuses only if one of those holders is its partner,
+and could rule it out by what it has been told. A test checks that for every set of pairings among five sites. The standby in turn relies on the promise only for a flock that one of its homes sent there, since
+a home may not know of a copy of a copy.
+
+I first meant to add a flock's earlier homes to the destination's own circle. That would have refused moves along old pairings too, whenever a far holder was down.
+
+One gap is older, and stays: a source that was cut off in the last moment of a flock's first copy does not count that site as a holder.
+
+### What no design gives
+
+West holds a copy, and hears nothing from east or north. Either both are down and were never paired, or west is cut off, and they have been paired and have moved the flock. West's records and messages are the same in both.
+So it fails over in both or in neither. If in neither, every failover waits for every unrelated site. If in both, a single writer needs north to refuse that move. No lease helps, since a failover can come at any time after the last contact.
+
+If the operator tells north that west is gone for good, north must stop refusing, or a lost standby would bind it for ever. West cannot hear of that either, so [a failover there afterwards](bugs/loss-standby-that-was-given-up-fails-over-flock-of-third-site.md) makes a second writer.
+
 ## Two failovers at once
 
 Each site asked the other, saw a copy, and promoted. A claim stored with the flock would need clearing after every way in which a plan can end. The plan's

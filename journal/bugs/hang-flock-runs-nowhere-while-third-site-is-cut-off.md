@@ -1,15 +1,15 @@
-# A flock runs nowhere while a third site is cut off
+# A flock ran nowhere while its source was cut off from a third site
 
 **Found by** a reviewer (a model) of the changes to tests.
 
-**How it shows.** East hands a flock to west, which is then restored. East does not take it back for as long as it cannot reach north.
+**How it showed.** East handed a flock to west, which was then restored. East did not take it back for as long as it could not reach north.
 
-**Cause.** [The census](../census.md) needs every paired site's own answer.
+**Cause.** [The census](../census.md) needs every paired site's own answer. West cannot give it for north: had west moved the flock there before the restore, east and west would have the very same records.
 
-**Still open.** This was reasoned, and nothing was built. West cannot prove that it passed the flock to nobody: had it taken the flock and
-moved it to north before the restore, east and west would have the very same records. So only north can tell, and if no site reaches north, no proof exists.
+**Fix.** West [carries](../detours.md) east's questions to north and the answers back, and also east's word that an earlier move to north is off.
 
-In this case west does reach north, so a proof does exist, but it needs two things. West must carry both rounds of east's census, with north's epoch and authority.
-And north answers that a move to it is unsettled, so west must also carry east's withdrawal of that. Both belong in the model of restores first.
+**Wrong guess.** An earlier note said that the model of restores must be extended first. It need not, since a carried message is the same message.
 
-**Test.** The case of this name, which is expected to fail. `hang-refusal-waits-for-cancelled-move-to-third-site` requires the wait, and would have to cut west from north too.
+**Test.** The case of this name, and `hang-restored-flock-waits-for-site-that-another-reaches`. `hang-refusal-waits-for-cancelled-move-to-third-site` now cuts north off from both, and still requires the wait.
+
+**What stays.** If no site reaches north, no proof exists, and the flock waits for it or for `site unpair --force`.

@@ -13,6 +13,6 @@ A restored site takes the locks and revoked credentials if the signer is enrolle
 
 **Cost.** That lost machine can add locks and revoke credentials. A refused node calls its peers every 2 s.
 
-**What is left.** The lock counts only once the node has found the site. A node that joined under 0.8.0, or through one that the site does not know either, is heard only when it joins again. So are ended pairings and grants.
+**What is left.** The lock counts only once the node has found the site. Ended pairings and grants are heard only when it joins again.
 
 **Test.** The case of this name.

@@ -8,4 +8,4 @@
 
 **Test.** The case of this name.
 
-**Left.** A project's lock does not record which snapshots had come, so it cannot keep one that was arriving in the backup.
+A project's lock needed [a fix of its own](loss-restore-deletes-copy-that-came-under-projects-lock.md).
