@@ -93,6 +93,9 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(terms::run(flocks.clone())));
+    tokio::spawn(
+        stop.clone().run_until_cancelled_owned(crate::unpair::parting::run(flocks.clone())),
+    );
     tokio::spawn(stop.clone().run_until_cancelled_owned(plan::third_sites::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(lock::clock::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(transfer::follow_up(flocks.clone())));

@@ -6,6 +6,8 @@
 //!
 //! Schedules keep changing their own records and their jobs', so no transaction reads more than one of them.
 
+pub mod parting;
+
 use std::time::Duration;
 
 use catalog::{Record, Txn};
@@ -73,24 +75,28 @@ impl Record for GoneSite {
 enum Unpair {
     Try,
     EndSchedules,
+    /// See [`parting`].
+    Agree,
     End,
 }
 
-rpc::method!(Unpair, "flock.unpair.v2" -> Result<()>);
+rpc::method!(Unpair, "flock.unpair.v3" -> Result<()>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, step: Unpair| async move {
         let other = &flocks.caller(&call).await?;
+        if step == Unpair::End {
+            // Ending the pairing closes the connection, and with it this call.
+            let ending = tokio::spawn(parting::finish(flocks.clone(), other.clone()));
+            return ending.await.map_err(|error| Error::Unavailable(error.to_string()))?;
+        }
         let transfers = flocks.require_unneeded(other).await?;
         if step != Unpair::Try {
             flocks.end_schedules(other).await?;
         }
-        if step == Unpair::End {
+        if step == Unpair::Agree {
             require_none(&transfers)?;
-            // Ending the pairing closes the connection, and with it this call.
-            let other = other.clone();
-            let ending = tokio::spawn(async move { flocks.end_pairing(&other, false).await });
-            ending.await.map_err(|error| Error::Unavailable(error.to_string()))??;
+            parting::agree(&flocks, other).await?;
         }
         Ok(())
     });
@@ -156,7 +162,8 @@ impl Flocks {
             cancelled.extend(open);
             let ended = async {
                 require_none(&transfers)?;
-                // Ending the pairing closes the connection, and may cut the answer off.
+                self.ask(other, &Unpair::Agree, CALL_TIMEOUT).await?;
+                // Ending the pairing may cut the answer off. If the call is lost, it ends all the same.
                 let answer = self.link.call(other, &Unpair::End, CALL_TIMEOUT).await;
                 answer.unwrap_or(Ok(()))
             };
@@ -208,6 +215,7 @@ impl Flocks {
             if tx.get::<GoneSite>(name).await?.is_some() {
                 sparing::begin_in(self, &tx, name);
             }
+            parting::call_off(&tx, name);
             tx.delete::<GoneSite>(name);
             tx.delete::<ForgottenSite>(name);
             let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);

@@ -145,13 +145,27 @@ async fn confirm_shrinking(
     Ok(true)
 }
 
-pub async fn change(session: &Session, target: &Target, change: Change) -> anyhow::Result<()> {
-    let request = ChangeRequest { change, request_id: None };
-    let done: Changed = session.act(target, "change", &request).await?;
+async fn change(session: &Session, target: &Target, change: Change) -> anyhow::Result<()> {
+    let request = ChangeRequest { change, before: None, typed_times: None, request_id: None };
+    send(session, target, &request).await
+}
+
+pub async fn send(
+    session: &Session,
+    target: &Target,
+    request: &ChangeRequest,
+) -> anyhow::Result<()> {
+    let done: Changed = session.act(target, "change", request).await?;
+    let taken = done.snapshot.iter().filter(|_| request.before.is_some());
+    let taken = String::from_iter(taken.map(|name| format!(" It went back to @{name}.")));
     let saved = done.saved_as.iter().map(|name| format!(" Its earlier state is saved as @{name}."));
-    let holes = crate::snapshots::holes(done.missing_bytes);
-    let text =
-        format!("Changed {}:{}.{holes}{}", target.site, done.flock, String::from_iter(saved));
+    let caveats = crate::snapshots::caveats(&done.passed_over, done.missing_bytes);
+    let text = format!(
+        "Changed {}:{}.{taken}{caveats}{}",
+        target.site,
+        done.flock,
+        String::from_iter(saved)
+    );
     session.print(&done, text)
 }
 
@@ -167,7 +181,7 @@ async fn add(
     let (done, _) = upload(&client, &file, folder, request, Some(addition)).await?;
     let next = if addition == Addition::Vms { " Start them with `launch`." } else { "" };
     session.print(
-        &Changed { flock: done.flock, saved_as: None, missing_bytes: 0 },
+        &Changed { flock: done.flock, ..Changed::default() },
         format!("Added to {target}.{next}"),
     )
 }

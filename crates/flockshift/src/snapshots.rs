@@ -33,7 +33,7 @@ pub struct Restore {
     #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
     target: Target,
     /// In place of @SNAP, the last snapshot before a time such as 2027-01-31T22:00Z, or 2h for that long ago
-    #[arg(long, value_name = "TIME", value_parser = args::typed(crate::moment::past), conflicts_with = "vms")]
+    #[arg(long, value_name = "TIME", value_parser = args::typed(crate::moment::past))]
     before: Option<args::Typed<jiff::Timestamp>>,
     /// Only this VM, while the others may run. May be repeated
     #[arg(long = "vm", value_name = "NAME")]
@@ -48,29 +48,38 @@ impl Restore {
             return Err(crate::session::Usage(text.into()).into());
         }
         let snapshot = target.snapshot().unwrap_or_default();
-        if !vms.is_empty() {
-            return changes::change(session, &target, Change::RestoreVms { snapshot, vms }).await;
-        }
         let (before, typed_times) = before.map(|it| (it.value, it.text)).unzip();
+        if !vms.is_empty() {
+            let change = Change::RestoreVms { snapshot, vms };
+            let request = flock::ChangeRequest { change, before, typed_times, request_id: None };
+            return changes::send(session, &target, &request).await;
+        }
         let request = RestoreRequest { snapshot, before, typed_times, request_id: None };
         let done: Restored = session.act(&target, "restore", &request).await?;
         let target = Target { snapshot: Some(format::Name::new(&done.snapshot)?), ..target };
-        session.print(&done, format!("Restored {target}.{}{}", caveats(&done), saved_as(&done)))
+        session.print(
+            &done,
+            format!(
+                "Restored {target}.{}{}",
+                caveats(&done.passed_over, done.missing_bytes),
+                saved_as(&done)
+            ),
+        )
     }
 }
 
-fn caveats(done: &Restored) -> String {
-    let passed_over = match &done.passed_over[..] {
+pub fn caveats(passed_over: &[String], missing_bytes: u64) -> String {
+    let passed_over = match passed_over {
         [] => String::new(),
         [only] => format!(" A later snapshot was passed over: {only}."),
         all @ [.., next] => {
             format!(" {} later snapshots were passed over: {next}, for one.", all.len())
         }
     };
-    passed_over + &holes(done.missing_bytes)
+    passed_over + &holes(missing_bytes)
 }
 
-pub fn holes(missing_bytes: u64) -> String {
+fn holes(missing_bytes: u64) -> String {
     match missing_bytes {
         0 => String::new(),
         missing => format!(
@@ -103,7 +112,11 @@ impl Promote {
         };
         session.print(
             &done,
-            format!("Promoted {promoted}.{} {next}{}", caveats(&done), saved_as(&done)),
+            format!(
+                "Promoted {promoted}.{} {next}{}",
+                caveats(&done.passed_over, done.missing_bytes),
+                saved_as(&done)
+            ),
         )
     }
 }

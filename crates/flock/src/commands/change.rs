@@ -8,7 +8,7 @@ use site::Hold;
 use utoipa::ToSchema;
 
 use super::edit::Edit;
-use crate::commands::snapshot::{Awaited, inherit_damage};
+use crate::commands::snapshot::{Awaited, Moment, inherit_damage};
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
 use crate::{Description, Error, Flocks, Result, StopRequest};
@@ -17,6 +17,13 @@ use crate::{Description, Error, Flocks, Result, StopRequest};
 #[serde(deny_unknown_fields)]
 pub struct ChangeRequest {
     pub change: Change,
+    /// For `restore_vms`, in place of its `snapshot`: as in a restore of the whole flock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub before: Option<jiff::Timestamp>,
+    /// The words that the time was worked out from, such as `2h`. A repeat is then known by these, and not by the time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed_times: Option<String>,
     #[serde(default)]
     pub request_id: Option<String>,
 }
@@ -40,10 +47,14 @@ pub enum Change {
     /// The VM must be stopped.
     SetVm { vm: String, cpus: Option<u32>, memory_bytes: Option<u64> },
     /// Sets these stopped VMs back to a snapshot, first saving the flock's state as another.
-    RestoreVms { snapshot: String, vms: Vec<String> },
+    RestoreVms {
+        #[serde(default)]
+        snapshot: String,
+        vms: Vec<String>,
+    },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Changed {
     pub flock: String,
     /// The snapshot that holds the state which a restore replaced.
@@ -51,6 +62,12 @@ pub struct Changed {
     /// The bytes in the holes of the VMs that a restore has put back.
     #[serde(default)]
     pub missing_bytes: u64,
+    /// The snapshot that a restore has gone back to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<String>,
+    /// The later snapshots that `before` did not take, each with the reason.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub passed_over: Vec<String>,
 }
 
 /// What an import adds to a flock, instead of replacing it.
@@ -71,25 +88,39 @@ impl Flocks {
     ) -> Result<Changed> {
         let (key, change) = (&Key::new(project, flock), &request.change);
         let once = &Once::new("change", key, &request, request.request_id.as_ref())?;
-        let changed = self.between_jobs(key, || self.try_change(key, change, once)).await;
+        let moment = &match change {
+            Change::RestoreVms { snapshot, .. } => {
+                Some(Moment::of(self, snapshot, request.before).await?)
+            }
+            _ if request.before.is_none() => None,
+            _ => return Err(Error::Invalid("only `restore_vms` takes `before`".into())),
+        };
+        let changed =
+            self.between_jobs(key, || self.try_change(key, change, moment.as_ref(), once)).await;
         if let (Ok(_), Change::ResizeDisk { vm, .. }) = (&changed, change) {
             self.refit(key, &[Name::new(vm)?]).await?;
         }
         changed
     }
 
-    async fn try_change(&self, key: &Key, change: &Change, once: &Once) -> Result<Changed> {
-        let cut = match change {
-            Change::RestoreVms { snapshot, vms } => {
-                self.cut_first(key, once, snapshot, vms).await?
+    async fn try_change(
+        &self,
+        key: &Key,
+        change: &Change,
+        moment: Option<&Moment>,
+        once: &Once,
+    ) -> Result<Changed> {
+        let cut = match (change, moment) {
+            (Change::RestoreVms { vms, .. }, Some(moment)) => {
+                self.cut_first(key, once, moment, vms).await?
             }
-            Change::RemoveVm { vm } => self.stop_first(key, once, vm).await.map(|()| None)?,
+            (Change::RemoveVm { vm }, _) => self.stop_first(key, once, vm).await.map(|()| None)?,
             _ => None,
         };
         // For the few pages that a resize changes. Like a fold, it inherits the rest from a pinned root.
         let hold = &self.site.open_hold(&format!("change/{}", random_id()), Hold::FOLD).await?;
         let saved = cut.as_ref();
-        let apply = |tx| self.apply(tx, key, change, saved, hold);
+        let apply = |tx| self.apply(tx, key, change, moment, saved, hold);
         let changed = match saved {
             // Another job's work on the flock does not spoil the cut.
             Some(_) => self.between_jobs(key, || self.once(once, apply)).await,
@@ -113,11 +144,12 @@ impl Flocks {
         tx: Txn,
         key: &Key,
         change: &Change,
+        moment: Option<&Moment>,
         cut: Option<&Name>,
         hold: &Hold,
     ) -> Result<Changed> {
         let mut edit = Edit::new(&tx, Flock::load(&tx, key).await?)?;
-        let (mut saved_as, mut missing_bytes) = (None, 0);
+        let mut changed = Changed::default();
         match change {
             Change::ResizeDisk { vm, disk, size, shrink } => {
                 let (vm, disk) = (&Name::new(vm)?, &Name::new(disk)?);
@@ -139,17 +171,13 @@ impl Flocks {
             Change::SetVm { vm, cpus, memory_bytes } => {
                 edit.set(&Name::new(vm)?, *cpus, *memory_bytes)?;
             }
-            Change::RestoreVms { snapshot, vms } => {
-                (saved_as, missing_bytes) =
-                    restore(&tx, &mut edit, snapshot, &names(vms)?, cut).await?;
+            Change::RestoreVms { vms, .. } => {
+                let moment = moment.expect("a restore has one");
+                changed = restore(&tx, &mut edit, moment, &names(vms)?, cut).await?;
             }
         }
         edit.save().await?;
-        Ok(Changed {
-            flock: key.to_string(),
-            saved_as: saved_as.map(|name| name.to_string()),
-            missing_bytes,
-        })
+        Ok(Changed { flock: key.to_string(), ..changed })
     }
 
     /// Shuts down a VM that is to be removed, unless that was done before or will be refused.
@@ -178,12 +206,12 @@ impl Flocks {
         &self,
         key: &Key,
         once: &Once,
-        snapshot: &str,
+        moment: &Moment,
         vms: &[String],
     ) -> Result<Option<Name>> {
         let restore = |tx: Txn| async move {
             let mut edit = Edit::new(&tx, Flock::load(&tx, key).await?)?;
-            put_back(&tx, &mut edit, snapshot, &names(vms)?).await?;
+            put_back(&tx, &mut edit, moment, &names(vms)?).await?;
             edit.save().await
         };
         if !self.rehearse(once, restore).await? {
@@ -210,15 +238,15 @@ impl Flocks {
     }
 }
 
-/// Returns the name of a snapshot that holds what the VMs had before. In a running flock that must
-/// be `cut`, since only its hosts can make one cut of it. Also returns what [`put_back`] does.
+/// Saves what the VMs have in a snapshot first. In a running flock that must be `cut`, since only its hosts
+/// can make one cut of it.
 async fn restore(
     tx: &Txn,
     edit: &mut Edit,
-    snapshot: &str,
+    moment: &Moment,
     vms: &[Name],
     cut: Option<&Name>,
-) -> Result<(Option<Name>, u64)> {
+) -> Result<Changed> {
     let flock = &mut edit.flock;
     let replaced = flock.live()?.only(|name| vms.contains(name));
     let present = replaced.describe(tx).await?;
@@ -235,21 +263,25 @@ async fn restore(
         }
         saved_as = flock.save_disks(tx, Rescue::BeforeRestore).await?;
     }
-    put_back(tx, edit, snapshot, vms).await.map(|missing_bytes| (saved_as, missing_bytes))
+    let saved_as = saved_as.map(|name| name.to_string());
+    Ok(Changed { saved_as, ..put_back(tx, edit, moment, vms).await? })
 }
 
-/// Replaces the VMs with those of a snapshot, and returns the bytes in their holes.
-async fn put_back(tx: &Txn, edit: &mut Edit, snapshot: &str, vms: &[Name]) -> Result<u64> {
+/// Replaces the VMs with those of a snapshot.
+async fn put_back(tx: &Txn, edit: &mut Edit, moment: &Moment, vms: &[Name]) -> Result<Changed> {
     let flock = &edit.flock;
-    let mut then = flock.contents(tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
+    let choice = moment.find(flock, &flock.damage(tx).await?)?;
+    let (snapshot, passed_over) = (choice.entry.label.name.clone(), choice.report());
+    let mut then = flock.contents(tx, flock.whole(Some(&snapshot))?).await?;
     then.take_profiles(&flock.live()?.only(|name| vms.contains(name)).describe(tx).await?);
     for name in vms {
         edit.replace_vm(then.vm(name)?).await?;
     }
     edit.forget_absent_vms();
     then.vms.retain(|vm| vms.contains(&vm.spec.name));
-    inherit_damage(tx, &edit.flock, &Name::new(snapshot)?, &then).await?;
-    Ok(then.missing_bytes())
+    inherit_damage(tx, &edit.flock, &snapshot, &then).await?;
+    let (snapshot, missing_bytes) = (Some(snapshot.to_string()), then.missing_bytes());
+    Ok(Changed { snapshot, passed_over, missing_bytes, ..Changed::default() })
 }
 
 impl Addition {

@@ -29,13 +29,23 @@ pub enum Awaited {
 }
 
 /// What a restore goes back to.
-enum Moment {
+pub(super) enum Moment {
     Named(Name),
     Before(Timestamp, Clocks),
 }
 
 impl Moment {
-    fn find<'a>(&self, flock: &'a Flock, damage: &Damage) -> Result<Choice<'a>> {
+    pub async fn of(flocks: &Flocks, snapshot: &str, before: Option<Timestamp>) -> Result<Self> {
+        match before {
+            None => Ok(Self::Named(Name::new(snapshot)?)),
+            Some(time) if snapshot.is_empty() => {
+                Ok(Self::Before(time, Box::pin(flocks.clocks()).await))
+            }
+            Some(_) => Err(Error::Invalid("give a snapshot or a time, not both".into())),
+        }
+    }
+
+    pub fn find<'a>(&self, flock: &'a Flock, damage: &Damage) -> Result<Choice<'a>> {
         let (time, clocks) = match self {
             Self::Named(name) => return flock.entry(name).map(Choice::named),
             Self::Before(time, clocks) => (*time, clocks),
@@ -104,13 +114,7 @@ impl Flocks {
         request: RestoreRequest,
     ) -> Result<Restored> {
         let key = &Key::new(project, flock);
-        let moment = &match request.before {
-            None => Moment::Named(Name::new(&request.snapshot)?),
-            Some(time) if request.snapshot.is_empty() => {
-                Moment::Before(time, Box::pin(self.clocks()).await)
-            }
-            Some(_) => return Err(Error::Invalid("give a snapshot or a time, not both".into())),
-        };
+        let moment = &Moment::of(self, &request.snapshot, request.before).await?;
         let once = |it| Once::new("restore", key, it, request.request_id.as_ref());
         let timeless = RestoreRequest { before: None, typed_times: None, ..request.clone() };
         let once = once(&request)?.formerly(once(&timeless)?).despite_quota();

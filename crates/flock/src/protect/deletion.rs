@@ -48,6 +48,9 @@ pub async fn announce(tx: &Txn, flock: &Flock, copies: &[Job]) -> Result<()> {
     let last = Plan { is_homeless: true, ..Plan::after(known.as_ref(), flock, rule) };
     for copy in copies.iter().filter(|copy| copy.lineage == flock.lineage) {
         tx.put(&copy.id, &LastPlan(last.clone()));
+        if crate::records::is_scheduled(&copy.id) {
+            crate::runner::interrupt(tx, &copy.id).await?;
+        }
     }
     let mut sites = BTreeSet::from_iter(flock.snapshots.iter().flat_map(|it| it.shared.clone()));
     sites.extend(flock.readers.iter().cloned());

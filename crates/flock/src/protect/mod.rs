@@ -125,7 +125,11 @@ impl Flocks {
                     Some(&schedule.plan),
                     before.iter().filter(|it| **it != self.name),
                 );
-                (schedule.cut, schedule.copy) = (None, None);
+                schedule.cut = None;
+                // It may be parked, and would not look for a long time.
+                if let Some((_, orphan)) = schedule.copy.take() {
+                    crate::runner::interrupt(&tx, &orphan).await?;
+                }
             } else if before.is_some() {
                 schedule.plan.standby_since = Some(first_term);
             }

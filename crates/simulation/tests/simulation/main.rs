@@ -68,7 +68,7 @@ fn whole_sites() {
 
 #[test]
 fn three_sites() {
-    let races = ["crashes", "partitions", "pairings"];
+    let races = ["crashes", "partitions", "pairings", "failovers"];
     simulate("three_sites", &["east", "west", "north"], news::three_sites, &races);
 }
 

@@ -1,12 +1,12 @@
 //! Three sites hold the same flocks, and must agree on them while nodes fail and links are cut.
 
-use anyhow::{Context, Result, ensure};
-use flock::{CopyRequest, PlanCommand, PlanStep, ProtectRequest, StopRequest};
+use anyhow::{Context, Result, bail, ensure};
+use flock::{CopyRequest, FlockState, PlanCommand, PlanStep, ProtectRequest, StopRequest};
 use link::PairedSite;
 
 use crate::faults;
 use crate::guest::Contents;
-use crate::plans::{complete, launch, run_list, towards};
+use crate::plans::{complete, failover, launch, run_list, towards};
 use crate::scenarios::{import, name, persist, under_faults};
 use crate::world::{Side, Stage};
 
@@ -52,6 +52,19 @@ pub async fn three_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
             ensure!(site.as_deref() == expected, "{flock} is protected at {site:?}");
             protect(north, flock, None, None).await?;
         }
+
+        // Neither need reach north, and only one may take each flock.
+        let from_north = |id| failover(north, id);
+        let rivals = async {
+            let [first, second] =
+                [east, west].map(|side| Box::pin(complete(stage, side, &from_north)));
+            tokio::try_join!(first, second)
+        };
+        let cuts = [east, west].map(|side| faults::cut_link(stage, side, north));
+        tokio::join!(futures::future::join_all(cuts), rivals).1?;
+        for flock in FLOCKS {
+            stage.note("failovers", failed_over(sides, flock).await?);
+        }
         Ok(())
     };
     under_faults(stage, sides, Box::pin(work)).await
@@ -72,6 +85,38 @@ async fn agree(holders: [&Side; 2], home: &str, running: &[&str]) -> Result<()> 
         persist("waiting for the news", knows).await?;
     }
     Ok(())
+}
+
+/// The flock's one home after both other sites have failed north over. It runs there if it did at north.
+async fn failed_over(sides: &[Side], flock: &str) -> Result<String> {
+    let show = async |side: &Side| {
+        persist("showing", async || Ok(side.flocks.show(&name("p"), &name(flock), None).await?))
+            .await
+    };
+    let (mut homes, expected) =
+        (Vec::new(), if flock == "local" { FlockState::Stopped } else { FlockState::Running });
+    for side in &sides[..2] {
+        let view = show(side).await?;
+        let jobs = persist("listing", async || Ok(side.flocks.jobs(None).await?)).await?.jobs;
+        if jobs.iter().any(|job| job.kind == "promote" && job.flock == flock) {
+            ensure!(view.state != FlockState::Copy, "{} was overruled: {view:?}", side.plan.name);
+            homes.push(side);
+        }
+    }
+    let [home] = homes[..] else { bail!("{} sites have promoted {flock}", homes.len()) };
+    let has_settled = async || {
+        for side in sides {
+            let view = show(side).await?;
+            let state = if side.plan.name == home.plan.name { expected } else { FlockState::Copy };
+            ensure!(
+                view.home == *home.plan.name && view.state == state,
+                "{} has {view:?}",
+                side.plan.name
+            );
+        }
+        Ok(home.plan.name.to_string())
+    };
+    persist("waiting for north to give way", has_settled).await
 }
 
 async fn protect(side: &Side, flock: &str, to: Option<&str>, every_s: Option<f64>) -> Result<()> {

@@ -49,12 +49,7 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
             ..Default::default()
         };
         run_list(stage, east, RUNNING.iter().chain([&STOPPED]).map(copy).collect()).await?;
-        let failover = |request_id| {
-            let (from, pattern) = ("east".into(), None);
-            let request =
-                FailoverRequest { from, force: true, even_if_up: true, pattern, request_id };
-            PlanCommand::Failover(request)
-        };
+        let failover = |id| failover(east, id);
         let taken = Box::pin(complete(stage, west, &failover));
         tokio::join!(faults::cut_link(stage, east, west), taken).1?;
         estate.check(west, east).await?;
@@ -67,6 +62,17 @@ pub async fn whole_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
 pub fn towards(side: &Side, request_id: Option<String>) -> SiteMoveRequest {
     let to = side.plan.name.to_string();
     SiteMoveRequest { to, force: true, detach: true, request_id, ..Default::default() }
+}
+
+pub fn failover(lost: &Side, request_id: Option<String>) -> PlanCommand {
+    let (from, pattern) = (lost.plan.name.to_string(), None);
+    PlanCommand::Failover(FailoverRequest {
+        from,
+        force: true,
+        even_if_up: true,
+        pattern,
+        request_id,
+    })
 }
 
 /// Commands that may come before a plan's own, or after.
