@@ -38,7 +38,9 @@ def trial(sites: Sites, control: bool) -> tuple[bool, str]:
     set_clocks(0)
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})
     sites.run("launch", "east:shop", "--disks-only")
-    sites.run("protect", "east:shop", "west", "--every", "1s", "--keep-last", LAST, "--keep-daily", DAILY)
+    sites.run(
+        "protect", "east:shop", "west", "--every", "1s", "--keep-last", LAST, "--keep-daily", DAILY
+    )
     for day in range(8):
         set_clocks(day)
         if not is_copied_again():

@@ -27,7 +27,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     need(lambda: copies("stalled") == set(flocks), 180, "every copy to stall", 1)
     ended = flocks[:: len(flocks) // 8]
     for flock in ended[::2]:
-        s.run("protect", f"east:{flock}", "off")
+        s.run("protect", f"east:{flock}", "--off")
     for flock in ended[1::2]:
         s.run("rm", f"east:{flock}", "--yes")
     until(lambda: not copies("stalled") & set(ended), 45, 0.5)
