@@ -283,6 +283,7 @@ pub fn after_restore(
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;
+    crate::plan::third_sites::circles::after_restore(dump, me)?;
     Lease::end_all_in(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});
     let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);

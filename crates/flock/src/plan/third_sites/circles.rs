@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{Epoch, Record, Txn};
+use catalog::{CatalogError, Dump, Epoch, Record, Txn};
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
@@ -72,6 +72,30 @@ struct Traded {
 
 impl Record for Traded {
     const TABLE: &str = "circles_traded";
+}
+
+/// The least that a partner with no [`Traded`] has heard, if it was promised anything in a time that a restore
+/// has made this site forget.
+#[derive(Serialize, Deserialize)]
+struct Forgotten(Circles);
+
+impl Record for Forgotten {
+    const TABLE: &str = "restore_circles";
+}
+
+impl Forgotten {
+    const KEY: &str = "site";
+}
+
+/// Edits a backup of site `me`. Whatever that told anyone afterwards held all that the backup knows.
+pub fn after_restore(dump: &mut Dump, me: &Name) -> Result<(), CatalogError> {
+    if dump.get::<Forgotten>(Forgotten::KEY)?.is_none() {
+        let mut circles = Circles::heard_in(dump.list()?.iter().map(|(_, it)| it));
+        let paired = dump.list::<PairedSite>()?.into_iter().map(|(_, it)| it.name);
+        circles.0.entry(me.clone()).or_default().extend(paired);
+        dump.put(Forgotten::KEY, &Forgotten(circles));
+    }
+    Ok(())
 }
 
 async fn heard(tx: &Txn) -> Result<Circles> {
@@ -256,13 +280,13 @@ pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result
     let find = |tx: Txn| async move {
         let (circles, mut misled) = (all(&tx, me).await?, Vec::new());
         for site in pairings(&tx).await?.into_keys().filter(|site| site != from) {
-            let told = match tx.get::<Traded>(&site).await? {
-                Some(traded) => traded.told,
-                // It was promised nothing, unless a restore has lost the record.
-                None if own_epoch(&tx).await? == Epoch::default() => continue,
-                None => Circles::default(),
-            };
-            misled.extend(flock.misleads(&site, &told, &circles, [from, me]).then_some(site));
+            // With neither, it was promised nothing.
+            let (traded, forgotten) =
+                tokio::try_join!(tx.get::<Traded>(&site), tx.get(Forgotten::KEY))?;
+            let told = traded.map(|it| it.told).or(forgotten.map(|Forgotten(told)| told));
+            if told.is_some_and(|told| flock.misleads(&site, &told, &circles, [from, me])) {
+                misled.push(site);
+            }
         }
         Ok(misled)
     };

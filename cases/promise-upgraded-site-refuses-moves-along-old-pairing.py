@@ -1,0 +1,43 @@
+"""Two upgraded sites that have long been paired move flocks, though a third is down or not yet upgraded.
+
+Only a new pairing waits for the destination's other partners. West was once restored under the last release,
+and north has a copy of the flock. In the control west was never restored."""
+
+import os
+
+from cluster import binary
+from failed_over import run_plan
+from last_release import last_release
+from partitioned_sites import ALL, jobs_end
+from sites_by_hand import Sites, main
+from verdict import need
+
+
+def trial(s: Sites, control: bool) -> tuple[bool, str]:
+    s.found_pair()
+    s.site("north", {"n1": ALL})
+    for site in "east", "west":
+        s.run("site", "pair", site, "north")
+    if not control:
+        s.run("site", "backup", "west", "backup.json")
+        s.restart_restored("w1", s.home / "backup.json")
+        jobs_end(s, "west")
+        s.run("gc", "west")
+    s.load("east", "shop", {"vm": os.urandom(1 << 20)})
+    s.run("launch", "east:shop", "--disks-only")
+    for site in "north", "west":
+        s.run("copy", "east:shop", site)
+    jobs_end(s, "east")
+
+    s.stop("e1", "w1", "n1")
+    s.program = binary()
+    for node in "e1", "w1":
+        s.start(node)
+    need(lambda: s.status("east") and s.status("west"), 60, "the sites to start")
+    need(lambda: s.run("show", "east:shop")["vms"][0]["state"] == "serving", 60, "the disk")
+    report = run_plan(s, "site", "evacuate", "east", "west")
+    errors = [it["error"] for it in report["flocks"]]
+    return report["state"] == "done", f"the evacuation is {report['state']}: {errors}"
+
+
+main(trial, last_release())
