@@ -1,22 +1,32 @@
-//! Snapshots that a restored backup lists as arriving, though they may have come and been locked since.
+//! Snapshots that a restored backup lists as arriving or as a job's, though they may have been finished and
+//! locked since.
 //!
-//! Only a whole snapshot gets a lock of its own. A project's lock names none, so it covers these until the
+//! Only a finished snapshot gets a lock of its own. A project's lock names none, so it covers these until the
 //! site's data shows that one had not come.
+
+use std::collections::BTreeSet;
 
 use catalog::{CatalogError, Dump, Txn};
 
-use super::Locks;
 use super::clock::Clock;
+use super::{Locks, Pledge};
 use crate::records::{Come, Entry, Flock, Job};
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Result};
 
 /// For a flock of a backup that is about to become the catalog. The caller saves it.
 pub fn doubt(dump: &Dump, flock: &mut Flock) -> Result<(), CatalogError> {
-    let is_due = |it: &&mut Entry| it.arriving.is_some() && it.interim_of.is_none();
-    for entry in flock.snapshots.iter_mut().filter(is_due) {
-        (entry.may_have_come, entry.came_ms) =
-            (Some(Come::Unchecked), Clock::in_backup(dump)?.start_ms());
+    let clock = Clock::in_backup(dump)?;
+    let is_locked =
+        dump.get::<Pledge>(&flock.key.project)?.is_some_and(|it| it.binds(clock.now_ms));
+    let mut jobs = BTreeSet::new();
+    for entry in flock.snapshots.iter_mut().rev().filter(|it| !it.is_finished()) {
+        // A job's latest snapshot may have been its last, which stays.
+        entry.interim_of.take_if(|job| is_locked && jobs.insert(job.clone()));
+        if entry.interim_of.is_none() {
+            entry.came_ms = clock.start_ms();
+            entry.may_have_come = entry.arriving.as_ref().map(|_| Come::Unchecked);
+        }
     }
     Ok(())
 }

@@ -109,7 +109,7 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         request.within_s = within_s.filter(|_| request.when == When::Ready);
     }
     request.keep_stopped &= seen.unstarted().is_empty();
-    let request = &MoveRequest { priority: Some(turn.item().priority), ..request };
+    let request = &request;
     turn.begin(|tx, mut item| async move {
         let is_as_seen = |flock: &Flock| {
             flock.standing.live && hindrance(flock).is_none() && flock.mode() == seen.mode()
@@ -123,17 +123,21 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         let to = task.to.as_ref().filter(|_| task.purpose != Purpose::List);
         let from = to.map(|to| flock.displacement().after(&flocks.name, to));
         let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
-        claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
+        claim(turn, &tx, &job).await.map(|()| (item, Some(job)))
     })
     .await
 }
 
-/// Marks a move or a copy that has just been recorded as a plan's, and holds it to the quota.
-async fn claim(flocks: &Flocks, tx: &Txn, id: &str) -> Result<()> {
-    let mut job = Job::<Outgoing>::load(tx, id).await?;
-    job.task.is_planned = true;
+/// Marks a move or a copy that has just been recorded as a plan's, with its item's priority, and holds it to
+/// the quota.
+async fn claim(turn: &Turn, tx: &Txn, id: &str) -> Result<()> {
+    let (mut job, priority) = (Job::<Outgoing>::load(tx, id).await?, turn.item().priority);
+    (job.task.is_planned, job.priority) = (true, priority);
     job.save(tx);
-    flocks.enforce_quota(tx).await
+    if let Some(run) = tx.get::<Run>(id).await? {
+        tx.put(id, &Run { priority, ..run });
+    }
+    turn.flocks().enforce_quota(tx).await
 }
 
 /// Makes another's move the item's job, if that has handed the flock over and is still sending it.
@@ -161,7 +165,7 @@ pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
             flock.ok_or_else(|| Error::NotFound("it was deleted".into()))?;
             flocks.put_off_if_busy(&tx, &item.flock.project).await?;
             let job = flocks.begin_copy(&tx, &item.flock, request, None).await?;
-            claim(flocks, &tx, &job).await.map(|()| (item, Some(job)))
+            claim(turn, &tx, &job).await.map(|()| (item, Some(job)))
         })
         .await?;
     }
