@@ -1,4 +1,3 @@
-# Expected to fail
 """The repeat of an import that was committed gets the first answer, and no refusal.
 
 The project loses its flock's network between the two. With --control it keeps it."""

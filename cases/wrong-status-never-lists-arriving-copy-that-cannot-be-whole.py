@@ -1,4 +1,3 @@
-# Expected to fail
 """`status` lists as damaged an arriving copy with a chunk that neither site has, as it does an arriving flock.
 
 In the control the flock is moved, and not copied."""

@@ -14,4 +14,4 @@ The finding is a record of the job, which only `status` reads. The runner repeat
 | Put them in the flock's record of damage | Each survey rewrites that record without them, also in 0.6.0, and each new entry voids every seal |
 | Fail the job | Its hold keeps what the guests have written, and an import can still complete it |
 
-**Limit.** A plain copy that no flock depends on is not listed at its destination: its job shows the stall. A loss below a page that has yet to cross is seen only once that page has.
+**Limit.** A loss below a page that has yet to cross is seen only once that page has.

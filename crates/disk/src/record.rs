@@ -22,6 +22,8 @@ pub(crate) struct DiskRecord {
     pub edition: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rest: Option<crate::replace::Rest>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<crate::former::Former>,
     pub journal: Chain,
     pub profile: Option<Root>,
     /// A few chunks of the boot set, by which other disks find a profile to borrow.
@@ -128,7 +130,10 @@ impl DiskRecord {
 
     pub fn save(&self, tx: &Txn, id: &str) {
         let (pin, donor, stored) = (self.pin(), self.donor(), self.stored.as_deref());
-        tx.put(id, self);
+        match self.former.map(|former| former.unless_outdated(tx, id, self.root)) {
+            Some(former) => tx.put(id, &Self { former, ..self.clone() }),
+            None => tx.put(id, self),
+        }
         if stored.is_none_or(|stored| stored.0 != pin) {
             tx.put(&pin_key(id), &pin);
         }
@@ -231,6 +236,7 @@ pub async fn create(
         futures::try_join!(tx.get::<DiskRecord>(id), tx.get::<Restored>(Restored::KEY))?;
     if let Some(replaced) = &replaced {
         replaced.tell_holder(tx, id);
+        replaced.former.inspect(|former| former.unpin(tx, id));
         close_fold_hold(tx, id);
         tx.delete::<HoldRecord>(&crate::named::hold_id(id));
         tx.delete::<Donor>(id);
@@ -242,6 +248,7 @@ pub async fn create(
         root,
         edition: 0,
         rest: None,
+        former: None,
         journal: Chain { ticket: rand::random(), ..Chain::default() },
         profile,
         boot_sample: Vec::new(),
@@ -257,7 +264,10 @@ pub async fn create(
 
 /// Deletes a disk, if it exists. Its journal's nodes notice by themselves.
 pub async fn remove(tx: &Txn, id: &str) -> Result<(), CatalogError> {
-    tx.get::<DiskRecord>(id).await?.inspect(|record| record.tell_holder(tx, id));
+    if let Some(record) = tx.get::<DiskRecord>(id).await? {
+        record.tell_holder(tx, id);
+        record.former.inspect(|former| former.unpin(tx, id));
+    }
     tx.delete::<DiskRecord>(id);
     tx.delete::<Donor>(id);
     tx.delete::<Pin>(&pin_key(id));

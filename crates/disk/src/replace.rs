@@ -60,6 +60,7 @@ pub async fn replace_root(
     let Some(mut record) = record.filter(|record| record.root == seen.root) else {
         return Ok(false);
     };
+    let former = [record.root].into_iter().chain(record.profile).collect();
     if record.arriving.take().is_some() {
         record.cuts.clear();
     }
@@ -68,6 +69,7 @@ pub async fn replace_root(
         tx.delete::<Donor>(id);
     }
     (record.root, record.edition, record.rest) = (root, record.edition + 1, None);
+    record.pin_former(tx, id, former);
     record.tell_holder(tx, id);
     record.save(tx, id);
     Ok(true)

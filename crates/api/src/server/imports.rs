@@ -49,15 +49,20 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
     Ok(Signer::of(api).await?.within(&("pinned import", project, id)))
 }
 
-/// Whether the caller may use these VMs' networks.
+/// Whether the caller may use these VMs' networks. Only a request that `is_new` is refused.
 async fn require_granted(
     api: &Api,
     caller: &Caller,
     description: &Description,
+    is_new: impl Future<Output = flock::Result<bool>>,
 ) -> flock::Result<()> {
     if let Some(project) = &caller.credential.project {
         let networks = api.flocks.networks().await?;
-        description.vms.iter().try_for_each(|vm| networks.require_granted(project, &vm.spec))?;
+        let granted =
+            description.vms.iter().try_for_each(|vm| networks.require_granted(project, &vm.spec));
+        if granted.is_err() && is_new.await? {
+            return granted;
+        }
     }
     Ok(())
 }
@@ -77,7 +82,8 @@ async fn import(
     let attempt = attempt(&project, &flock, request.request_id.as_ref());
     let begin = || async {
         if let Some(ImportPlan { description, .. }) = &request.plan {
-            require_granted(&api, &caller, description).await?;
+            let is_new = api.flocks.import_is_new(&project, &flock, request.clone());
+            require_granted(&api, &caller, description, is_new).await?;
         }
         api.flocks.import_begin(&project, &flock, request.clone()).await
     };
@@ -189,7 +195,8 @@ async fn commit(
     super::withdrawn::require_storage(&api)?;
     super::edge::check_all(&api.site.bulk(), wire::roots(&description).collect()).await?;
     let commit = || async {
-        require_granted(&api, &caller, &description).await?;
+        let is_new = api.flocks.import_is_open(&project, &id);
+        require_granted(&api, &caller, &description, is_new).await?;
         api.flocks.import_commit(&project, &id, description.clone(), addition).await
     };
     // An id holds for a whole project, so the flock's name does not matter.

@@ -55,7 +55,29 @@ struct Target<'a> {
     discard: bool,
 }
 
+fn once_to_begin(key: &Key, mut request: ImportRequest) -> Result<Once> {
+    let plan = request.plan.take();
+    Ok(Once::new("import", key, &request, request.request_id.as_ref())?.with(&plan))
+}
+
 impl Flocks {
+    /// Whether the request has yet to act. A repeat gets the first answer, whatever has changed since.
+    pub async fn import_is_new(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: ImportRequest,
+    ) -> Result<bool> {
+        let once = &once_to_begin(&Key::new(project, flock), request)?;
+        let earlier = self.transact(|tx| async move { once.earlier::<String>(&tx).await });
+        Ok(earlier.await?.is_none())
+    }
+
+    /// As [`Self::import_is_new`], for a commit.
+    pub async fn import_is_open(&self, project: &Name, id: &str) -> Result<bool> {
+        Ok(matches!(self.begun(project, id).await?, Begun::Open(_)))
+    }
+
     pub async fn open_imports(&self) -> Result<Vec<OpenImport>> {
         let mut leases = self.catalog().list::<Lease>("").await?;
         leases.retain(|(_, lease)| matches!(lease.purpose, Purpose::Import { .. }));
@@ -84,13 +106,12 @@ impl Flocks {
         &self,
         project: &Name,
         flock: &Name,
-        mut request: ImportRequest,
+        request: ImportRequest,
     ) -> Result<Begun> {
         let (key, snapshot) =
             (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
-        let plan = request.plan.take();
-        let once = &Once::new("import", key, &request, request.request_id.as_ref())?.with(&plan);
-        let ImportRequest { update, discard, add, .. } = request;
+        let once = &once_to_begin(key, request.clone())?;
+        let ImportRequest { update, discard, add, plan, .. } = request;
         let target = Target { key, snapshot: snapshot.as_ref(), update, add, discard };
         if let Some(plan) = &plan {
             self.between_jobs(key, || self.try_plan(once, target, plan)).await?;

@@ -104,6 +104,19 @@ impl Flock {
         self.disks.iter().flat_map(|disks| &disks.vms).flat_map(VmSpec::blobs).collect()
     }
 
+    /// Gives the present state other files. Its first disk keeps the former ones.
+    async fn replace_files(&mut self, tx: &Txn, new: &HashMap<Root, Root>) -> Result<()> {
+        let old = Vec::from_iter(new.iter().filter(|(old, new)| old != new).map(|(old, _)| *old));
+        if let Some(id) = self.disk_ids().first().filter(|_| !old.is_empty()) {
+            disk::keep_former_roots(tx, id, old).await?;
+        }
+        if let Some(disks) = &mut self.disks {
+            disks.vms.iter_mut().for_each(|vm| replace_files(vm, new));
+            disks.pin_files(tx);
+        }
+        Ok(())
+    }
+
     pub(crate) fn disk_ids(&self) -> Vec<DiskId> {
         self.disks.iter().flat_map(|disks| disks.vms.iter().flat_map(|vm| disks.ids(vm))).collect()
     }

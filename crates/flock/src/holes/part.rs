@@ -7,7 +7,7 @@ use disk::DiskId;
 use format::Root;
 use host::VmSpec;
 
-use super::{MayHaveHoles, replace_files};
+use super::MayHaveHoles;
 use crate::records::{Entry, Flock, Key};
 use crate::{Description, Flocks, Result};
 
@@ -71,10 +71,10 @@ pub async fn replace(
             return Ok(Some(if is_replaced { new } else { now.root }));
         }
         Part::File => {
-            let is_there = flock.arriving().is_none() && flock.files().contains(&old);
-            let Some(disks) = flock.disks.as_mut().filter(|_| is_there) else { return Ok(None) };
-            disks.vms.iter_mut().for_each(|vm| replace_files(vm, &change));
-            disks.pin_files(tx);
+            if flock.arriving().is_some() || !flock.files().contains(&old) {
+                return Ok(None);
+            }
+            flock.replace_files(tx, &change).await?;
         }
         Part::Snapshot(id) => {
             let entry = flock.committed().find(|entry| entry.label.id == *id).cloned();

@@ -238,11 +238,8 @@ impl Salvage<'_> {
             };
             self.stock.require(&tx).await?;
             new.iter().for_each(|(file, salvaged)| self.note_debt(&tx, None, *file, *salvaged));
-            if let Some(disks) = &mut flock.disks {
-                disks.vms.iter_mut().for_each(|vm| replace_files(vm, new));
-                disks.arriving = None;
-                disks.pin_files(&tx);
-            }
+            flock.disks.iter_mut().for_each(|disks| disks.arriving = None);
+            flock.replace_files(&tx, new).await?;
             for mut vm in host::assignments(&tx, &flock.key.path()).await? {
                 if vm.spec.boot_blobs().any(|blob| new.get(&blob).is_some_and(|new| *new != blob)) {
                     replace_files(&mut vm.spec, new);

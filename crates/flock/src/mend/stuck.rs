@@ -180,7 +180,8 @@ async fn judge(runner: &Runner, job: &Received, known: &Stuck) -> Result<()> {
 /// start a transaction over.
 async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root>)>> {
     let mut all = Vec::new();
-    for name in flocks.transact(|tx| async move { dependents::all(&tx, job).await }).await? {
+    let dependents = flocks.transact(|tx| async move { dependents::all(&tx, job).await }).await?;
+    for name in BTreeSet::from_iter(dependents.into_iter().chain([job.flock.name.clone()])) {
         let key = &job.flock.sibling(&name);
         let read = |tx: Txn| async move {
             let mut states = Vec::new();
