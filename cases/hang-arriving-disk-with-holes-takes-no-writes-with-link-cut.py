@@ -1,4 +1,3 @@
-# Expected to fail
 """With its source away, an arriving disk takes whole-block writes once its top page is here, holes or not.
 
 A flock is salvaged at west, written there, and moved on to north over a capped link. West then goes down, and

@@ -1,4 +1,3 @@
-# Expected to fail
 """A move ends though its source has lost a chunk that the guest had overwritten, and that nobody can read.
 
 Nothing has met the loss before the move, as is usual for such a chunk. In the control `verify` has, so the flock is

@@ -1,4 +1,3 @@
-# Expected to fail
 """Salvaging a sparse disk of 4 TiB ends, and takes its link node under 1.5 GiB of memory, also if it had holes already.
 
 The disk has 4 MiB of data. It is salvaged at west before its map has come, moved on to north, and salvaged there

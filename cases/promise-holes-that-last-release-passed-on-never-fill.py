@@ -1,4 +1,3 @@
-# Expected to fail
 """Holes that the last release passed on to a third site fill after the upgrade, if every snapshot is kept.
 
 West salvages a flock from east, and moves it whole to north, which is paired only with west. All are upgraded, north

@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Importing a snapshot's own image again mends it, also if an update replaced a part of the lost chunk."""
 
 import os

@@ -16,7 +16,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
 
     let Ok(chunk) = Chunk::verify(id, bytes) else { return };
     let Ok(page) = Page::decode(&chunk) else { return };
-    let (top, encoded) = page.encode().expect("an empty page does not decode");
+    let encoded = match (&page, format::Leaf::twin(&chunk)) {
+        (Page::Leaf(leaf), Some(twin)) => leaf.encode_with_twin(twin),
+        _ => page.encode(),
+    };
+    let (top, encoded) = encoded.expect("an empty page does not decode");
     assert_eq!(encoded, chunk);
     // It may be sound and still not fit its place in a disk.
     futures::executor::block_on(async {

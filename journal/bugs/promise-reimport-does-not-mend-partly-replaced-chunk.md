@@ -1,18 +1,19 @@
-# Importing again does not mend a chunk that an update partly replaced
+# Importing again did not mend a chunk that an update had partly replaced
 
-Found by a tester, a model. It is open.
+A tester (a model) found it.
 
-**How it shows.** An update replaces some blocks of a chunk, and its map keeps the rest as slices of that chunk. The earlier snapshot is
-deleted, and every copy of the chunk is lost. Importing the newer image again mends nothing.
+**How it showed.** An update replaced some blocks of a chunk, and its map kept the rest as slices of that chunk. The earlier snapshot was deleted, and every copy of the chunk was lost. Importing the newer image again mended nothing.
 
-**Cause.** The chunk's hash covers the replaced blocks too, and the newer image does not have them.
+**Cause.** The chunk's hash covers the replaced blocks too, and the newer image does not have them. Nothing else said what the slices held.
 
-**Why no fix was found.** The chunk cannot be made again from that image. The map could be pointed at the image's bytes instead, but nothing
-that is stored says what the slices held: the one hash needs the missing blocks. So the site could not tell that image from another
-that differs just there, and a snapshot would read back wrong. Storing whole chunks at each update would prevent it for new snapshots,
-at up to 128 KiB for a change of 4 KiB, which the manual rules out. A hash for each slice would be a new format of map, and no help to those stored.
+**Fix.** An update's leaf names its twin: the leaf that the client offered, which is what any import of those bytes cuts. Once a damaged leaf's twin is whole at the site, it takes that leaf's place.
 
-**Way out.** Import the earlier image, which has the whole chunk, or let a paired site supply it. Otherwise delete the damaged snapshot
-and use the new import.
+**Rejected.** Storing whole chunks at each update costs up to 128 KiB for a change of 4 KiB, which the manual rules out. A digest of the whole disk would be the client's word, and would mend no later snapshot. The catalog's records of twins are lossy by design, and keeping them takes one for each leaf.
 
-**Test.** `cases/promise-reimport-does-not-mend-partly-replaced-chunk.py`, expected to fail.
+**Wrong guess.** The first attempt gave up because a hash for each slice seemed necessary. One for each leaf is enough.
+
+**Cost.** A new version of leaf, 32 bytes longer.
+
+**Left.** Leaves that 0.8.0 stored name no twin, and a fold that rewrites a leaf drops it. Those need the image that had the whole chunk, or a paired site.
+
+**Test.** The case of this name.

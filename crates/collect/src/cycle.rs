@@ -14,7 +14,10 @@ use crate::holds::{self, Holds};
 use crate::plan::Plan;
 use crate::records::{Ahead, Holes, KEY, note_holes};
 use crate::rules::{Bounds, Finished, Floor, History, Sweep, accounted_below};
-use crate::wire::{self, Begin, End, Fault, Reach, Reseal, Save, Visit, Walk, Walked};
+use crate::shelter::{LockedDamage, LostPages, Shelter};
+use crate::wire::{
+    self, Begin, End, Fault, HasMarks, MarkAll, Reach, Reseal, Save, Visit, Walk, Walked,
+};
 use crate::{Error, Report};
 
 const ROOTS_PER_DELIVERY: usize = 65_536;
@@ -26,6 +29,8 @@ pub struct Cycle {
     nodes: Vec<Peer>,
     sweep: Option<Sweep>,
     accounted_below: u64,
+    /// `None` if a lost page fails the cycle.
+    lost: Option<LostPages>,
     report: Report,
 }
 
@@ -59,6 +64,7 @@ impl Cycle {
             nodes: Vec::new(),
             sweep: None,
             accounted_below: 0,
+            lost: None,
             report: Report::default(),
         };
         let marked = cycle.run(left_out).await;
@@ -120,7 +126,14 @@ impl Cycle {
 
         let (past, generation) = catalog.transact(claim).await?;
         (self.number, self.report.generation) = (past.cycle, generation);
-        let plan = self.begin(past.cycles(), left_out).await?;
+        // After the claim, so no other cycle changes the shelter unless this one comes to nothing.
+        let read = |tx: Txn| async move {
+            futures::try_join!(tx.get::<Shelter>(KEY), LockedDamage::exists(&tx))
+        };
+        let (shelter, passes_lost) = catalog.transact(read).await?;
+        self.lost = passes_lost.then(LostPages::default);
+        let keep = shelter.iter().map(|it| it.cycle).chain(past.cycles()).collect();
+        let plan = self.begin(keep, left_out).await?;
         holds::overtake(&site, &holds, generation).await?;
         // After the claim, so a hold that this misses has either pinned its roots or got a new floor.
         let Listing { whole, arriving, holds, are_transfers_held, first_floors } =
@@ -142,6 +155,7 @@ impl Cycle {
             if sent.pages > 0 && !sent.were_some_absent { Reach::Own } else { Reach::Folded };
         let folded = self.walk(&plan, &folded, reach).await?;
         self.walk(&plan, &former, Reach::Held).await?;
+        let shelter = self.shelter(&plan, shelter).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
         let saved = self.warn_of_faults(saved, "could not keep its marks");
         let faulty = self.nodes.iter().zip(&saved).filter_map(|(peer, saved)| {
@@ -150,12 +164,12 @@ impl Cycle {
         let faulty = BTreeSet::from_iter(faulty);
         let missing = Vec::from_iter(saved.into_iter().map(|saved| Some(saved?.missing)));
         let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
-        let confirmed = unfound.is_empty();
+        let confirmed = unfound.is_empty() && shelter.is_none();
         unfound.retain(|&at| layout.iter().all(|layout| plan.all_looked(layout, at, &missing)));
         let (count, sum) = (unfound.len(), unfound.iter().copied().fold(0, u64::wrapping_add));
 
         let finished = Finished { cycle: self.number, generation };
-        self.sweep = catalog.transact(|tx| finish(tx, finished, bounds)).await?;
+        self.sweep = catalog.transact(|tx| finish(tx, finished, bounds, shelter)).await?;
         if let Some(sweep) = &self.sweep {
             let is_all_found = confirmed && folded.pages == 0;
             self.accounted_below = accounted_below(sweep, is_all_found, first_floors);
@@ -229,7 +243,12 @@ impl Cycle {
             let delivered = wire::deliver(&self.site, plan, &parcels).await;
             delivered.map_err(|fault| Error::Unavailable(fault.to_string()))?;
         }
-        let request = Walk { cycle: self.number, plan: plan.clone(), reach };
+        let request = Walk {
+            cycle: self.number,
+            plan: plan.clone(),
+            reach,
+            passes_lost: self.lost.is_some(),
+        };
         let key = |pin: u32| pins.get(pin as usize).map(|(key, _)| key.clone()).unwrap_or_default();
         // In a round where nobody walks, nobody delivers either, so nothing is left waiting.
         loop {
@@ -242,12 +261,57 @@ impl Cycle {
                 })?;
                 all.pages += walked.pages;
                 all.were_some_absent |= walked.were_some_absent;
+                self.lost = self.lost.map(|lost| lost.and(walked.lost));
             }
             if all.pages == before {
                 self.report.pages_marked += all.pages;
                 return Ok(all);
             }
         }
+    }
+
+    /// The shelter for the pages that the walks have missed: the `last` one if that still serves.
+    async fn shelter(
+        &mut self,
+        plan: &Plan,
+        last: Option<Shelter>,
+    ) -> Result<Option<Shelter>, Error> {
+        let Some(lost) = self.lost.filter(|lost| lost.count > 0) else { return Ok(None) };
+        self.report.warnings.push(
+            "a locked snapshot is damaged and a map has lost a page, so only what was stored after that \
+             was found is freed; mend what `status` names as damaged"
+                .into(),
+        );
+        let layout = self.site.fresh_layout().await?;
+        let are_all_here = layout.as_ref().is_some_and(|layout| {
+            layout.members().iter().all(|it| self.nodes.iter().any(|node| node.name == it.name))
+        });
+        if let Some(last) = last.filter(|last| last.lost == lost) {
+            // A node without its marks sweeps nothing, which is safe.
+            let answers = self.ask_all(&HasMarks { cycle: last.cycle, plan: plan.clone() }).await;
+            if !are_all_here || answers.iter().all(|has| !matches!(has, Ok(false))) {
+                return Ok(Some(last));
+            }
+        }
+        if !are_all_here {
+            return Err(Error::Unavailable(
+                "a map has lost a page, and not every node took part".into(),
+            ));
+        }
+        // Under one layout a chunk moves at most once, so it cannot slip between the nodes twice.
+        for _ in 0..2 {
+            let answers = self.ask_all(&MarkAll { cycle: self.number, plan: plan.clone() }).await;
+            for (answer, peer) in answers.into_iter().zip(&self.nodes) {
+                answer.map_err(|fault| Error::Node {
+                    node: peer.name.clone(),
+                    cause: fault.to_string(),
+                })?;
+            }
+        }
+        if self.site.fresh_layout().await?.map(|it| it.version()) != layout.map(|it| it.version()) {
+            return Err(Error::Unavailable("the storage nodes changed during the cycle".into()));
+        }
+        Ok(Some(Shelter { cycle: self.number, lost }))
     }
 
     async fn ask_all<T, M>(&self, request: &M) -> Vec<Result<T, Fault>>
@@ -306,11 +370,23 @@ async fn claim(tx: Txn) -> Result<(History, u64), CatalogError> {
     Ok((history, generation.g))
 }
 
-async fn finish(tx: Txn, finished: Finished, bounds: Bounds) -> Result<Option<Sweep>, Error> {
+async fn finish(
+    tx: Txn,
+    finished: Finished,
+    bounds: Bounds,
+    shelter: Option<Shelter>,
+) -> Result<Option<Sweep>, Error> {
     let (mut history, restored) =
         futures::try_join!(history(&tx), tx.get::<Restored>(Restored::KEY))?;
-    let sweep = history.finish(finished, bounds).ok_or(Error::Superseded)?;
+    let mut sweep = history.finish(finished, bounds).ok_or(Error::Superseded)?;
     tx.put(KEY, &history);
+    match shelter {
+        Some(shelter) => tx.put(KEY, &shelter),
+        None => tx.delete::<Shelter>(KEY),
+    }
+    if let Some(shelter) = shelter.filter(|it| !sweep.cycles.contains(&it.cycle)) {
+        sweep.cycles.insert(0, shelter.cycle);
+    }
     // A hold from before a restore may trust the seals of cycles that the backup never heard of.
     Ok(restored.is_none_or(|restored| sweep.below + 1 >= restored.number_floor).then_some(sweep))
 }

@@ -12,6 +12,7 @@ mod plan;
 mod records;
 mod restore_age;
 pub mod rules;
+mod shelter;
 mod wire;
 mod worker;
 
@@ -28,6 +29,7 @@ pub use crate::coordinator::{run_cycle, run_cycle_in};
 pub use crate::cycle::Cycle;
 pub use crate::records::{Report, Status, stamp_ahead_of, status};
 pub use crate::restore_age::{after_restore, restored_ms_ago, serve_restore_age};
+pub use crate::shelter::LockedDamage;
 
 #[derive(Clone, Debug)]
 pub struct Options {

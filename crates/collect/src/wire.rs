@@ -10,6 +10,7 @@ use store::{Freed, Missing};
 
 use crate::plan::Plan;
 use crate::rules::Sweep;
+use crate::shelter::LostPages;
 use crate::{Error, Report};
 
 const LANE: u8 = 70;
@@ -83,6 +84,7 @@ pub enum Reach {
 pub struct Walked {
     pub pages: u64,
     pub were_some_absent: bool,
+    pub lost: LostPages,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -101,6 +103,22 @@ pub struct Deliver {
 pub struct Walk {
     pub cycle: u64,
     pub reach: Reach,
+    pub plan: Plan,
+    /// A page that should be here and is proven absent is counted, and does not fail the walk.
+    pub passes_lost: bool,
+}
+
+/// Whether the node has this cycle's marks for all that it keeps under the plan.
+#[derive(Serialize, Deserialize)]
+pub struct HasMarks {
+    pub cycle: u64,
+    pub plan: Plan,
+}
+
+/// Has every chunk that the node stores marked, at each node that keeps it.
+#[derive(Serialize, Deserialize)]
+pub struct MarkAll {
+    pub cycle: u64,
     pub plan: Plan,
 }
 
@@ -139,7 +157,9 @@ rpc::method!(RunCycle, "collect.run.v2" -> Result<Result<Report, Error>, Fault>)
 rpc::method!(Ping, "collect.ping.v1" -> ());
 rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
-rpc::method!(Walk, "collect.walk.v2" -> Result<Walked, Fault>);
+rpc::method!(Walk, "collect.walk.v3" -> Result<Walked, Fault>);
+rpc::method!(HasMarks, "collect.has_marks.v1" -> Result<bool, Fault>);
+rpc::method!(MarkAll, "collect.mark_all.v1" -> Result<(), Fault>);
 rpc::method!(Save, "collect.save.v1" -> Result<Saved, Fault>);
 rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
 rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);

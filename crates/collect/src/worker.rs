@@ -10,11 +10,14 @@ use site::{Lookup, Site, Standing, Storage};
 use store::{Freed, Marked, Marking};
 
 use crate::plan::Plan;
+use crate::shelter::LostPages;
 use crate::wire::{
-    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Saved, Visit, Walk, Walked,
+    self, Begin, Deliver, End, Fault, HasMarks, MarkAll, Ping, Reach, Reseal, Save, Saved, Visit,
+    Walk, Walked,
 };
 
 /// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
+const BATCH_ENTRIES: usize = 65_536;
 const BATCH_PAGES: usize = 1024;
 
 struct Worker {
@@ -45,7 +48,7 @@ struct Frontier {
 enum Sought {
     Found(Chunk),
     Absent(site::Proof),
-    /// See [`Reach::Held`].
+    /// See [`Reach::Held`], and [`crate::shelter`].
     Held,
 }
 
@@ -56,6 +59,8 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
     router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
     router.handle_with(worker, |worker, _, request| async move { worker.walk(request).await });
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.has_marks(request)));
+    router.handle_with(worker, |worker, _, request| async move { worker.mark_all(request).await });
     router.handle_with(worker, |worker, _, request| blocking(move || worker.save(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.reseal(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.end(request)));
@@ -116,7 +121,7 @@ impl Worker {
         Ok(())
     }
 
-    async fn walk(&self, Walk { cycle, reach, plan }: Walk) -> Result<Walked, Fault> {
+    async fn walk(&self, Walk { cycle, reach, plan, passes_lost }: Walk) -> Result<Walked, Fault> {
         let plan = Arc::new(plan.is_well_formed().then_some(plan).ok_or(Fault::NotInCycle)?);
         let mut walked = Walked::default();
         loop {
@@ -128,11 +133,39 @@ impl Worker {
             if batch.is_empty() {
                 return Ok(walked);
             }
-            let pages = self.read(&batch, reach).await?;
+            let mut pages = self.read(&batch, reach).await?;
             walked.pages += batch.len() as u64;
             walked.were_some_absent |= pages.iter().any(|page| !matches!(page, Sought::Found(_)));
+            for page in pages.iter_mut().filter(|_| passes_lost) {
+                if let (Sought::Absent(proof), Reach::Whole | Reach::Own) = (&*page, reach) {
+                    walked.lost = walked.lost.and(LostPages::one(proof.chunk()));
+                    *page = Sought::Held;
+                }
+            }
             let routes = plan.clone();
             let parcels = blocking(move || route(cycle, reach, &routes, &batch, &pages)).await?;
+            wire::deliver(&self.site, &plan, &parcels).await?;
+        }
+    }
+
+    fn has_marks(&self, HasMarks { cycle, plan }: HasMarks) -> Result<bool, Fault> {
+        let plan = plan.is_well_formed().then_some(plan).ok_or(Fault::NotInCycle)?;
+        Ok(self.storage.store().has_marks(cycle, &plan.ranges(self.site.endpoint().name())))
+    }
+
+    async fn mark_all(&self, MarkAll { cycle, plan }: MarkAll) -> Result<(), Fault> {
+        let (plan, mut after) =
+            (plan.is_well_formed().then_some(plan).ok_or(Fault::NotInCycle)?, None);
+        loop {
+            let store = self.storage.store().clone();
+            let entries =
+                blocking(move || Ok(store.list(0..=u64::MAX, after, BATCH_ENTRIES)?)).await?;
+            let Some(last) = entries.last() else { return Ok(()) };
+            after = Some(last.id);
+            let mut parcels = wire::empty_parcels(cycle, &plan, Reach::Held);
+            for prefix in entries.iter().map(|entry| entry.id.prefix()) {
+                plan.keepers(prefix).iter().for_each(|&node| parcels[node].data.push(prefix));
+            }
             wire::deliver(&self.site, &plan, &parcels).await?;
         }
     }

@@ -300,10 +300,12 @@ impl Reader {
         Ok(chunks)
     }
 
-    /// A branch or a patch, if it is in the cache.
+    /// A branch or a patch, if it can be had without the link.
     pub async fn page_at_hand(&self, id: Fingerprint) -> Option<Arc<Page>> {
         match self.cache.page(id) {
-            None if self.cache.absent(&[id]).is_empty() => self.pages(&[id]).await.ok()?.pop(),
+            None if self.route == Route::Arrived || self.cache.absent(&[id]).is_empty() => {
+                self.pages(&[id]).await.ok()?.pop()
+            }
             page => page,
         }
     }

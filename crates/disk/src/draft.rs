@@ -90,6 +90,8 @@ impl Draft {
         sink: &Arc<Batches>,
         pending: Pending,
     ) -> Result<Self, DiskError> {
+        let marks = pending.partial.iter().filter(|block| pending.written.contains(block));
+        try_join_all(Vec::from_iter(marks.map(|block| pending.read_marks(reader, *block)))).await?;
         let pending = Arc::new(pending);
         let start = |runs| {
             let group = pending.clone().store(reader.clone(), sink.clone(), runs);
@@ -146,12 +148,21 @@ impl Pending {
         self.parts(&(block..block + 1)).iter().any(|(_, part)| matches!(part, Part::Inherited))
     }
 
+    /// The fold will have to read which bytes of a block that is written in part are holes.
+    async fn read_marks(&self, reader: &Reader, block: u64) -> Result<(), ReadError> {
+        if self.parent.holes.is_some() {
+            let bytes = self.bytes_of(&(block..block + 1));
+            Box::pin(tree::holes::missing(reader, self.parent, bytes)).await?;
+        }
+        Ok(())
+    }
+
     /// The bytes of each block that is written in part, and whose rest `reader` cannot get, with the cause.
     pub async fn unreadable(&self, reader: &Reader) -> Vec<(Range<u64>, ReadError)> {
         let try_one = async |block: u64| {
             let blocks = block..block + 1;
             let found = read(reader, self.parent.map(), self.parts(&blocks)).await;
-            Some((self.bytes_of(&blocks), found.err()?))
+            Some((self.bytes_of(&blocks), found.and(self.read_marks(reader, block).await).err()?))
         };
         let tries = Vec::from_iter(self.partial.iter().copied().map(try_one));
         join_all(tries).await.into_iter().flatten().collect()

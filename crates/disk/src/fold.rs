@@ -12,7 +12,7 @@ use format::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rangemap::RangeSet;
-use tree::ChunkSink;
+use tree::{ChunkSink, UpdateError, holes};
 
 use crate::DiskError;
 use crate::batches::Batches;
@@ -41,7 +41,29 @@ impl Fold<'_> {
     /// The draft's parent with its changes.
     pub async fn root(&self, draft: Draft) -> Result<Root, DiskError> {
         let root = self.map(draft.parent, draft.patch).await?;
-        Ok(tree::holes::close(self.reader, &**self.sink, root, &draft.closed).await?)
+        match root.holes {
+            Some(_) => Box::pin(self.close_holes(root, &draft.closed)).await,
+            None => Ok(root),
+        }
+    }
+
+    /// A mask takes a patch only if its leaves cannot be read, since that spoils its count of holes.
+    async fn close_holes(&self, root: Root, closed: &RangeSet<u64>) -> Result<Root, DiskError> {
+        let sink = &**self.sink;
+        if root.level() == 0 {
+            return Ok(holes::close(self.reader, sink, root, closed).await?);
+        }
+        if closed.is_empty() {
+            return Ok(root);
+        }
+        if tree::patch_refs(self.reader, root.mask()).await?.is_empty() {
+            match holes::close(self.nearby, sink, root, closed).await {
+                Err(UpdateError::Read(_)) => {}
+                done => return Ok(done?),
+            }
+        }
+        let patch = holes::closing(self.reader, sink, root, closed).await?;
+        Ok(root.with_mask(Fold { effort: Effort::Least, ..*self }.map(root.mask(), patch).await?))
     }
 
     async fn map(&self, parent: Root, patch: Patch) -> Result<Root, DiskError> {

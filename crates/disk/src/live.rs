@@ -206,12 +206,20 @@ impl LiveDisk {
     pub async fn read(&self, offset: u64, len: u64) -> Result<Vec<Bytes>, DiskError> {
         let (disk, range) = (&self.disk, self.range(offset, len)?);
         let range = &range;
-        disk.persist(range, |reader, View { root, parts, .. }| async move {
+        disk.persist(range, |reader, View { root, parts, arriving }| async move {
             if parts.iter().any(|(_, part)| matches!(part, Part::Inherited)) {
                 disk.record_touch(range.clone());
                 disk.read_ahead(range);
             }
-            read::read(&reader, root, parts).await
+            let read = read::read(&reader, root, parts);
+            if arriving.is_none() {
+                return read.await;
+            }
+            tokio::select! {
+                biased;
+                read = read.boxed() => read,
+                Ok(read) = disk.read_without_link(range).boxed() => Ok(read),
+            }
         })
         .await
     }
@@ -349,6 +357,16 @@ impl Attached {
         request: impl Future<Output = Result<T, DiskError>>,
     ) -> Result<T, DiskError> {
         self.unless_ended(self.shared.stalls.watch(&self.lease.disk, std::pin::pin!(request))).await
+    }
+
+    /// For a read that waits for the link. The site may have patches that cover it, though the cache has not.
+    async fn read_without_link(&self, range: &Range<u64>) -> Result<Vec<Bytes>, ReadError> {
+        tokio::time::sleep(SLOW_READ).await;
+        let (root, parts) = {
+            let state = self.state.lock();
+            (state.root, state.overlay.parts(range.clone()))
+        };
+        read::read(&self.nearby(), root, parts).await
     }
 
     /// Retries a read until it succeeds. Each attempt takes a new view, because a root that a

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Leaf, Page, Root, SPAN_BYTES};
+use format::{BLOCK_BYTES, Leaf, Page, PatchRef, Root, SPAN_BYTES};
 use futures::FutureExt;
 use rangemap::RangeSet;
 use tree::{Mapped, ReadError};
@@ -44,7 +44,10 @@ pub(crate) async fn read(
             Part::Written(bytes) => pieces.push(Piece::Ready(bytes)),
             Part::Zeroed => pieces.push(Piece::Zeros(range.end - range.start)),
             Part::Inherited => {
-                tree::holes::require_arrived(reader, root, range.clone()).await?;
+                if root.holes.is_some() && !is_closed_by_patches(reader, root, &range).boxed().await
+                {
+                    tree::holes::require_arrived(reader, root, range.clone()).await?;
+                }
                 for part in windows::split(range) {
                     match reader.cache.windows.read(root, &part) {
                         Some(bytes) => pieces.push(Piece::Ready(bytes)),
@@ -106,6 +109,16 @@ async fn locate(
     Ok(())
 }
 
+/// Whether an arriving disk can tell, without the leaves of its mask, that `range` has no hole.
+async fn is_closed_by_patches(reader: &Reader, root: Root, range: &Range<u64>) -> bool {
+    let is_clear =
+        |(span, leaf): (&u64, &Leaf)| tree::map_leaf(*span, leaf, range.clone()).next().is_none();
+    reader.route != Route::Site
+        && from_patches_alone(reader, root.mask(), range)
+            .await
+            .is_some_and(|it| it.iter().all(is_clear))
+}
+
 /// Leaves that are right for `range`, if the newest patches cover it and are at hand. An arriving
 /// disk can then read what it has written, though the stored leaves are still at the other site.
 async fn from_patches_alone(
@@ -117,10 +130,16 @@ async fn from_patches_alone(
     let Page::Branch(top) = &*top else { return None };
     let blocks = range.start / BLOCK_BYTES as u64..range.end.div_ceil(BLOCK_BYTES as u64);
     let (mut unknown, mut pages) = (RangeSet::from([blocks.clone()]), Vec::new());
-    for listed in top.patches.iter().rev() {
+    let is_over =
+        |listed: &&PatchRef| listed.range.start < blocks.end && blocks.start < listed.range.end;
+    let mut due = Vec::from_iter(top.patches.iter().filter(is_over).cloned());
+    while let Some(listed) = due.pop() {
         if unknown.overlaps(&listed.range) {
             let page = reader.page_at_hand(listed.page).await?;
-            let Page::Patch(patch) = &*page else { return None };
+            let Page::Patch(patch) = &*page else {
+                due.extend(listed.listed(&page).ok()?.iter().filter(is_over).cloned());
+                continue;
+            };
             let changes = &patch.changes[patch.overlapping(blocks.clone())];
             changes.iter().for_each(|change| unknown.remove(change.blocks()));
             pages.push(page);

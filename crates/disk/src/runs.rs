@@ -23,8 +23,12 @@ const CHANGES_PER_BLOCK: u64 = 48;
 const RUNS_MAX: usize = 12;
 /// Beyond this many, background folds push down patches that are not ripe.
 const PATCHES_WANTED: usize = 1024;
-/// Beyond this many, every fold must. A top page has room for 2,000.
-pub(crate) const PATCHES_MAX: usize = 1536;
+/// Beyond this many, every fold does, if it can read their leaves.
+const PATCHES_TOLERATED: usize = 1536;
+/// Beyond this many, a fold waits for the leaves. The link numbers patches in 16 bits.
+pub(crate) const PATCHES_MAX: usize = 60_000;
+/// A merge has its runs in memory, so one with more changes is left as it is.
+const MERGED_CHANGES_MAX: u64 = 1 << 20;
 
 /// How much a fold does beyond adding its run.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,7 +68,8 @@ impl Run {
             Effort::Full => u64::MAX,
             _ => 4096 + self.new_changes + self.new_blocks / 16,
         };
-        (changes <= worth.min(affordable) || runs.count() + 2 > RUNS_MAX).then_some(last)
+        let is_due = changes <= worth.min(affordable) || runs.count() + 2 > RUNS_MAX;
+        (is_due && changes <= MERGED_CHANGES_MAX).then_some(last)
     }
 
     pub fn merge(&mut self, older: &Patch) {
@@ -79,7 +84,7 @@ impl Run {
         let ripe_blocks = RIPE_BLOCKS.max(extents / EXTENTS_PER_RIPE_BLOCK);
         let (mut leaves_left, first, patches_max) = match self.effort {
             Effort::Full => (512 + self.new_blocks / 8, 0, PATCHES_WANTED),
-            _ => (64 + self.new_blocks / 256, old, PATCHES_MAX),
+            _ => (64 + self.new_blocks / 256, old, PATCHES_TOLERATED),
         };
         let mut chosen = Vec::new();
         for index in lowest(patches, &[]) {

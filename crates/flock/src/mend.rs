@@ -3,14 +3,16 @@
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
 mod covered;
+mod locked;
 mod recut;
+mod rest;
 pub mod stuck;
 mod supply;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use catalog::{Record, Restored, Txn};
 use format::{Fingerprint, Name, Root};
@@ -19,17 +21,13 @@ use serde::{Deserialize, Serialize};
 use site::{Damage, Doubt, Generation, Loss, Reprieve};
 use tokio::time::sleep;
 
-pub use self::supply::fetch;
-use self::supply::{Need, supply};
+use self::rest::{REST_MIN, Rest};
+pub use self::supply::{Need, fetch, supply};
 use crate::commands::verify::Broken;
 use crate::flocks::heir;
 use crate::records::{Flock, Key, Label};
 use crate::{Description, Error, Flocks, Result};
 
-/// Damage that stays is looked at again after this many times as long as the last look took.
-const REST_FACTOR: u32 = 10;
-const REST_MIN: Duration = Duration::from_secs(2);
-const REST_MAX: Duration = Duration::from_secs(600);
 /// Keeps the record of a flock with thousands of damaged snapshots small.
 const RECORDED_ROOTS_MAX: usize = 1024;
 
@@ -38,6 +36,7 @@ pub async fn run(flocks: Flocks) {
         settle_doubts(&flocks),
         mend(&flocks),
         keep_current(&flocks),
+        locked::run(&flocks),
         crate::holes::fill::run(&flocks)
     );
 }
@@ -67,7 +66,7 @@ async fn mend(flocks: &Flocks) {
         catalog.mirror::<Damage>(""),
         catalog.members_loaded()
     );
-    let mut seen = Seen::default();
+    let (mut seen, mut rest) = (Seen::default(), Rest::default());
     loop {
         let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
         let is_due = loss.surveyed < loss.floor || !damage.borrow_and_update().is_empty();
@@ -78,31 +77,29 @@ async fn mend(flocks: &Flocks) {
         {
             tracing::warn!(%error, "could not look for damaged snapshots; trying again");
         }
+        let rest_time = rest.after(began.elapsed());
         tokio::select! {
-            Ok(()) = losses.changed() => {}
+            Ok(()) = losses.changed() => rest = Rest::default(),
             Ok(()) = members.changed() => {}
             Ok(()) = damage.changed(), if !is_due => {}
-            () = sleep(rest_after(began)), if is_due => {}
+            () = sleep(rest_time), if is_due => {}
             else => return,
         }
     }
-}
-
-fn rest_after(began: Instant) -> Duration {
-    (began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)
 }
 
 /// Looks again at a flock once something damaged in it is deleted, saved or replaced. Apart from
 /// [`mend`], whose rounds and rests can take minutes.
 async fn keep_current(flocks: &Flocks) {
     let (mut damage, mut seen) = (flocks.catalog().mirror::<Damage>("").await, Seen::default());
+    let mut rest = Rest::default();
     while damage.wait_for(|damage| !damage.is_empty()).await.is_ok() {
         let began = Instant::now();
         let damaged = match is_mine(flocks) {
             true => damaged_flocks(flocks).await.unwrap_or_default(),
             false => Vec::new(),
         };
-        let rest = rest_after(began);
+        let rest_time = rest.after(began.elapsed());
         let outdated = damaged.into_iter().filter(|(_, flock, damage)| {
             is_partly_deleted(flock.as_ref(), damage) || has_unexamined(flock.as_ref(), damage)
         });
@@ -112,7 +109,7 @@ async fn keep_current(flocks: &Flocks) {
         {
             tracing::warn!(%error, "could not look at a damaged flock; trying again");
         }
-        sleep(rest).await;
+        sleep(rest_time).await;
     }
 }
 

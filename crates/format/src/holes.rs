@@ -23,7 +23,8 @@ const VERSION: u8 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Holes {
-    /// The mask's top page. It never has patches, so its count of blocks is exact.
+    /// The mask's top page. Its count of blocks is exact unless it has patches. It gets those while
+    /// its disk is arriving, and loses them when its holes are next filled.
     pub mask: PageRef,
     /// The top page and the length of an encoded [`Origin`].
     pub origin: PageRef,

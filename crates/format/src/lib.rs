@@ -13,6 +13,7 @@ mod leaf;
 mod name;
 mod page;
 mod patch;
+mod patch_list;
 pub mod profile;
 mod root;
 

@@ -4,6 +4,7 @@
 //! page   = 1:u8 0:u8 leaf+
 //!        | 1:u8 level:u8 branch+
 //!        | 2:u8 level:u8 count:u16le patch{count} branch*      a top page with patches
+//!        | 3:u8 0:u8 twin:32 leaf+                             a leaf that an update has made
 //! leaf   = block:u16le blocks:u8 chunk_block:u8 chunk_blocks:u8 chunk:32
 //! branch = slot:u8 blocks:u64le page:32
 //! patch  = first_block:u64le end_block:u64le blocks:u64le changes:u16le leaves:u16le page:32
@@ -11,6 +12,7 @@
 //!
 //! These pages do not say where on the disk they lie, so equal spans share one page. There is no empty
 //! page: a range with no data has no entry in its parent. [`Patch`] is the remaining kind of page.
+//! A `patch` with no changes is [a list](PatchRef::is_list) of further ones.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +27,7 @@ use crate::{
 const VERSION: u8 = 1;
 /// A release that would overlook patches refuses these pages.
 const PATCHED_VERSION: u8 = 2;
+const TWINNED_VERSION: u8 = 3;
 const PATCH_LEVEL: u8 = u8::MAX;
 pub(crate) const PATCH_HEADER: [u8; 2] = [PATCHED_VERSION, PATCH_LEVEL];
 /// Added to `chunk_blocks` for a bundle. A release that knows of none refuses the page.
@@ -112,6 +115,11 @@ impl Page {
         match bytes {
             [_, _] => None,
             [VERSION, 0, entries @ ..] => Leaf::parse(entries).map(Self::Leaf),
+            [TWINNED_VERSION, 0, rest @ ..] => {
+                let (twin, entries) = rest.split_first_chunk()?;
+                let is_valid = Fingerprint::from_bytes(*twin).is_page() && !entries.is_empty();
+                Leaf::parse(entries).filter(|_| is_valid).map(Self::Leaf)
+            }
             [VERSION, level @ 1..=LEVEL_MAX, entries @ ..] => {
                 Branch::parse(*level, entries).map(Self::Branch)
             }
@@ -163,6 +171,25 @@ impl Leaf {
         finish(bytes, self.blocks())
     }
 
+    /// As [`Self::encode`], naming its twin: the leaf that a fresh import of the same bytes makes.
+    /// Nothing else can prove what a slice of a lost chunk held. The twin is no child, and need not exist.
+    pub fn encode_with_twin(&self, twin: Fingerprint) -> Option<(PageRef, Chunk)> {
+        let (plain, chunk) = self.encode()?;
+        if plain.page == twin {
+            return Some((plain, chunk));
+        }
+        finish(
+            [&[TWINNED_VERSION, 0], &twin.as_bytes()[..], &chunk.bytes()[2..]].concat(),
+            plain.blocks,
+        )
+    }
+
+    /// The twin that a page names, if any.
+    pub fn twin(page: &Chunk) -> Option<Fingerprint> {
+        let twin = page.bytes().strip_prefix(&[TWINNED_VERSION, 0])?.first_chunk()?;
+        Some(Fingerprint::from_bytes(*twin))
+    }
+
     fn parse(entries: &[u8]) -> Option<Self> {
         let (entries, []) = entries.as_chunks::<LEAF_ENTRY_BYTES>() else { return None };
         let mut extents = Vec::with_capacity(entries.len());
@@ -201,7 +228,7 @@ impl Branch {
         }
         assert!(bytes.len() <= crate::CHUNK_BYTES_MAX, "a top page has too many patches");
         // Only the leaves could tell whether a change adds a block or replaces one.
-        let changes = self.patches.iter().map(|patch| u64::from(patch.changes)).sum::<u64>();
+        let changes = self.patches.iter().map(PatchRef::change_count).sum::<u64>();
         let blocks: u64 = self.children.values().map(|child| child.blocks).sum();
         finish(bytes, blocks.max(changes).max(self.patches.len() as u64))
     }

@@ -159,7 +159,7 @@ async fn sample(
         // Against a basis, a page costs about what its new entries do.
         page_bytes *= sample.chunks.len() as f64 / extents as f64;
     }
-    let patched = sample_patches(site, source, patches, seen).await?;
+    let patched = sample_patches(site, source, tree::unlist(source, patches).await?, seen).await?;
     sample.chunks.extend(patched.chunks);
     sample.chunk_bytes += patched.chunk_bytes;
     sample.page_bytes = page_bytes + patched.page_bytes;

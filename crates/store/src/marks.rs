@@ -216,6 +216,19 @@ impl Marked {
     }
 }
 
+impl Store {
+    /// Whether a cycle's marks can be read, and are complete for `ranges`.
+    pub fn has_marks(&self, cycle: u64, ranges: &[RangeInclusive<u64>]) -> bool {
+        self.disks.all.iter().all(|node| {
+            let Ok(Some(file)) = MarkFile::open(&node.dir, cycle) else { return false };
+            let is_marked = |range: &RangeInclusive<u64>| {
+                file.ranges.iter().any(|it| it.contains(range.start()) && it.contains(range.end()))
+            };
+            ranges.iter().all(is_marked)
+        })
+    }
+}
+
 /// A finished cycle's marks, read back.
 pub(crate) struct MarkFile {
     pub ranges: Vec<RangeInclusive<u64>>,

@@ -64,7 +64,7 @@ async fn added(
                     changes.extend(children.filter_map(|(slot, it)| change(*it, old_child(slot))));
                     // A patch's count includes zeros, and it names at most a chunk for each change.
                     let added = branch.patches.iter().filter(|patch| is_new((patch.page, 0)));
-                    added.map(|it| it.blocks.min(u64::from(it.changes) * CHUNK_BLOCKS)).sum()
+                    added.map(|it| it.blocks.min(it.change_count() * CHUNK_BLOCKS)).sum()
                 }
                 _ => return Err(ReadError::Malformed(listed.page)),
             };

@@ -17,7 +17,7 @@ pub use likeness::{Likeness, likeness};
 pub use memory::Memory;
 pub use read::{
     Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,
-    stored_leaves,
+    stored_leaves, unlist,
 };
 pub use shrink::shrink;
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};

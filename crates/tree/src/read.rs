@@ -143,15 +143,18 @@ pub async fn leaves(
     let (spans, mut patches) = (spans_of(ranges), Vec::new());
     let note_patches = |_, branch: &Branch| {
         let over = branch.patches.iter().filter(|patch| touches(&spans, patch.spans()));
-        patches.extend(over.map(|patch| (patch.page, patch.spans())));
+        patches.extend(over.cloned());
     };
     let refs = descend(source, root, &spans, note_patches).await?;
-    let ids = refs.iter().map(|(_, leaf)| leaf.page).chain(patches.iter().map(|(id, _)| *id));
+    let mut patches = unlist(source, patches).await?;
+    patches.retain(|patch| touches(&spans, patch.spans()));
+    let ids = refs.iter().map(|(_, leaf)| leaf.page).chain(patches.iter().map(|patch| patch.page));
     let mut pages = source.pages(&Vec::from_iter(ids)).await?.into_iter();
     let mut leaves: BTreeMap<_, _> =
         refs.into_iter().zip(&mut pages).map(as_leaf).collect::<Result<_, _>>()?;
-    for ((id, covered), page) in patches.into_iter().zip(pages) {
-        let Page::Patch(patch) = &*page else { return Err(ReadError::Malformed(id)) };
+    for (listed, page) in patches.into_iter().zip(pages) {
+        let Page::Patch(patch) = &*page else { return Err(ReadError::Malformed(listed.page)) };
+        let covered = listed.spans();
         let first = spans.partition_point(|range| range.end <= covered.start);
         for range in spans[first..].iter().take_while(|range| range.start < covered.end) {
             patch.apply(range.clone(), &mut leaves);
@@ -160,9 +163,30 @@ pub async fn leaves(
     Ok(leaves.into_iter().filter(|(_, leaf)| !leaf.extents.is_empty()).collect())
 }
 
-/// The patches that the map's top page lists, oldest first.
+/// The map's patches, oldest first.
 pub async fn patch_refs(source: &dyn ChunkSource, root: Root) -> Result<Vec<PatchRef>, ReadError> {
+    unlist(source, listed(source, root).await?).await
+}
+
+/// The patches and [lists](PatchRef::is_list) that the map's top page names.
+pub(crate) async fn listed(
+    source: &dyn ChunkSource,
+    root: Root,
+) -> Result<Vec<PatchRef>, ReadError> {
     Ok(top_branch(source, root).await?.map(|top| top.patches).unwrap_or_default())
+}
+
+/// `refs` with each list's patches in its place.
+pub async fn unlist(
+    source: &dyn ChunkSource,
+    refs: Vec<PatchRef>,
+) -> Result<Vec<PatchRef>, ReadError> {
+    let lists = PatchRef::lists(&refs);
+    if lists.is_empty() {
+        return Ok(refs);
+    }
+    let pages = source.pages(&lists).await?;
+    Ok(PatchRef::unlist(refs, pages.iter().map(|page| &**page))?)
 }
 
 pub(crate) async fn top_branch(

@@ -139,7 +139,8 @@ pub(crate) fn rebuild(
         }
         let mut pages = Vec::new();
         changed = BTreeMap::new();
-        for (position, branch) in branches {
+        for (position, mut branch) in branches {
+            pages.extend(branch.make_room());
             let (page, chunk) = branch.encode().unzip();
             pages.extend(chunk);
             changed.insert(position, page);

@@ -29,6 +29,8 @@ struct Disk {
     truth: [Vec<u8>; 3],
     /// What has been written since the map was last sent.
     written: RangeSet<u64>,
+    /// Whether writes close holes as those of an arriving disk do.
+    patches_mask: bool,
 }
 
 fn used(span: u64) -> Range<u64> {
@@ -47,7 +49,7 @@ impl Disk {
             leaves.push((span, leaf.unwrap().unwrap()));
         }
         let root = tree::build(&store, SIZE, leaves).await.unwrap();
-        Self { store, root, truth, written: RangeSet::new() }
+        Self { store, root, truth, written: RangeSet::new(), patches_mask: false }
     }
 
     /// As a fold does it: a patch of whole blocks, with zeros for what is missing of them.
@@ -71,7 +73,17 @@ impl Disk {
         let patches = [tree::patch_refs(store, self.root).await.unwrap(), vec![listed]].concat();
         let root = tree::repatch(store, store, self.root, BTreeMap::new(), patches).await.unwrap();
         let written = RangeSet::from_iter(Some(base + start..base + end));
-        self.root = holes::close(store, store, root, &written).await.unwrap();
+        let mut patches = tree::patch_refs(store, root.mask()).await.unwrap();
+        self.root = if root.holes.is_some() && (self.patches_mask || !patches.is_empty()) {
+            let patch = holes::closing(store, store, root, &written).await.unwrap();
+            let (listed, page) = patch.encode().unwrap();
+            store.put(vec![page]).await.unwrap();
+            patches.push(listed);
+            let mask = tree::repatch(store, store, root.mask(), BTreeMap::new(), patches).await;
+            root.with_mask(mask.unwrap())
+        } else {
+            holes::close(store, store, root, &written).await.unwrap()
+        };
         self.written.extend(written);
     }
 
@@ -295,11 +307,18 @@ proptest! {
     }
 }
 
-async fn write_around_a_second_salvage(
+async fn write_around_a_second_salvage([between, during]: [Vec<Write>; 2], losses: [(u8, u8); 2]) {
+    for patches_mask in [false, true] {
+        let disk = Disk { patches_mask, ..Disk::new().await };
+        salvage_twice_and_fill(disk, [between.clone(), during.clone()], losses).await;
+    }
+}
+
+async fn salvage_twice_and_fill(
+    mut disk: Disk,
     [between, during]: [Vec<Write>; 2],
     [first, second]: [(u8, u8); 2],
 ) {
-    let mut disk = Disk::new().await;
     let first = disk.lose_source(Vec::new(), first).await;
     for write in between {
         disk.write(write).await;
@@ -386,5 +405,60 @@ fn holes_with_an_origin_of_the_first_version_are_filled() {
         disk.root = holed.with_holes(holed.mask(), origin);
         disk.fill_from(sent).await;
         assert_eq!(disk.root, whole);
+    });
+}
+
+#[test]
+fn a_mask_whose_patches_close_every_hole_goes_with_nothing_to_fill_it_from() {
+    block_on(async {
+        let mut disk = Disk { patches_mask: true, ..Disk::new().await };
+        let lost = tree::extents(&disk.store, disk.root, &[used(SPANS[2])]).await.unwrap()[0].chunk;
+        disk.store.chunks.lock().remove(&lost);
+        disk.root = Salvage::new(&disk.store).await.unwrap().root(disk.root).await.unwrap();
+        disk.write((2, 0, 100, 1)).await;
+        disk.check().await;
+        disk.write((2, 100, USED_BYTES, 2)).await;
+        assert!(disk.root.holes.is_some());
+        disk.fill_from([]).await;
+        assert_eq!(disk.root.holes, None);
+    });
+}
+
+#[test]
+fn patches_beyond_a_top_pages_room_are_read_salvaged_and_filled() {
+    block_on(async {
+        let mut disk = Disk::new().await;
+        disk.write((0, 5, 9000, 1)).await;
+        let mut patches = tree::patch_refs(&disk.store, disk.root).await.unwrap();
+        for block in 0..2500 {
+            let block = 2 * SPAN_BYTES / BLOCK + block;
+            let (listed, page) =
+                Patch { changes: vec![Change::Zeros(block..block + 1)] }.encode().unwrap();
+            disk.store.put(vec![page]).await.unwrap();
+            patches.push(listed);
+        }
+        let store = &disk.store;
+        disk.root =
+            tree::repatch(store, store, disk.root, BTreeMap::new(), patches.clone()).await.unwrap();
+        assert_eq!(tree::patch_refs(store, disk.root).await.unwrap(), patches);
+        disk.write((0, 4000, 200, 2)).await;
+        disk.check().await;
+
+        let sent = disk.collect();
+        let Ok(Page::Branch(top)) = Page::decode(&sent[&disk.root.top.unwrap().page]) else {
+            panic!()
+        };
+        let lists = format::PatchRef::lists(&top.patches);
+        assert_eq!(lists.len(), 2);
+        for lost in [lists[0], patches[0].page] {
+            let mut disk = Disk { root: disk.root, truth: disk.truth.clone(), ..Disk::new().await };
+            *disk.store.chunks.lock() = sent.clone();
+            let page = disk.store.chunks.lock().remove_entry(&lost);
+            disk.root = Salvage::new(&disk.store).await.unwrap().root(disk.root).await.unwrap();
+            disk.check().await;
+            assert!(disk.root.holes.is_some());
+            disk.fill_from(page.into_iter().chain(sent.clone())).await;
+            assert_eq!(disk.root.holes, None);
+        }
     });
 }

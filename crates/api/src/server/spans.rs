@@ -228,7 +228,7 @@ impl Intake {
         chunks.extend(old.into_iter().flatten().map(|chunk| (chunk.id(), chunk)));
         let fresh = offer.leaf.clone();
         let (leaf, added) = compute(move || rebase::rebase(&parent, &fresh, &chunks)).await;
-        let Some((page, encoded)) = leaf.encode() else { return Ok(None) };
+        let Some((page, encoded)) = leaf.encode_with_twin(offer.id()) else { return Ok(None) };
 
         // Asking about the inherited chunks also raises their stamps, as the seal requires.
         let mut lacking = self.lacking(leaf.extents.iter().map(|e| e.chunk).collect()).await?;

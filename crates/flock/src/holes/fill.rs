@@ -52,6 +52,7 @@ pub async fn run(flocks: &Flocks) {
 }
 
 async fn keep_filling(flocks: &Flocks) {
+    older::open_needs(flocks).await;
     let catalog = flocks.catalog();
     let (mut noted, mut needed) =
         tokio::join!(catalog.mirror::<MayHaveHoles>(""), catalog.mirror::<Need>(""));

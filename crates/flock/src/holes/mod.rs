@@ -3,6 +3,7 @@
 //! A hole is part of its [root](format::Holes), so clones, snapshots, copies and moves carry it
 //! without knowing.
 
+pub mod covered;
 pub mod fill;
 mod older;
 pub mod part;

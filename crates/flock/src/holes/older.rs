@@ -1,4 +1,4 @@
-//! Keeping what is left under the holes that 0.8.0 made, whose origins pin no chunks.
+//! The holes that 0.8.0 made. Their origins pin no chunks, and it kept nothing for the sites that it sent them to.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,6 +8,8 @@ use format::Root;
 use site::Pin;
 
 use super::MayHaveHoles;
+use crate::records::{Entry, Flock};
+use crate::transfer::needs;
 use crate::{Flocks, Result};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -15,6 +17,26 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// One for the site, since clones and snapshots carry holes anywhere.
 fn pin_key() -> String {
     format!("{}~origins", Pin::FORMER)
+}
+
+/// Call it before any hole is filled, since only the holes say what another site may lack.
+pub async fn open_needs(flocks: &Flocks) {
+    while let Err(error) = Box::pin(try_to_open_needs(flocks)).await {
+        tracing::debug!(%error, "could not tell which holes were sent on; trying again");
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn try_to_open_needs(flocks: &Flocks) -> Result<()> {
+    for (path, _) in flocks.catalog().list::<MayHaveHoles>("").await? {
+        let Some(flock) = &flocks.catalog().get::<Flock>(&path).await? else { continue };
+        let is_sent = |it: &&Entry| it.missing_bytes > 0 && !it.shared.is_empty();
+        for entry in Vec::from_iter(flock.committed().filter(is_sent)) {
+            let open = |tx| async move { needs::answer_for_older_holes(&tx, flock, entry).await };
+            flocks.transact(open).await?;
+        }
+    }
+    Ok(())
 }
 
 pub async fn pin(flocks: &Flocks) {

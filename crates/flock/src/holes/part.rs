@@ -43,7 +43,7 @@ pub async fn roots(
 }
 
 /// Those of disks and files, each with its holes.
-fn data_roots(contents: &Description) -> BTreeSet<Root> {
+pub fn data_roots(contents: &Description) -> BTreeSet<Root> {
     let disks = contents.images().map(|(_, _, image)| image.root);
     disks.chain(contents.specs().flat_map(VmSpec::blobs)).collect()
 }

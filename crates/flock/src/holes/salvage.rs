@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 
 use super::race::Race;
 use super::stock::{IfAbsent, Stock};
-use super::{MayHaveHoles, replace_files};
+use super::{MayHaveHoles, covered, replace_files};
 use crate::flocks::Once;
 use crate::mend::stuck;
 use crate::records::{Disks, Entry, Flock, Incoming, Job, Key, Outcome, Progress};
@@ -123,8 +123,7 @@ impl Flocks {
             if !std::mem::replace(&mut job.task.is_salvaged, true) {
                 job.save(&tx);
             }
-            let mut names = dependents::all(&tx, &job).await?;
-            names.insert(0, job.flock.name.clone());
+            let names = dependents::with_own(&tx, &job).await?;
             Ok(Some((job.cargo(&tx).await?.description, job, names)))
         };
         let end = |tx: Txn| async move {
@@ -141,6 +140,7 @@ impl Flocks {
                 )));
             }
             let maps = tree::holes::Salvage::new(stock).await.map_err(disk::DiskError::from)?;
+            let maps = Maps::Salvage(Box::new(maps));
             let salvage = Salvage { flocks: self, job: id, from: task.from, sent, stock, maps };
             for name in &names {
                 Box::pin(salvage.flock(&flock.sibling(name))).await?;
@@ -155,18 +155,28 @@ impl Flocks {
     }
 }
 
-struct Salvage<'a> {
-    flocks: &'a Flocks,
-    job: &'a str,
-    from: Name,
-    sent: Description,
-    stock: &'a Stock<'a>,
-    maps: tree::holes::Salvage<'a>,
+/// Gives whole roots to what waits for a transfer.
+pub(super) struct Salvage<'a> {
+    pub flocks: &'a Flocks,
+    pub job: &'a str,
+    pub from: Name,
+    pub sent: Description,
+    pub stock: &'a Stock<'a>,
+    pub maps: Maps<'a>,
+}
+
+/// How a map becomes whole.
+pub(super) enum Maps<'a> {
+    Salvage(Box<tree::holes::Salvage<'a>>),
+    /// It gets no holes, and the transfer goes on to commit its `target`. See [`super::covered`].
+    Shed {
+        target: Option<&'a String>,
+    },
 }
 
 impl Salvage<'_> {
     /// The present state comes first, since guests wait for it, and it can give rise to snapshots.
-    async fn flock(&self, key: &Key) -> Result<()> {
+    pub async fn flock(&self, key: &Key) -> Result<()> {
         let Some(flock) = self.flocks.catalog().get::<Flock>(&key.path()).await? else {
             return Ok(());
         };
@@ -181,13 +191,18 @@ impl Salvage<'_> {
             self.files(&flock).await?;
         }
         for entry in flock.snapshots.iter().filter(|entry| entry.waits_for(self.job)) {
-            self.snapshot(key, entry).await?;
+            if !matches!(self.maps, Maps::Shed { target } if target == Some(&entry.label.id)) {
+                self.snapshot(key, entry).await?;
+            }
         }
         Ok(())
     }
 
     async fn roots(&self, roots: Vec<Root>) -> Result<HashMap<Root, Root>> {
-        let salvage = async |root| Ok((root, self.maps.root(root).await?));
+        let Maps::Salvage(maps) = &self.maps else {
+            return Box::pin(covered::made_whole(self.flocks, self.stock, &self.from, roots)).await;
+        };
+        let salvage = async |root| Ok((root, maps.root(root).await?));
         let each = Vec::from_iter(BTreeSet::from_iter(roots).into_iter().map(salvage));
         let all: Result<_, disk::DiskError> =
             stream::iter(each).buffer_unordered(ROOTS_AT_ONCE).try_collect().await;
@@ -197,7 +212,7 @@ impl Salvage<'_> {
     /// Records that the source has what `salvaged` lacks of `root`. A file is as it was sent, and a
     /// disk has come from the one of its name.
     fn note_debt(&self, tx: &Txn, disk: Option<(&Name, &Name)>, root: Root, salvaged: Root) {
-        if salvaged != root {
+        if salvaged != root && matches!(self.maps, Maps::Salvage(_)) {
             let sent = disk.and_then(|(vm, disk)| self.sent.image(vm, disk));
             let sent = sent.map_or(root, |image| image.root);
             Debt { site: self.from.clone(), job: self.job.into(), sent }.note(tx, salvaged);

@@ -13,7 +13,8 @@ use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::Reprieve;
 
-use super::{Need, rest_after, supply};
+use super::{Need, Rest, supply};
+use crate::holes::covered::shed_arrival;
 use crate::records::{Entry, Flock, Incoming, Job, Progress};
 use crate::runner::Runner;
 use crate::transfer::dependents;
@@ -114,9 +115,9 @@ pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, site::Trouble)>> 
 
 /// Keeps the record of the runner's job, from when that stalls for what its source lacks. Never returns.
 pub async fn watch(runner: &Runner) -> Result<()> {
-    let mut began = Instant::now();
+    let (mut began, mut rest) = (Instant::now(), Rest::default());
     loop {
-        tokio::time::sleep(rest_after(began)).await;
+        tokio::time::sleep(rest.after(began.elapsed())).await;
         began = Instant::now();
         match Box::pin(look(runner)).await {
             // The time went into the link, and more may be found lost as the transfer goes on.
@@ -140,6 +141,11 @@ async fn look(runner: &Runner) -> Result<bool> {
         return Ok(false);
     }
     let job = &runner.update(|_, job: Received| async { Ok(job) }).await?;
+    match Box::pin(shed_arrival(runner, job)).await {
+        Ok(true) => return Ok(true),
+        Ok(false) => {}
+        Err(error) => tracing::debug!(job = id, %error, "could not do without what is lost"),
+    }
     let judged = judge(runner, job, &known).await;
     let roots =
         || async move { Ok(waiting(flocks, job).await?.into_iter().flat_map(|it| it.1).collect()) };
@@ -180,8 +186,7 @@ async fn judge(runner: &Runner, job: &Received, known: &Stuck) -> Result<()> {
 /// start a transaction over.
 async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root>)>> {
     let mut all = Vec::new();
-    let dependents = flocks.transact(|tx| async move { dependents::all(&tx, job).await }).await?;
-    for name in BTreeSet::from_iter(dependents.into_iter().chain([job.flock.name.clone()])) {
+    for name in flocks.transact(|tx| async move { dependents::with_own(&tx, job).await }).await? {
         let key = &job.flock.sibling(&name);
         let read = |tx: Txn| async move {
             let mut states = Vec::new();
@@ -208,7 +213,7 @@ async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root
 }
 
 /// Whether a page or chunk below `root` is neither here nor at site `source`.
-async fn is_any_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result<bool> {
+pub async fn is_any_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result<bool> {
     for pages in flocks.incomplete_pages(&[root]).await? {
         let lacked = lacked_at(flocks, source, &flocks.absent_at(&pages).await?).await?;
         // Last, since a chunk may have crossed before the source let go of it.

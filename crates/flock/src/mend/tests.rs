@@ -1,5 +1,7 @@
 //! What a site says of a chunk that only a node which was given up may have.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use format::Leaf;
 use site::testing::{Cluster, Options};

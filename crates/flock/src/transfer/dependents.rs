@@ -12,6 +12,7 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::holes::MayHaveHoles;
 use crate::mend::PassedOver;
 use crate::mend::stuck::Stuck;
 use crate::records::{Flock, Incoming, Job, Key};
@@ -75,6 +76,12 @@ pub async fn all(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
     Ok(job.task.dependents.iter().flatten().cloned().chain(records).collect())
 }
 
+/// The job's own flock, and then [`all`] others.
+pub async fn with_own(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
+    let others = all(tx, job).await?.into_iter().filter(|name| *name != job.flock.name);
+    Ok([job.flock.name.clone()].into_iter().chain(others).collect())
+}
+
 async fn read(tx: &Txn, job: &Received, names: &[Name]) -> Result<Vec<Option<Flock>>> {
     let paths = Vec::from_iter(names.iter().map(|name| job.flock.sibling(name).path()));
     Ok(tx.get_many(&paths).await?)
@@ -127,6 +134,10 @@ pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
     for (name, flock) in names.iter().zip(read(tx, job, &names).await?) {
         if let Some(mut flock) = flock {
             rewritten += record_bytes(&flock);
+            // What was written over holes meanwhile is counted once they are next looked at.
+            if tx.get::<MayHaveHoles>(&flock.key.path()).await?.is_some() {
+                MayHaveHoles::note(tx, &flock.key);
+            }
             if let Some(disks) = &mut flock.disks
                 && disks.arriving.take_if(|arriving| arriving.id == job.id).is_some()
                 && let Some(passed_over) = &passed_over

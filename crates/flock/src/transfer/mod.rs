@@ -23,7 +23,7 @@ mod exchange;
 mod fetch;
 mod figures;
 pub mod forecast;
-mod hold;
+pub mod hold;
 pub mod incoming;
 mod listing;
 pub mod live;

@@ -17,7 +17,7 @@ use site::Pin;
 use tokio::time::sleep;
 
 use super::wants::{self, Debt, Lack, Want};
-use crate::records::{Cargo, Flock, Job, Key, Outgoing, Severed, Task};
+use crate::records::{Cargo, Entry, Flock, Job, Key, Outgoing, Severed, Task};
 use crate::runner::Runner;
 use crate::{Error, Flocks, GoneSite, Result, mend, reprieve};
 
@@ -85,6 +85,23 @@ impl Need {
             kept,
             missing_bytes: holed.iter().map(|(_, root)| root.missing_bytes()).max().unwrap_or(0),
             lack: Lack::default(),
+            is_exhausted: false,
+            asked_in_vain: Vec::new(),
+            is_dormant: false,
+        }
+    }
+
+    /// For holes at `site` that no job of record has sent.
+    fn untraced(site: &Name, flock: Key, origin: Root, lack: Lack) -> Self {
+        Self {
+            site: site.clone(),
+            job: String::new(),
+            flock,
+            snapshot: None,
+            earlier_snapshots: Vec::new(),
+            kept: Kept::Holes { origin, stand_in: None },
+            missing_bytes: lack.bytes,
+            lack: Lack { hops: lack.hops.saturating_add(1), ..lack },
             is_exhausted: false,
             asked_in_vain: Vec::new(),
             is_dormant: false,
@@ -207,6 +224,27 @@ pub async fn answer_for_holes(tx: &Txn, job: &Job<Outgoing>, cargo: &Cargo) -> R
     Ok(())
 }
 
+/// Opens the needs that 0.8.0 did not, for the holes of a snapshot that it sent on. Its salvages left no debts.
+pub async fn answer_for_older_holes(tx: &Txn, flock: &Flock, entry: &Entry) -> Result<()> {
+    let maker = entry.label.term.as_ref().map(|term| &term.home);
+    for (_, root) in flock.contents(tx, entry).await?.with_holes() {
+        let Some((origin, holes)) = root.origin().zip(root.holes) else { continue };
+        if !tx.list::<Debt>(&format!("{}/", holes.origin.page)).await?.is_empty() {
+            continue;
+        }
+        for site in entry.shared.iter().filter(|site| Some(*site) != maker) {
+            let key = format!("{site}/{}", holes.origin.page);
+            if tx.get::<Need>(&key).await?.is_none() && tx.get::<PairedSite>(site).await?.is_some()
+            {
+                let lack = Lack { hops: 0, bytes: root.missing_bytes() };
+                let need = Need::untraced(site, flock.key.clone(), origin, lack);
+                Need { snapshot: Some(entry.label.id.clone()), ..need }.save(tx, &key);
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Opens the need for holes at `site` again, with the stand-in that it has heard of, if this site has
 /// their origin and so may have sent them. Returns its key. Nothing may be swept meanwhile.
 pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<String>> {
@@ -229,22 +267,8 @@ pub async fn recall(flocks: &Flocks, site: &Name, want: &Want) -> Result<Option<
     }
     wants::take_on_debts_of(flocks, site, top.page).await?;
     let heard_of = want.stand_in.filter(|root| !survey.has_lost(root));
-    let (key, new) = (
-        format!("{site}/{}", top.page),
-        &Need {
-            site: site.clone(),
-            job: String::new(),
-            flock,
-            snapshot: None,
-            earlier_snapshots: Vec::new(),
-            kept: Kept::Holes { origin, stand_in: None },
-            missing_bytes: want.lack.bytes,
-            lack: Lack { hops: want.lack.hops.saturating_add(1), ..want.lack },
-            is_exhausted: false,
-            asked_in_vain: Vec::new(),
-            is_dormant: false,
-        },
-    );
+    let (key, new) =
+        (format!("{site}/{}", top.page), &Need::untraced(site, flock, origin, want.lack));
     if let Some(known) = flocks.catalog().get(&key).await? {
         drop_lost_stand_in(flocks, &key, &known).await?;
     }

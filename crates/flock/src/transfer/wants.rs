@@ -235,10 +235,13 @@ async fn of_transfers(flocks: &Flocks, source: &Name) -> Result<Vec<Want>> {
             let Some(cargo) = tx.get::<Cargo>(id).await? else { return Ok(None) };
             Ok((job.task.reached != Reached::Committed).then_some((job.flock, cargo.description)))
         };
-        if let Some((flock, sent)) = flocks.transact(read).await? {
+        // A blank flock needs nothing, and a want without maps means another thing.
+        if let Some((flock, sent)) = flocks.transact(read).await?
+            && !sent.roots().is_empty()
+        {
             let progress = flocks.catalog().get::<Progress>(id).await?;
             wants.push(Want {
-                flock: flock.to_string(),
+                flock: flock.path(),
                 job: Some(id.clone()),
                 maps: sent.roots(),
                 never_had_bytes: 0,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use api::Client;
 use api::wire::{ExportBegun, GRANTS_MAX, Grant, Granted};
-use format::{BLOCK_BYTES, FANOUT, Fingerprint, Leaf, Page, SPAN_BYTES};
+use format::{BLOCK_BYTES, FANOUT, Fingerprint, Leaf, Page, PatchRef, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
@@ -147,7 +147,8 @@ impl Fetch {
             {
                 match page {
                     Page::Branch(branch) if branch.level == level => {
-                        walk.patches.list(branch.patches, grants.split_off(branch.children.len()));
+                        let own = grants.split_off(branch.children.len());
+                        self.list(&mut walk.patches, branch.patches, own).await?;
                         let slots = branch.children.into_keys();
                         below.extend(
                             slots.map(|slot| position * FANOUT + u64::from(slot)).zip(grants),
@@ -160,6 +161,22 @@ impl Fetch {
             match leaves.last().map(|(last, _)| last + 1) {
                 Some(end) => self.emit(walk, leaves, end).await?,
                 None => Box::pin(self.descend(walk, level - 1, below)).await?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn list(
+        &self,
+        patches: &mut Patches,
+        listed: Vec<PatchRef>,
+        grants: Vec<Grant>,
+    ) -> Result<(), Error> {
+        for (it, grant) in listed.into_iter().zip(grants) {
+            if !it.is_list() {
+                patches.list(vec![it], vec![grant]);
+            } else if let Some((page, grants)) = self.open(&[grant]).await?.pop() {
+                patches.list(it.listed(&page).map_err(damaged)?.to_vec(), grants);
             }
         }
         Ok(())

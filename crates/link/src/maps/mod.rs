@@ -40,7 +40,7 @@ pub fn extents(page: &Chunk) -> Result<Vec<Extent>, ReadError> {
     }
 }
 
-/// A patch's place in its top page's list, and its page.
+/// A patch's place among its map's, and its page.
 pub type Listed = (u16, Fingerprint);
 
 /// Empty for any page but a top one.
@@ -52,6 +52,12 @@ pub fn patch_refs(page: &Chunk) -> Result<Vec<PatchRef>, ReadError> {
         Page::Branch(branch) => Ok(branch.patches),
         _ => Err(ReadError::Malformed(page.id())),
     }
+}
+
+/// See [`PatchRef::unlist`].
+pub fn unlist(refs: Vec<PatchRef>, lists: &[Chunk]) -> Result<Vec<PatchRef>, ReadError> {
+    let lists = lists.iter().map(Page::decode).collect::<Result<Vec<_>, _>>()?;
+    Ok(PatchRef::unlist(refs, lists.iter())?)
 }
 
 pub fn patch(page: &Chunk) -> Result<Patch, ReadError> {

@@ -42,8 +42,9 @@ impl LinkNode {
                     .map(blocks)
                     .any(|read| read.start < range.end && range.start < read.end)
             };
-            let listed =
-                (0..).zip(top.first().map(maps::patch_refs).transpose()?.unwrap_or_default());
+            let listed = top.first().map(maps::patch_refs).transpose()?.unwrap_or_default();
+            let lists = self.read_pages(&errand.job, &PatchRef::lists(&listed)).await?;
+            let listed = (0..).zip(maps::unlist(listed, &lists)?);
             self.open_patches(
                 errand,
                 listed.filter(is_read).map(|(at, patch)| (at, patch.page)).collect(),

@@ -236,6 +236,11 @@ impl<'a> Sweep<'a> {
         if patches.is_empty() {
             return Ok(());
         }
+        let (lists, source) = (PatchRef::lists(&patches), self.team.pages());
+        if !lists.is_empty() {
+            self.team.run(Part::Chunks(lists.clone())).await?;
+        }
+        let patches = self.team.persist(|| tree::unlist(&source, patches.clone())).await?;
         let ids = Vec::from_iter(patches.iter().map(|patch| patch.page));
         let sealed = self.team.persist(|| self.team.site.sealed(&ids, self.team.floor())).await?;
         let listed = (0..).zip(patches).zip(sealed);
@@ -248,7 +253,8 @@ impl<'a> Sweep<'a> {
             let listed = patches.iter().map(|(number, patch)| (*number, patch.page)).collect();
             self.team.run(Part::Patches(disk, listed)).await.map(|_| self.pass(bytes))
         };
-        try_join_all(Vec::from_iter(unsealed.chunks(TASK_PATCHES).map(task))).await.map(drop)
+        try_join_all(Vec::from_iter(unsealed.chunks(TASK_PATCHES).map(task))).await?;
+        if lists.is_empty() { Ok(()) } else { self.seal(&lists).await }
     }
 
     /// Returns once the leaves are sealed, by these tasks or by those of another branch.

@@ -45,6 +45,7 @@ pub async fn fill(
     root: Root,
     spans: &[u64],
 ) -> Result<Root, UpdateError> {
+    let root = root.with_mask(super::edit::settle(stock, root.mask()).await?);
     fill_spans(stock, stand_ins, root, spans, true).await
 }
 

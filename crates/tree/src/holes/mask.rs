@@ -1,20 +1,19 @@
-//! Reading and changing a mask, in which each missing byte is 255 and each other is 0.
+//! Reading a mask, in which each missing byte is 255 and each other is 0.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::slice;
 use std::sync::LazyLock;
 
 use format::{
-    BLOCK_BYTES, Branch, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Chunk, Extent, PageRef, Root,
-    SPAN_BLOCKS, SPAN_BYTES,
+    BLOCK_BYTES, Branch, CHUNK_BLOCKS_MAX, CHUNK_BYTES_MAX, Change, Chunk, Extent, FANOUT, Page,
+    PageRef, Root, SPAN_BLOCKS, SPAN_BYTES,
 };
 use rangemap::RangeSet;
 
-use super::blocks::{Blocks, Fresh, Loaded};
-use crate::{ChunkSink, ChunkSource, ReadError, UpdateError};
+use super::blocks::{Blocks, Fresh};
+use crate::{ChunkSource, ReadError};
 
-const SPANS_AT_ONCE: usize = 64;
+/// The part of a mask whose extents are in memory at once.
+const WINDOW_BYTES: u64 = 4 << 30;
 
 /// Every block that is wholly missing is a slice of this one chunk, which need never be read.
 pub(super) static MARKS: LazyLock<Chunk> =
@@ -25,18 +24,70 @@ pub(super) fn mark(block: usize) -> Option<Extent> {
     Some(Extent { chunk_block, chunk_blocks, ..Extent::whole(block as u16, 1, MARKS.id()) })
 }
 
+/// By level, the pages that mark all that they cover.
+static ALL_MISSING: LazyLock<Vec<(PageRef, Chunk)>> = LazyLock::new(|| {
+    let mut fresh = Fresh::default();
+    let leaf = Blocks((0..SPAN_BLOCKS).map(mark).collect()).encode(&mut fresh);
+    let mut pages = Vec::from_iter(leaf.zip(fresh.into_chunks().pop()));
+    for level in 1..=Root::zeros(u64::MAX).level() {
+        let below = pages[pages.len() - 1].0;
+        pages
+            .extend(Branch::new(level, (0..=u8::MAX).map(|slot| (slot, below)).collect()).encode());
+    }
+    pages
+});
+
 /// The page of a mask that marks all that it covers.
 pub(super) fn all_missing(level: u8, fresh: &mut Fresh) -> Option<PageRef> {
-    let leaf = Blocks((0..SPAN_BLOCKS).map(mark).collect()).encode(fresh)?;
-    (1..=level).try_fold(leaf, |below, level| {
-        fresh.page(Branch::new(level, (0..=u8::MAX).map(|slot| (slot, below)).collect()).encode())
-    })
+    ALL_MISSING[..=level.into()].iter().fold(None, |_, page| fresh.page(Some(page.clone())))
 }
 
-/// The spans that have holes, in order.
+/// Bytes in `range` that lie under [`all_missing`] pages. None, if the mask has patches.
+async fn under_full_pages(
+    source: &dyn ChunkSource,
+    mask: Root,
+    range: &Range<u64>,
+) -> Result<RangeSet<u64>, ReadError> {
+    let (mut full, mut due) = (RangeSet::new(), Vec::new());
+    due.extend(mask.top.map(|top| (mask.level(), 0u64, top)));
+    while let Some((level, first, page)) = due.pop() {
+        let [start, end] = [first, first + FANOUT.pow(level.into())]
+            .map(|span| span.saturating_mul(SPAN_BYTES).clamp(range.start, range.end));
+        if start < end && page == ALL_MISSING[usize::from(level)].0 {
+            full.insert(start..end);
+        } else if start < end
+            && level > 0
+            && let Page::Branch(branch) = &*source.pages(&[page.page]).await?[0]
+            && branch.level == level
+            && branch.patches.is_empty()
+        {
+            let place = |slot: u8| first + u64::from(slot) * branch.spans_per_child();
+            due.extend(branch.children.iter().map(|(slot, it)| (level - 1, place(*slot), *it)));
+        }
+    }
+    Ok(full)
+}
+
+/// The spans that have holes, and the first of each of the mask's patches.
+pub(super) async fn holed_spans(
+    source: &dyn ChunkSource,
+    mask: Root,
+) -> Result<RangeSet<u64>, ReadError> {
+    let all = 0..mask.size;
+    let full = under_full_pages(source, mask, &all).await?;
+    let leaves = crate::leaf_refs(source, mask, &Vec::from_iter(full.gaps(&all))).await?;
+    let patched = crate::read::listed(source, mask).await?.into_iter().map(|it| it.spans().start);
+    let single = leaves.into_iter().map(|(span, _)| span).chain(patched).map(|span| span..span + 1);
+    Ok(full.iter().map(spans_of).chain(single).collect())
+}
+
+pub(super) fn spans_of(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / SPAN_BYTES..bytes.end.div_ceil(SPAN_BYTES)
+}
+
+/// The spans that are to be [filled](super::fill), in order.
 pub async fn spans(source: &dyn ChunkSource, root: Root) -> Result<Vec<u64>, ReadError> {
-    let leaves = crate::leaf_refs(source, root.mask(), slice::from_ref(&(0..root.size))).await?;
-    Ok(leaves.into_iter().map(|(span, _)| span).collect())
+    Ok(holed_spans(source, root.mask()).await?.into_iter().flatten().collect())
 }
 
 /// Exactly the bytes of `range` that never arrived.
@@ -45,8 +96,34 @@ pub async fn missing(
     root: Root,
     range: Range<u64>,
 ) -> Result<RangeSet<u64>, ReadError> {
+    marked(source, root.mask(), range).await
+}
+
+pub(super) async fn marked(
+    source: &dyn ChunkSource,
+    mask: Root,
+    range: Range<u64>,
+) -> Result<RangeSet<u64>, ReadError> {
+    if mask.top.is_none() || range.end.saturating_sub(range.start) <= WINDOW_BYTES {
+        return marked_in_window(source, mask, range).await;
+    }
+    let mut marked = under_full_pages(source, mask, &range).await?;
+    for gap in Vec::from_iter(marked.gaps(&range)) {
+        for start in gap.clone().step_by(WINDOW_BYTES as usize) {
+            let window = start..gap.end.min(start.saturating_add(WINDOW_BYTES));
+            marked.extend(marked_in_window(source, mask, window).await?);
+        }
+    }
+    Ok(marked)
+}
+
+async fn marked_in_window(
+    source: &dyn ChunkSource,
+    mask: Root,
+    range: Range<u64>,
+) -> Result<RangeSet<u64>, ReadError> {
     let mut missing = RangeSet::new();
-    for extent in crate::extents(source, root.mask(), &[range]).await? {
+    for extent in crate::extents(source, mask, &[range]).await? {
         let bytes = extent.offset..extent.offset + extent.length as u64;
         if extent.chunk == MARKS.id() {
             missing.insert(bytes);
@@ -77,84 +154,9 @@ pub async fn require_arrived(
     }
 }
 
-/// `root` with no holes in these bytes, which its map has just been given. Nothing is sealed.
-pub async fn close(
-    source: &dyn ChunkSource,
-    sink: &dyn ChunkSink,
-    root: Root,
-    written: &RangeSet<u64>,
-) -> Result<Root, UpdateError> {
-    if root.holes.is_none() {
-        return Ok(root);
-    }
-    Ok(root.with_mask(Box::pin(edit(source, sink, root.mask(), &RangeSet::new(), written)).await?))
-}
-
-/// Marks the bytes `opened`, which are whole blocks, and then unmarks those `closed`.
-pub(super) async fn edit(
-    source: &dyn ChunkSource,
-    sink: &dyn ChunkSink,
-    mask: Root,
-    opened: &RangeSet<u64>,
-    closed: &RangeSet<u64>,
-) -> Result<Root, UpdateError> {
-    let holed = crate::leaf_refs(source, mask, &Vec::from_iter(closed.iter().cloned())).await?;
-    let mut spans = BTreeSet::from_iter(holed.into_iter().map(|(span, _)| span));
-    spans.extend(opened.iter().flat_map(|it| it.start / SPAN_BYTES..it.end.div_ceil(SPAN_BYTES)));
-    let mut changed = BTreeMap::new();
-    for spans in Vec::from_iter(spans).chunks(SPANS_AT_ONCE) {
-        let ranges = Vec::from_iter(spans.iter().copied().map(bytes_of));
-        let leaves = BTreeMap::from_iter(crate::stored_leaves(source, mask, &ranges).await?);
-        let mut fresh = Fresh::default();
-        for span in spans {
-            let before = Blocks::of(leaves.get(span));
-            let mut blocks = before.clone();
-            by_block(*span, opened).iter().for_each(|(block, _)| blocks.0[*block] = mark(*block));
-            unmark(source, &mut blocks, by_block(*span, closed), &mut fresh).await?;
-            if blocks != before {
-                changed.insert(*span, blocks.encode(&mut fresh));
-            }
-        }
-        sink.put(fresh.into_chunks()).await?;
-    }
-    if changed.is_empty() { Ok(mask) } else { crate::update(source, sink, mask, changed).await }
-}
-
-/// A block of a span, and some of its bytes.
-type Part = (usize, Range<usize>);
-
-async fn unmark(
-    source: &dyn ChunkSource,
-    blocks: &mut Blocks,
-    mut parts: Vec<Part>,
-    fresh: &mut Fresh,
-) -> Result<(), ReadError> {
-    for (block, _) in parts.extract_if(.., |(_, bytes)| bytes.len() == BLOCK_BYTES) {
-        blocks.0[block] = None;
-    }
-    let old = Vec::from_iter(parts.iter().filter_map(|(block, _)| blocks.0[*block]));
-    let loaded = Loaded::read(source, old).await?;
-    for parts in parts.chunk_by(|a, b| a.0 == b.0) {
-        let (block, _) = parts[0];
-        let mut marks = loaded.bytes(blocks.0[block])?;
-        parts.iter().for_each(|(_, bytes)| marks[bytes.clone()].fill(0));
-        blocks.write(block, marks, fresh);
-    }
-    Ok(())
-}
-
-/// Those of a disk's `bytes` that lie in the span, in order.
-fn by_block(span: u64, bytes: &RangeSet<u64>) -> Vec<Part> {
-    let (span, mut parts) = (bytes_of(span), Vec::new());
-    for range in bytes.overlapping(&span) {
-        let [start, end] = [range.start, range.end]
-            .map(|at| (at.clamp(span.start, span.end) - span.start) as usize);
-        for block in start / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES) {
-            let first = block * BLOCK_BYTES;
-            parts.push((block, start.saturating_sub(first)..BLOCK_BYTES.min(end - first)));
-        }
-    }
-    parts
+pub(super) fn bytes_changed(change: &Change) -> Range<u64> {
+    let blocks = change.blocks();
+    blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64
 }
 
 pub(super) fn bytes_of(span: u64) -> Range<u64> {

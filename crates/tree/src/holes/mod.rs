@@ -3,6 +3,7 @@
 //! A [`Salvage`] makes holes, a write [closes](close) them, and [`fill`] puts back what belongs there.
 
 mod blocks;
+mod edit;
 mod fill;
 mod mask;
 mod origin;
@@ -14,8 +15,9 @@ use std::collections::BTreeSet;
 use async_trait::async_trait;
 use format::Fingerprint;
 
+pub use self::edit::{close, closing};
 pub use self::fill::{StandIns, blank, fill, fill_blank};
-pub use self::mask::{close, missing, require_arrived, spans};
+pub use self::mask::{missing, require_arrived, spans};
 pub use self::origin::unannexed;
 pub use self::salvage::Salvage;
 pub use self::shed::shed;

@@ -18,7 +18,8 @@ use rangemap::RangeSet;
 
 use super::Stock;
 use super::blocks::{Blocks, Fresh};
-use super::mask::{self, MARKS, all_missing, mark};
+use super::edit::{edit, reopen, settle};
+use super::mask::{self, MARKS, all_missing, bytes_changed, mark, spans_of};
 use super::origin::{Remains, Shelves};
 use crate::{ReadError, UpdateError};
 
@@ -80,19 +81,20 @@ impl<'a> Salvage<'a> {
             }
             let all = |end| RangeSet::from_iter(Some(0..end));
             remains.pages = self.pages_over(origin, &all(origin.spans())).await?;
-            for map in [old, earlier] {
+            let (patched, old) = (old, settle(stock, old).await?);
+            for map in BTreeSet::from([patched, old, earlier]) {
                 remains.leaves.extend(self.leaves_over(map, &all(map.size)).await?);
             }
             let lacking = mask::missing(stock, root.with_mask(mask), 0..root.size).await?;
             let mut opened = mask::missing(stock, root.with_mask(unknown), 0..root.size).await?;
             opened.extend(lacking.iter().cloned());
-            let none = &RangeSet::new();
-            mask = mask::edit(stock, stock, old, &opened, none).await?;
+            mask = edit(stock, stock, old, &opened, &RangeSet::new()).await?;
             // What was written in these blocks is kept above. Its chunks may be at no other site, and
             // go with the next write there, so the origin must not need them.
             let holes = mask::missing(stock, root.with_mask(old), 0..root.size).await?;
-            let kept_parts = partial_blocks(&holes).filter(|it| !opened.overlaps(it)).collect();
-            under = root.with_mask(mask::edit(stock, stock, root.mask(), &kept_parts, none).await?);
+            let kept_parts: RangeSet<_> =
+                partial_blocks(&holes).filter(|it| !opened.overlaps(it)).collect();
+            under = root.with_mask(reopen(stock, root.mask(), &kept_parts).await?);
             hidden = &opened | &holes;
             hidden.extend(kept_parts);
             lacking.into_iter().for_each(|range| hidden.remove(range));
@@ -102,8 +104,7 @@ impl<'a> Salvage<'a> {
         }
         // A missing page or last block may reach past the end.
         let mask = crate::shrink(stock, stock, mask, root.size).await?;
-        let holed = crate::leaf_refs(stock, mask, std::slice::from_ref(&(0..root.size))).await?;
-        let holed = holed.into_iter().map(|(span, _)| span..span + 1).collect();
+        let holed = mask::holed_spans(stock, mask).await?;
         for map in [under.map(), under.mask()] {
             remains.pages.extend(self.pages_over(map, &holed).await?);
         }
@@ -147,10 +148,8 @@ impl<'a> Salvage<'a> {
         &self,
         map: Root,
         bytes: &RangeSet<u64>,
-    ) -> Result<Vec<PageRef>, ReadError> {
-        let ranges = Vec::from_iter(bytes.iter().cloned());
-        let leaves = crate::leaf_refs(self.stock, map, &ranges).await?;
-        Ok(leaves.into_iter().map(|(_, leaf)| leaf).collect())
+    ) -> Result<Vec<PageRef>, UpdateError> {
+        Ok(Vec::from_iter(self.walk(map, &bytes.iter().map(spans_of).collect()).await?.1))
     }
 
     async fn map(&self, root: Root) -> Result<Parted, UpdateError> {
@@ -162,7 +161,7 @@ impl<'a> Salvage<'a> {
         if self.present([top.page].into()).await?.is_empty() {
             return Ok(Parted { kept, mask, patches });
         }
-        let before = crate::patch_refs(stock, root).await?;
+        let before = self.unlist(crate::read::listed(stock, root).await?).await?;
         let (mut listed, mut opened, mut closed) = (Vec::new(), RangeSet::new(), RangeSet::new());
         for some in before.chunks(LEAVES_AT_ONCE) {
             for patched in self.patch(some).await? {
@@ -187,7 +186,7 @@ impl<'a> Salvage<'a> {
             return Ok(Parted { kept, mask: none, patches });
         }
         let kept = crate::repatch(stock, stock, kept, BTreeMap::new(), listed).await?;
-        Ok(Parted { kept, mask: mask::edit(stock, stock, mask, &opened, &closed).await?, patches })
+        Ok(Parted { kept, mask: edit(stock, stock, mask, &opened, &closed).await?, patches })
     }
 
     fn split_of(&self, page: PageRef) -> Split {
@@ -278,34 +277,63 @@ impl<'a> Salvage<'a> {
         Ok(listed.iter().map(|patch| known[&patch.page].clone()).collect())
     }
 
-    /// Those of the map's pages that bear on these spans, and that the stock has. It reads only branches.
+    /// A list that is missing stays, and counts as one patch.
+    async fn unlist(&self, listed: Vec<PatchRef>) -> Result<Vec<PatchRef>, UpdateError> {
+        let lists = self.open(PatchRef::lists(&listed).into_iter().collect()).await?;
+        let mut all = Vec::new();
+        for it in listed {
+            match lists.get(&it.page) {
+                Some(list) => all.extend_from_slice(it.listed(list).map_err(ReadError::from)?),
+                None => all.push(it),
+            }
+        }
+        Ok(all)
+    }
+
+    /// Those of the map's pages that bear on these spans, and that the stock has.
     async fn pages_over(
         &self,
         root: Root,
         spans: &RangeSet<u64>,
     ) -> Result<BTreeSet<Fingerprint>, UpdateError> {
-        let mut level = Vec::from_iter(root.top.map(|top| (0, top.page)));
+        self.present(self.walk(root, spans).await?.0).await
+    }
+
+    /// The pages that bear on these spans, and the leaves among them. It reads only branches.
+    async fn walk(
+        &self,
+        root: Root,
+        spans: &RangeSet<u64>,
+    ) -> Result<(BTreeSet<Fingerprint>, BTreeSet<PageRef>), UpdateError> {
+        let top = root.top.filter(|_| spans.overlaps(&(0..root.spans())));
+        let mut level = Vec::from_iter(top.map(|top| (0, top)));
         let mut all = BTreeSet::from_iter(root.top.map(|top| top.page));
+        // A mask has one page in many places. Once is enough where all below it is wanted.
+        let mut wholly_wanted = BTreeSet::new();
         for _ in 0..root.level() {
             for some in std::mem::take(&mut level).chunks(LEAVES_AT_ONCE) {
-                let pages = self.open(some.iter().map(|(_, id)| *id).collect()).await?;
-                for (position, id) in some {
-                    let Some(Page::Branch(branch)) = pages.get(id).map(|it| &**it) else {
+                let pages = self.open(some.iter().map(|(_, it)| it.page).collect()).await?;
+                for (position, it) in some {
+                    let Some(Page::Branch(branch)) = pages.get(&it.page).map(|it| &**it) else {
                         continue;
                     };
                     let width = branch.spans_per_child();
                     for (slot, child) in &branch.children {
                         let position = position * FANOUT + u64::from(*slot);
-                        if spans.overlaps(&(position * width..(position + 1) * width)) {
-                            level.push((position, child.page));
+                        let below = position * width..(position + 1) * width;
+                        if spans.overlaps(&below) && !wholly_wanted.contains(&child.page) {
+                            level.push((position, *child));
                             all.insert(child.page);
+                            wholly_wanted
+                                .extend(spans.gaps(&below).next().is_none().then_some(child.page));
                         }
                     }
-                    all.extend(branch.patches.iter().map(|patch| patch.page));
+                    let patches = self.unlist(branch.patches.clone()).await?;
+                    all.extend(patches.iter().chain(&branch.patches).map(|patch| patch.page));
                 }
             }
         }
-        self.present(all).await
+        Ok((all, level.into_iter().map(|(_, leaf)| leaf).collect()))
     }
 
     /// Those of the pages that the stock has.
@@ -324,11 +352,6 @@ impl<'a> Salvage<'a> {
     ) -> Result<BTreeSet<Fingerprint>, UpdateError> {
         super::secured(self.stock, ids).await
     }
-}
-
-fn bytes_changed(change: &Change) -> Range<u64> {
-    let blocks = change.blocks();
-    blocks.start * BLOCK_BYTES as u64..blocks.end * BLOCK_BYTES as u64
 }
 
 /// The bytes of each block in which one of the holes begins or ends.

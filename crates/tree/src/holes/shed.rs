@@ -2,22 +2,38 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use format::{BLOCK_BYTES, Change, Fingerprint, Root};
+use async_trait::async_trait;
+use format::{BLOCK_BYTES, Change, Chunk, Fingerprint, Root};
 
 use super::blocks::{Blocks, Fresh};
 use super::fill::patches_around;
 use super::mask::bytes_of;
 use super::{Stock, secured};
-use crate::UpdateError;
+use crate::{ChunkSource, ReadError, UpdateError};
 
 const SPANS_AT_ONCE: usize = 64;
+
+/// Reads what the stock has yet to fetch, too.
+struct Fetching<'a>(&'a dyn Stock);
+
+#[async_trait]
+impl ChunkSource for Fetching<'_> {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let held = secured(self.0, ids.iter().copied().collect()).await;
+        let held = held.map_err(|error| ReadError::Unavailable(error.to_string()))?;
+        match ids.iter().find(|id| !held.contains(id)) {
+            Some(id) => Err(ReadError::Missing(*id)),
+            None => self.0.get(ids).await,
+        }
+    }
+}
 
 /// Gives each span that names such a chunk a leaf with its patches applied. Nothing is sealed.
 pub async fn shed(stock: &dyn Stock, root: Root) -> Result<Root, UpdateError> {
     let mut named = BTreeMap::<u64, BTreeSet<Fingerprint>>::new();
-    let mut zeroed = Vec::new();
-    for listed in crate::patch_refs(stock, root).await? {
-        for change in crate::patches(stock, &[listed]).await?.remove(0).changes {
+    let (source, mut zeroed) = (&Fetching(stock), Vec::new());
+    for listed in crate::patch_refs(source, root).await? {
+        for change in crate::patches(source, &[listed]).await?.remove(0).changes {
             match change {
                 Change::Data { span, extent } => {
                     _ = named.entry(span).or_default().insert(extent.chunk)
@@ -29,7 +45,7 @@ pub async fn shed(stock: &dyn Stock, root: Root) -> Result<Root, UpdateError> {
         }
     }
     let zeroed = Vec::from_iter(rangemap::RangeSet::from_iter(zeroed));
-    for (span, _) in crate::leaf_refs(stock, root, &zeroed).await? {
+    for (span, _) in crate::leaf_refs(source, root, &zeroed).await? {
         named.entry(span).or_default();
     }
     let chunks =
@@ -37,8 +53,8 @@ pub async fn shed(stock: &dyn Stock, root: Root) -> Result<Root, UpdateError> {
     let (mut fresh, mut leaves) = (Fresh::default(), BTreeMap::new());
     for some in Vec::from_iter(named).chunks(SPANS_AT_ONCE) {
         let ranges = Vec::from_iter(some.iter().map(|(span, _)| bytes_of(*span)));
-        let stored = BTreeMap::from_iter(crate::stored_leaves(stock, root, &ranges).await?);
-        let shown = BTreeMap::from_iter(crate::leaves(stock, root, &ranges).await?);
+        let stored = BTreeMap::from_iter(crate::stored_leaves(source, root, &ranges).await?);
+        let shown = BTreeMap::from_iter(crate::leaves(source, root, &ranges).await?);
         let covered = Vec::from_iter(some.iter().map(|(span, patched)| {
             let shown = Blocks::of(shown.get(span));
             (*span, &(patched | &chunks(&Blocks::of(stored.get(span)))) - &chunks(&shown), shown)
