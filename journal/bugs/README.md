@@ -21,6 +21,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
+- [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
@@ -67,7 +68,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
-- [A flock runs nowhere while a third site is cut off](hang-flock-runs-nowhere-while-third-site-is-cut-off.md)
+- [A flock ran nowhere while its source was cut off from a third site](hang-flock-runs-nowhere-while-third-site-is-cut-off.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
 - [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
@@ -165,19 +166,24 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
 - [A rebuild under a clock that was behind issued an expired certificate](hang-rebuild-under-clock-behind-issues-expired-certificate.md)
 - [A rebuilt site was overruled by an earlier restore](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
+- [`site recover` both demands and refuses a node's name](hang-recovery-from-older-log-refuses-name-of-lost-node.md)
+- [A restore cannot be given up once a node has joined](hang-recovery-wants-and-refuses-name-of-newer-node.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
+- [A QEMU behind a relay cannot write the last sector of a disk of an odd length](hang-relayed-qemu-cannot-write-last-sector-of-odd-disk.md)
 - [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
+- [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
-- [A resize freezes a guest that is writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
+- [A resize froze a guest that was writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
 - [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
 - [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
+- [Restoring a backup from before the site grew fills every node](hang-restore-after-growth-fills-every-node.md)
 - [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
 - [A restore gave the storage role back to a host](hang-restore-gives-storage-role-back-to-host.md)
 - [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
@@ -190,11 +196,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored clone was locked if its site was full at the restore](hang-restored-clone-is-locked-if-its-site-was-full.md)
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
+- [A restored home waited for a partner that another partner could reach](hang-restored-flock-waits-for-site-that-another-reaches.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
 - [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
 - [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
 - [A site that is restored with a node down never sweeps](hang-restored-site-with-a-node-down-never-sweeps.md)
 - [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
+- [A returning node fills up, and rebalancing never ends](hang-returning-node-fills-up-and-rebalancing-never-ends.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
@@ -228,6 +236,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
 - [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
 - [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
+- [A voter that was off while others joined refused them](hang-voter-that-was-away-refuses-newer-voters.md)
 - [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
 - [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
@@ -239,6 +248,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
 - [The audit log shows a project other projects' flocks](leak-audit-shows-project-other-projects-flocks-of-a-plan.md)
 - [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
+- [A backup rebuilds a site that is down, though the site has locks](leak-backup-rebuilds-site-that-is-down-despite-its-locks.md)
 - [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
@@ -249,12 +259,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
 - [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
+- [Hooks inherited the node's capabilities](leak-hook-inherits-nodes-capabilities.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
-- [A libvirt guest can dial the monitor of a domain that is starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
+- [A libvirt guest could dial the monitor of a domain that was starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
 - [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
 - [One node could speak under the name of another](leak-node-poses-as-another.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
@@ -374,6 +385,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
 - [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
+- [An old catalog confirms beside a restored one, if only lost nodes knew its members](loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
@@ -394,7 +406,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
-- [A relay with several clients on one pipe counts as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
+- [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
 - [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
@@ -411,6 +423,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
 - [A rebuilt site did not hear of a lock that a newer node kept](loss-rebuilt-site-does-not-hear-lock-that-newer-node-keeps.md)
+- [A rebuilt site missed the lock of a node that had joined through a newer link node](loss-rebuilt-site-misses-lock-of-node-that-joined-through-newer-one.md)
+- [A site that was lost under 0.8.0 and rebuilt under 0.9.0 missed a newer node's lock](loss-rebuilt-site-misses-lock-of-node-that-joined-under-last-release.md)
 - [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
 - [A refused failover acted later](loss-refused-failover-acts-later.md)
 - [A refused hand-over brought back holes that could no longer fill](loss-refused-hand-over-brings-back-holes-that-can-no-longer-fill.md)
@@ -427,6 +441,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
+- [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
 - [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
@@ -441,6 +456,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
+- [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
 - [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
 - [A restored site swept what filled holes that it had passed on](loss-restored-site-sweeps-what-fills-holes-that-it-passed-on.md)
 - [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
@@ -473,6 +489,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [A standby that a third site has given up can fail over a flock which that site took](loss-standby-that-was-given-up-fails-over-flock-of-third-site.md)
 - [A start hook outlived its agent, and two guests wrote one disk](loss-start-hook-outlives-agent-and-boots-second-guest.md)
 - [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
@@ -513,6 +530,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
 - [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
+- [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
@@ -547,9 +565,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain runs a VM that a failed launch left waiting](promise-drain-runs-vm-that-a-failed-launch-left-waiting.md)
 - [A drain passed over a guest whose boot was put off](promise-drain-skips-guest-whose-boot-is-put-off.md)
 - [A drain left a waiting VM stopped when its new host died](promise-drain-stops-waiting-vm-whose-new-host-dies.md)
+- [A drain takes the room that a move has reserved](promise-drain-takes-room-reserved-for-arriving-flock.md)
+- [A drain's last question had no bound](promise-drain-waits-for-silent-host-past-its-bound.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
 - [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
+- [An evacuation along a new pairing was refused while an unrelated site was silent](promise-evacuation-is-refused-while-unrelated-site-is-silent.md)
 - [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
@@ -563,7 +584,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
 - [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
-- [A failover waits for an unrelated site that has a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
+- [A failover waited for an unrelated site that had a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [A fenced host booted its guests out of order](promise-fenced-host-boots-guests-out-of-order.md)
 - [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
@@ -608,7 +629,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One large import took the room that a move had reserved](promise-large-import-takes-room-reserved-for-a-move.md)
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
 - [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
-- [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
+- [A libvirt guest ran at both sites if its latch was deleted](promise-latch-can-be-deleted-through-monitor.md)
+- [A libvirt guest runs at both sites if its latch is taken apart](promise-latch-can-be-taken-apart-through-monitor.md)
 - [A late first offer reopened a move that a restored site had forgotten](promise-late-first-offer-reopens-move-that-restored-site-forgot.md)
 - [A paused link node replayed an old move into a restored catalog, and two sites ran the flock](promise-late-letters-revive-flock-at-restored-site.md)
 - [A libvirt guest that obeyed a failed stop late could stay off](promise-late-libvirt-guest-is-left-off.md)
@@ -616,6 +638,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
+- [A libvirt guest on a network of Open vSwitch did not boot](promise-libvirt-guest-on-switch-network-does-not-boot.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
 - [A restart of libvirt during a stop left the guest off](promise-libvirt-restart-in-stop-leaves-guest-off.md)
 - [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
@@ -652,12 +675,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
 - [Running nodes never found the new machine that had rebuilt their site](promise-nodes-never-find-new-storage-machine-that-rebuilt-their-site.md)
+- [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md)
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
 - [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
 - [An import that was held up blames its NBD server](promise-paused-import-blames-its-nbd-server.md)
+- [A plan's priority did not reach its copies](promise-plans-priority-does-not-reach-its-copy.md)
 - [A project can fill the catalog with the bodies of its requests](promise-project-fills-catalog-with-request-bodies.md)
 - [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
 - [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
@@ -693,9 +718,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A repeat after a hang-up grants a revoked network again](promise-repeat-after-hang-up-grants-revoked-network-again.md)
 - [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
 - [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
+- [The repeat of a removal removed a node that had joined since](promise-repeated-removal-removes-node-that-joined-since.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
 - [`disk resize` froze a guest whose writes were queued behind its I/O limit](promise-resize-freezes-guest-under-io-limit.md)
 - [A restarted agent killed the guests of a node with the same run folder](promise-restarted-agent-kills-its-neighbours-guests.md)
+- [`restore --before` refused `--vm`](promise-restore-before-refuses-one-vm.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
@@ -757,6 +784,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
 - [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
 - [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
+- [A guest of 0.8.0 with `freeze` and a card could not move live](promise-upgraded-guest-with-freeze-and-card-cannot-move-live.md)
+- [A site that was once restored refused moves along an old pairing](promise-upgraded-site-refuses-moves-along-old-pairing.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [A VM with `freeze` and a network card never booted](promise-vm-with-freeze-and-a-card-never-boots.md)
@@ -768,6 +797,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
+- [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
 - [The web page's faults, W2 to W9](web-page.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
 - [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
@@ -798,6 +828,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
 - [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
 - [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
+- [The copy of an ended schedule showed as stalled for minutes](wrong-copy-of-ended-schedule-stays-stalled-among-many-jobs.md)
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A credential made under a used request id ignores its expiry](wrong-credential-under-used-id-ignores-its-expiry.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
@@ -883,6 +914,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A launch of a waiting snapshot lacked its writes](wrong-launch-of-waiting-snapshot-lacks-its-writes.md)
 - [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
 - [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
+- [A live move changed the generation id of a libvirt guest that 0.8.0 had started](wrong-live-move-changes-generation-id-of-upgraded-libvirt-guest.md)
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
@@ -1008,6 +1040,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A survey missed a loss under a disk that folded meanwhile](wrong-survey-misses-loss-under-disk-that-folds.md)
 - [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
+- [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
 - [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
@@ -1022,6 +1055,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
+- [A voter that was called lost answers reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md)
 - [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
 - [A waiting snapshot was cut again later](wrong-waiting-snapshot-is-cut-again-later.md)
 - [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
