@@ -92,6 +92,9 @@ impl Flocks {
             Some(choice) => Some(contents(tx, &flock, choice.entry.label.name.clone()).await?),
             // A restored flock with no snapshot still has its present state.
             None if flock.standing.live && flock.arriving().is_none() => None,
+            None if inquiry::role(&flock) == Role::Restored => {
+                return Box::pin(self.keep_arriving(tx, flock, latest)).await;
+            }
             None => return Err(no_copy(key)),
         };
         if let Some(id) = &flock.moving {
@@ -144,6 +147,28 @@ impl Flocks {
             deleted_at_home,
             passed_over,
             missing_bytes: description.missing_bytes(),
+        })
+    }
+
+    /// Confirms a restored flock that is still arriving, and has no complete snapshot, with its disks as
+    /// they are.
+    async fn keep_arriving(&self, tx: &Txn, mut flock: Flock, latest: Term) -> Result<Restored> {
+        flock.require_idle()?;
+        let salvaged = crate::recover::salvage(tx, &mut flock).await?;
+        let Entry { label, missing_bytes, .. } =
+            salvaged.map_or_else(|| flock.latest(), |name| flock.entry(&name))?.clone();
+        flock.keeps_mode = true;
+        self.raise_term(tx, &mut flock, &latest, Some(&label.name)).await?;
+        flock.fork_from(&label, Timestamp::now());
+        flock.save(tx);
+        Ok(Restored {
+            flock: flock.key.to_string(),
+            snapshot: label.name.to_string(),
+            saved_as: None,
+            set_aside_as: None,
+            deleted_at_home: false,
+            passed_over: Vec::new(),
+            missing_bytes,
         })
     }
 

@@ -43,24 +43,21 @@ impl Flocks {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
         }
         let must_be_down = force && !even_if_up && (promotes || items.is_empty());
-        let is_able = must_be_down && !Vigil::over(self, from).await?.is_down_afresh().await?;
+        let mut is_up = None;
+        if must_be_down {
+            let mut vigil = Vigil::over(self, from).await?;
+            is_up = (!vigil.is_down_afresh().await?).then(|| vigil.refusal(&self.name));
+        }
         let refusal = match () {
             () if !force => Some(Error::Invalid(format!(
                 "a failover gives up the work since each flock's last copy; add --force if site {from} is lost"
             ))),
-            () if is_able => Some(is_up(from, &self.name)),
+            () if is_up.is_some() => is_up,
             () => scope.misfit().filter(|_| found.is_empty()),
         };
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
         Ok(Draft { task: PlanTask { even_if_up, asked, ..task }, items, refusal })
     }
-}
-
-fn is_up(from: &Name, me: &Name) -> Error {
-    Error::Conflict(format!(
-        "site {from} is up and can still evacuate, which loses nothing: run `site evacuate {from} \
-         {me}`, with --force if its hosts are down. If that cannot work, add --even-if-up"
-    ))
 }
 
 /// What outages and lost work are counted from.
@@ -154,11 +151,11 @@ pub async fn run(turn: &Turn) -> Result<End> {
 async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     let (flocks, PlanTask { from, even_if_up, .. }) = (turn.flocks(), &turn.plan.task);
     let mut vigil = None;
-    if *need == Need::Promotion
-        && !even_if_up
-        && !vigil.insert(Vigil::over(flocks, from).await?).is_down().await?
-    {
-        return Err(is_up(from, &flocks.name));
+    if *need == Need::Promotion && !even_if_up {
+        let vigil = vigil.insert(Vigil::over(flocks, from).await?);
+        if !vigil.is_down().await? {
+            return Err(vigil.refusal(&flocks.name));
+        }
     }
     let unfoldable = &flocks.fold_for_promotion(&turn.item().flock).await?;
     if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {

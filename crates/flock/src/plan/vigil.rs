@@ -9,6 +9,7 @@ use std::time::Duration;
 use format::Name;
 use link::PairedSite;
 use parking_lot::Mutex;
+use rpc::OtherProtocol;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,11 +31,13 @@ struct Seen {
     silent: (Instant, Instant),
     /// When the latest question was sent to which it said so.
     able: Option<Instant>,
+    /// It did not say so then, but answered as another release, which may be well.
+    other_protocol: Option<OtherProtocol>,
 }
 
 impl Seen {
     fn new(now: Instant) -> Self {
-        Self { silent: (now, now), able: None }
+        Self { silent: (now, now), able: None, other_protocol: None }
     }
 
     fn reach_own_site(&mut self, now: Instant) {
@@ -95,6 +98,21 @@ impl Vigil {
         self.judge(None).await
     }
 
+    /// For a site that has been found not to be down.
+    pub fn refusal(&self, me: &Name) -> Error {
+        let site = &self.site;
+        Error::Conflict(match self.seen.borrow().other_protocol {
+            None => format!(
+                "site {site} is up and can still evacuate, which loses nothing: run `site evacuate {site} \
+                 {me}`, with --force if its hosts are down. If that cannot work, add --even-if-up"
+            ),
+            Some(cause) => format!(
+                "site {site} is up, and may be running its flocks, but {cause}. If it is lost all the \
+                 same, add --even-if-up"
+            ),
+        })
+    }
+
     /// The last step of a transaction that relies on [`Self::is_down`].
     pub fn require_down(&self) -> Result<()> {
         self.seen.borrow().is_down(None, Instant::now()).then_some(()).ok_or_else(|| self.doubt())
@@ -138,8 +156,17 @@ async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
 
 async fn ask(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
     let asked = Instant::now();
-    if probe::can_evacuate(&flocks, &site).await {
-        seen.send_modify(|seen| seen.hear_able(asked, Instant::now()));
+    let note = |other_protocol| {
+        seen.send_modify(|seen| {
+            seen.hear_able(asked, Instant::now());
+            seen.other_protocol = other_protocol;
+        })
+    };
+    tokio::select! {
+        biased;
+        true = probe::can_evacuate(&flocks, &site) => note(None),
+        other @ Some(_) = probe::other_protocol(&flocks, &site) => note(other),
+        else => {}
     }
 }
 
