@@ -71,12 +71,13 @@ impl Service {
         });
         let digests = digests.await.map_err(text)?;
 
-        // A node that is about to be let back in may need what it has.
+        // A node that is about to be let back in may need what it has. So may one that a restored
+        // backup lacks, which can hear of the layout before its peers shut it out.
         let members = self.site.members();
-        let returning = layout.position(&self.me).is_none()
+        let returning = is_out
             && members
                 .get(&self.me)
-                .is_some_and(|node| node.state != catalog::NodeState::Draining && node.weight > 0);
+                .is_none_or(|node| node.state != catalog::NodeState::Draining && node.weight > 0);
         if returning {
             return Ok(());
         }
