@@ -453,7 +453,6 @@ fn of_two_restores_at_once_around_a_change_or_a_loss_one_confirms() {
 }
 
 #[test]
-#[ignore = "takes a minute"]
 fn a_restore_learns_of_a_node_that_joins_during_it_and_a_change() {
     assert_safe(Search { has_join: true, ..search(ROSTERS[0], 1, 1, false) });
 }
