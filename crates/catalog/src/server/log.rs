@@ -9,15 +9,18 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::disk::{Disk, Image, Update};
-use super::types::{Entry, LogId, Types, Vote};
+use super::rest::Rest;
+use super::types::{Entry, LogId, Types, Vote, ballot_of};
 use crate::protocol::{Commit, PAGE_BYTES};
 
 #[derive(Clone)]
 pub struct Log {
     memory: Arc<Mutex<Memory>>,
     disk: Disk,
+    pub rest: Arc<Mutex<Rest>>,
 }
 
 struct Memory {
@@ -36,7 +39,8 @@ pub fn size(entry: &Entry) -> usize {
 impl Log {
     pub fn new(disk: Disk, vote: Option<Vote>, purged: Option<LogId>, entries: Vec<Entry>) -> Self {
         let entries = entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect();
-        Self { memory: Arc::new(Mutex::new(Memory { vote, purged, entries })), disk }
+        let memory = Arc::new(Mutex::new(Memory { vote, purged, entries }));
+        Self { memory, disk, rest: Arc::default() }
     }
 
     /// A whole file's contents, unless `image` was about to be replaced and the log no longer joins it.
@@ -114,7 +118,10 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let began = Instant::now();
         self.disk.write(Update::Vote(*vote)).await?;
+        let (term, sync) = (ballot_of(vote).term, began.elapsed());
+        self.rest.lock().note_vote(Instant::now(), term, vote.is_committed(), sync);
         self.memory.lock().vote = Some(*vote);
         Ok(())
     }

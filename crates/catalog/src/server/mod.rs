@@ -25,6 +25,7 @@ mod presence;
 mod reads;
 mod records;
 mod recovery;
+mod rest;
 mod returning;
 mod roster;
 mod service;
@@ -233,7 +234,8 @@ async fn run(
     let machine = Machine::new(disk.clone(), contents.image);
     let id = id_of(&me.name);
     let gate = Arc::new(Mutex::new(gate));
-    let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
+    let rest = log.rest.clone();
+    let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone(), rest };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let [commits, reads] = [options.under_way_max; 2].map(|max| Turns::new(max, 2 * max));
     let ((commits, ready), (reads, waiting)) =

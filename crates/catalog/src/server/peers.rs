@@ -15,9 +15,11 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use rpc::{Endpoint, Method, Peer};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::disk::Image;
 use super::recovery::{Gate, Refusal};
+use super::rest::Rest;
 use super::types::{Id, LogId, Types, Vote, ballot_of, position_of, vote_for};
 use super::{image, log};
 
@@ -28,6 +30,8 @@ const SNAPSHOT_LANE: u8 = 32;
 
 /// Far above a heartbeat's period: a reply may wait for an fsync on a busy disk.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A vote that is given up on costs a whole election, and may wait behind another sync.
+const VOTE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Allows 1 MiB/s on top. One long limit for all would leave a follower behind for that long
 /// whenever a connection died silently.
@@ -102,6 +106,7 @@ pub struct Network {
     pub me: Peer,
     pub endpoint: Endpoint,
     pub gate: Arc<Mutex<Gate>>,
+    pub rest: Arc<Mutex<Rest>>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -153,8 +158,9 @@ impl Channel {
         let log = position_of(request.last_log_id.as_ref());
         let admitted = self.network.gate.lock().admit_candidate(ballot_of(&request.vote), log);
         let canvass = Canvass { from: self.network.me.clone(), trial, request };
+        let limit = if trial { REPLY_TIMEOUT } else { VOTE_TIMEOUT };
         let reply = match admitted {
-            Ok(()) => self.call(CONTROL_LANE, &canvass, REPLY_TIMEOUT).await?,
+            Ok(()) => self.call(CONTROL_LANE, &canvass, limit).await?,
             Err(refusal) => Err(refusal),
         };
         Ok(reply.or_else(|refusal| {
@@ -222,6 +228,9 @@ impl RaftNetworkV2<Types> for Channel {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        if self.network.rest.lock().lasts(Instant::now()) {
+            return Err(unreachable("the last election may yet finish").into());
+        }
         self.canvass(request, true).await
     }
 

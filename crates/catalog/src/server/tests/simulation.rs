@@ -78,6 +78,8 @@ struct Machine {
     drive: Drive,
     backups: Vec<Drive>,
     seeds: Vec<Peer>,
+    /// Applies from its next start.
+    slow_sync: Option<Duration>,
 }
 
 fn host(node: usize) -> String {
@@ -101,8 +103,9 @@ async fn run_node(
     node: usize,
     endpoint: Endpoint,
     machine: Rc<RefCell<Machine>>,
-    options: Options,
+    mut options: Options,
 ) -> turmoil::Result {
+    options.simulated_sync = machine.borrow().slow_sync.or(options.simulated_sync);
     let (router, stop) = (Router::new(), CancellationToken::new());
     endpoint.listen("0.0.0.0:1", router.clone()).await?;
     let (database, contents) = disk::open(machine.borrow().drive.clone())?;
@@ -389,6 +392,37 @@ fn writes_resume_within_two_seconds_of_losing_the_leader() {
         }
         println!("seed {seed}, crash {crash}: {:?}", world.sim.elapsed() - lost_at);
     }
+}
+
+/// With the syncs of all voters, or of all but one, far longer than an election's timeout.
+#[test]
+fn a_leader_is_elected_on_slow_disks() {
+    let mut times = Vec::new();
+    for (seed, fast, sync_ms) in
+        [(0, 0, 1600), (0, 1, 1600), (1, 0, 1000), (1, 1, 1000), (0, 0, 2500)]
+    {
+        let mut world = World::new(seed);
+        world.settle();
+        for node in 0..world.machines.len() {
+            let sync = Duration::from_millis(sync_ms + 50 * node as u64);
+            world.machines[node].borrow_mut().slow_sync = (node >= fast).then_some(sync);
+            world.sim.bounce(host(node));
+        }
+        let (began, written) = (world.sim.elapsed(), Rc::new(Cell::new(false)));
+        let (voters, done) = (world.clients[0].voters().borrow().clone(), written.clone());
+        let catalog = Catalog::connect(endpoint(&world.authority, "probe", None), voters);
+        world.sim.client("probe", async move {
+            while catalog.tick().await.is_err() {}
+            done.set(true);
+            Ok(())
+        });
+        while !written.get() && world.sim.elapsed() - began < Duration::from_secs(60) {
+            world.pass(Duration::from_millis(100));
+        }
+        times.push((world.sim.elapsed() - began).as_millis() as u64 / sync_ms);
+    }
+    println!("the first write took this many syncs: {times:?}");
+    assert!(times.iter().all(|&syncs| syncs < 20), "{times:?}");
 }
 
 #[test]
