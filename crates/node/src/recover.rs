@@ -122,7 +122,10 @@ async fn require_needed(endpoint: &Endpoint, survey: &Survey) -> anyhow::Result<
 }
 
 fn needless(node: &Name) -> String {
-    format!("the catalog serves without this node; `node remove --force` {node}, and join it again")
+    format!(
+        "the catalog serves without this node; `node remove --force` {node}, and join it again. If no \
+         other link node is left, first run `site recover --lost {node}` on a voter, which takes that role"
+    )
 }
 
 /// Returns once the voters that are left have committed.
