@@ -18,6 +18,7 @@ Only the last was built.
 
 Journals stop at half of the slack, and chunks may then go down to a quarter. Once journals have a third of their room, a node closes each segment at its share of the rest, from 512 KiB to 16 MiB.
 A node that is full all the same, as 0.8.0 may have left it, punches the folded parts out of its segments.
+If it starts with less than that quarter, and its journals take more than the slack, chunks may use half of what there is.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -57,6 +58,8 @@ pub struct Space {
     pub pack_bytes: u32,
     /// What journals take of the same file system.
     pub journal_bytes: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
+    /// The most that the file system has had available since the store was opened.
+    most_available: AtomicU64,
 }
 
 /// The room kept for write journals, the catalog, marks and compaction.
@@ -70,7 +73,8 @@ impl Space {
         let configured_bytes = configured_bytes.unwrap_or(u64::MAX);
         let capacity_bytes = configured_bytes.min(stat.f_blocks * stat.f_frsize);
         let pack_bytes = (slack(capacity_bytes) / 4).clamp(64 << 10, 256 << 20) as u32;
-        Ok(Self { configured_bytes, pack_bytes, journal_bytes: OnceLock::new() })
+        let (journal_bytes, most_available) = Default::default();
+        Ok(Self { configured_bytes, pack_bytes, journal_bytes, most_available })
     }
 }
 
@@ -93,7 +97,12 @@ impl Node {
         let within_capacity = capacity_bytes.saturating_sub(slack(capacity_bytes) + used);
         // Journals stop at half of the slack, which leaves a quarter for the folds that free them.
         let journal_bytes = self.space.journal_bytes.get().map_or(0, |bytes| bytes());
-        let kept = slack(size).saturating_sub(journal_bytes).max(slack(size) / 4);
+        // Release 0.8.0 let them go on to the last byte. Folds then get half of whatever there is.
+        let most = self.space.most_available.fetch_max(available, Relaxed).max(available);
+        let kept = match slack(size).checked_sub(journal_bytes) {
+            Some(left) => left.max(slack(size) / 4),
+            None => (slack(size) / 4).min(most / 2),
+        };
         within_capacity.min(available.saturating_sub(kept))
     }
 
