@@ -33,6 +33,29 @@ Only the last was built.
 - With no catalog, writes stop after 49 to 54 s if the storage nodes that are down could serve by themselves.
 - A change of members takes two more commits and one more round. Each host that serves disks reads one record every 5 s.
 
+## Why both promises cannot be kept
+
+The manual of 0.8.0 promised four things.
+
+1. With no catalog and one storage node of three down, guests write on.
+2. With two of three down, the catalog takes changes, so nodes can join and enter the roster.
+3. A restore succeeds once five of seven storage nodes answer, with none called lost.
+4. Once it has, no host of the old catalog confirms a write.
+
+Take a host and storage nodes A, B and C. In one history the catalog and C die. In another the host, A and B are cut off, C vouches while four nodes join,
+and the site is restored by those five. The host, A and B get the same messages in both for ever, so they act alike. Promise 1 has them confirm at every time in the first,
+and so in the second, after the restore that 2 and 3 allow. That breaks 4. No lease, clock or record changes this, since it would be the same in both.
+A refused connection proves nothing, as a firewall gives one too. Nor does having heard that C was down, since it can come back after the cut.
+
+| Promise given up | What an operator would meet |
+|---|---|
+| 4 | Confirmed writes are lost |
+| 3 | A restore is refused until two nodes that may be running are called lost, and then 4 holds only if they are off |
+| 2 | The roster stays at three, so the same restore is refused |
+| **1** | Writes wait until the catalog or C is back, and nothing is lost |
+
+A longer lease only moves the line: the restore must wait as long as the writes may go on.
+
 ## What stays
 
 A restore that needs `--lost`, or a lost machine's name, may still miss a roster that only the lost and the silent knew. It gets the same answers as in a site where that change never happened,

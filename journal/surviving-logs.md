@@ -98,6 +98,19 @@ Seats now fill two at a time, and each newcomer must answer just before. A secon
 A property test compares the seating with every choice of five, over random racks and roles. It found none that loses fewer voters with a rack.
 Seven voters would let four racks lose a rack and one more, and nine would do for three. Neither was built: each is two more copies of every commit.
 
+## Any two storage nodes
+
+A change needs a set of voters, and any two such sets must share one, or both halves of a cut site would commit. With four nodes or fewer that can vote, and that may fail, two pairs have none in common.
+So no seating or weighting survives every pair of them. Only a voter that is not a storage node could, by deciding alone, and its own loss would then stop the site.
+
+| Site | With any two storage nodes down |
+|---|---|
+| Five nodes or more that can vote | Three of five voters are left, and enough nodes vouch. Work goes on |
+| Four storage nodes, and no other that can vote | No majority can survive every pair. A `catalog` node that stores nothing makes it the first row |
+| Three storage nodes or fewer | One is left at most, and a write needs two copies. Release 0.7.0 stopped there too |
+
+A rack and one more node is another matter. Five seats cover that from five racks. Seven would for four racks and nine for three, and two racks never can.
+
 ## What is left
 
 A rack of two voters and a third voter that fail at the same moment stop the catalog until one returns.
