@@ -191,14 +191,17 @@ async fn prompt_calls_take_tcp_where_udp_does_not_get_through() {
     }
 }
 
-#[tokio::test]
-async fn calls_leave_quic_when_udp_stops_getting_through() {
+/// A connection on QUIC, through a relay that passes nothing by UDP, or by TCP, while that is set.
+async fn through_relay(
+    drops_udp: tokio::sync::watch::Receiver<bool>,
+    mut holds_tcp: tokio::sync::watch::Receiver<bool>,
+) -> (rpc::Connection, impl Sized) {
     let site = Authority::generate(&name("east")).unwrap();
-    let (_server, _, peer) = serve_between_sites(&site).await;
+    let (serving, _, peer) = serve_between_sites(&site).await;
     let (tcp, udp) = loop {
         let tcp = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         if let Ok(udp) = tokio::net::UdpSocket::bind(tcp.local_addr().unwrap()).await {
-            break (tcp, std::sync::Arc::new(udp));
+            break (tcp, udp);
         }
     };
     let front = Peer { address: tcp.local_addr().unwrap().to_string(), ..peer.clone() };
@@ -206,20 +209,49 @@ async fn calls_leave_quic_when_udp_stops_getting_through() {
     tokio::spawn(async move {
         let (mut near, mut far) =
             (tcp.accept().await?.0, tokio::net::TcpStream::connect(server).await?);
-        tokio::io::copy_bidirectional(&mut near, &mut far).await
-    });
-    let relayed = udp.clone();
-    let udp_relay = tokio::spawn(async move {
-        let (mut packet, mut client) = ([0; 65536], server);
-        while let Ok((length, from)) = relayed.recv_from(&mut packet).await {
-            client = if from == server { client } else { from };
-            let to = if from == server { client } else { server };
-            _ = relayed.send_to(&packet[..length], to).await;
+        let mut copying = std::pin::pin!(tokio::io::copy_bidirectional(&mut near, &mut far));
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = holds_tcp.changed() => {}
+                ended = &mut copying, if !*holds_tcp.borrow() => return ended,
+            }
         }
     });
-    let connection = over_quic(&between_sites(&site, "client"), &front).await;
+    tokio::spawn(async move {
+        let (mut packet, mut client) = ([0; 65536], server);
+        while let Ok((length, from)) = udp.recv_from(&mut packet).await {
+            client = if from == server { client } else { from };
+            let to = if from == server { client } else { server };
+            if !*drops_udp.borrow() {
+                _ = udp.send_to(&packet[..length], to).await;
+            }
+        }
+    });
+    (over_quic(&between_sites(&site, "client"), &front).await, serving)
+}
 
-    udp_relay.abort();
+#[tokio::test]
+async fn a_call_on_quic_outlasts_a_cut_that_tcp_is_quicker_to_get_over() {
+    let (cut, is_cut) = tokio::sync::watch::channel(false);
+    let (connection, _serving) = through_relay(is_cut.clone(), is_cut).await;
+    cut.send_replace(true);
+    let echo = Echo("on".into());
+    // By then QUIC waits seconds between its tries.
+    let (reply, ()) = tokio::join!(connection.call(&echo), async {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        cut.send_replace(false);
+    });
+    assert_eq!(reply.unwrap().1, "on");
+}
+
+#[tokio::test]
+async fn calls_leave_quic_when_udp_stops_getting_through() {
+    let (drop_udp, drops_udp) = tokio::sync::watch::channel(false);
+    let (connection, _serving) =
+        through_relay(drops_udp, tokio::sync::watch::channel(false).1).await;
+
+    drop_udp.send_replace(true);
     let echo = Echo("on".into());
     // QUIC by itself gives up after 30 s.
     let lost = tokio::time::timeout(Duration::from_secs(20), connection.call(&echo)).await;

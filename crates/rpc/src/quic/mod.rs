@@ -94,7 +94,8 @@ impl Path {
         loop {
             let (received, sent) = counts();
             sleep(QUIET_TIME_MAX).await;
-            if counts().0 == received && counts().1 > sent && ping().await {
+            // The first may have left during a cut, and QUIC be slow to send it again.
+            if counts().0 == received && counts().1 > sent && ping().await && ping().await {
                 sleep(QUIET_TIME_MAX + 3 * connection.rtt()).await;
                 if counts().0 == received {
                     return connection.close(0u32.into(), b"");
