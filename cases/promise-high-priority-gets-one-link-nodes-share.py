@@ -1,10 +1,7 @@
-# Expected to fail: see the README's known issues.
 """Bulk of a higher priority crosses first, also at a site with several link nodes.
 
 Six moves of low priority fill a capped link, and then one of high priority begins. With seven pieces in
-eight, it would end after about a third of the whole time. The control has one link node, not three."""
-
-import time
+eight, it would have about three quarters of the bytes while it crosses. The control has one link node, not three."""
 
 from cluster import cluster
 from two_sites import jobs, make
@@ -22,17 +19,20 @@ def check():
         for flock in MIB:
             priority = flock.rstrip("012345")
             c.run("move", f"east:{flock}", "west", "--disks-only", "--priority", priority)
-        began, took = time.monotonic(), {}
+        # The bytes that the high move has had, and that all have.
+        counts: list[tuple[int, int]] = []
+        most = 0.9 * (MIB["high"] << 20)
 
-        def have_ended():
-            for job in jobs(c, "west"):
-                if job["ended"]:
-                    took.setdefault(job["flock"], round(time.monotonic() - began, 1))
-            return len(took) == len(MIB)
+        def is_nearly_across():
+            had = {job["flock"]: job["link_bytes"] for job in jobs(c, "west")}
+            counts.append((had["high"], sum(had.values())))
+            return had["high"] > most
 
-        need(have_ended, 180, "the moves to end", 0.3)
-        share = took["high"] / max(took.values())
-        return share < 0.55, f"the high move took {share:.0%} of the whole time; seconds: {took}"
+        need(is_nearly_across, 180, "the high move to cross", 0.3)
+        # In the last count the others may have had the link to themselves.
+        first, last = counts[0], counts[-2 if len(counts) > 3 else -1]
+        share = (last[0] - first[0]) / (last[1] - first[1])
+        return share > 0.55, f"the high move had {share:.0%} of the link while it crossed"
 
 
 conclude(check)

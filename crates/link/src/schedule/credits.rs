@@ -2,7 +2,7 @@
 
 use super::parts::{CARRIED_MEMORY_S, Lease, Need, REPORT_EVERY_S, Report};
 use super::rate::Rate;
-use crate::Class;
+use crate::{Class, Precedence};
 
 pub const PROBE_EVERY_S: f64 = 0.02;
 /// Pieces that turn out larger than their grants are made up for, up to this much.
@@ -62,8 +62,13 @@ impl Credits {
         }
     }
 
-    /// What is due now, or when something will be.
-    pub fn due(&mut self, now: f64) -> Result<Pace, Option<f64>> {
+    /// What is due now, or when something will be. `bulk` gives the precedence of the bulk that waits,
+    /// if nothing else does.
+    pub fn due(
+        &mut self,
+        now: f64,
+        bulk: impl Fn() -> Option<Precedence>,
+    ) -> Result<Pace, Option<f64>> {
         let need = self.need();
         if need == Need::Nothing && !self.is_leased {
             return Err(None);
@@ -73,8 +78,11 @@ impl Credits {
             self.is_leased &= need != Need::Nothing;
             self.renew_at = f64::INFINITY;
             let carried_bytes = std::mem::take(&mut self.unreported_bytes);
+            let wants_more = self.refused[Class::Bulk as usize];
+            let bulk = bulk().filter(|_| need == Need::Some);
             return Ok(Pace::Renew(Report {
-                need,
+                need: bulk.map_or(need, |precedence| Need::Bulk { precedence, wants_more }),
+                is_held_down: self.rate.is_held_down(),
                 estimate,
                 carried_bytes,
                 demand: self.on_demand(now, 0),

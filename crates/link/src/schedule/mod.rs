@@ -14,6 +14,7 @@ mod rate;
 mod simulation;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod wants;
 
 use std::collections::VecDeque;
@@ -161,11 +162,17 @@ impl Schedule {
             return Ok(Action::Finish(run, outcome));
         }
         let sooner = |a: Option<f64>, b: Option<f64>| a.into_iter().chain(b).reduce(f64::min);
-        let first = self.credits.due(now).map(Action::Pace);
+        let first = self.pace(now);
         let boot = first.or_else(|_| self.depart(now, Class::Boot));
         let bulk = boot.or_else(|at| self.depart(now, Class::Bulk).map_err(|own| sooner(at, own)));
         // A refusal may have made a lease necessary.
-        bulk.or_else(|at| self.credits.due(now).map(Action::Pace).map_err(|own| sooner(at, own)))
+        bulk.or_else(|at| self.pace(now).map_err(|own| sooner(at, own)))
+    }
+
+    fn pace(&mut self, now: f64) -> Result<Action, Option<f64>> {
+        let Schedule { credits, queues: [boot, bulk], parcels, .. } = self;
+        let bulk_alone = || bulk.precedence().filter(|_| !boot.has_work() && parcels.is_empty());
+        credits.due(now, bulk_alone).map(Action::Pace)
     }
 
     fn depart(&mut self, now: f64, class: Class) -> Result<Action, Option<f64>> {

@@ -9,7 +9,10 @@ use std::collections::HashMap;
 use format::Name;
 use serde::{Deserialize, Serialize};
 
+use super::queue::LONGEST_WAITING_TURN;
 use super::rate::{Estimate, PEAK_HALF_LIFE_S};
+use super::trial::Trial;
+use crate::Precedence;
 
 pub const REPORT_EVERY_S: f64 = 0.03;
 /// A node that has not reported for this long is paused or gone.
@@ -22,11 +25,19 @@ const DRAIN_EVERY_S: f64 = 10.0;
 pub const CARRIED_MEMORY_S: f64 = 0.15;
 /// Guests' reads are taken out before the rest is divided, up to this share of the link.
 const GUESTS_SHARE_MAX: f64 = 0.9;
+/// With more of the rate than this, guests may be what keeps the queue full.
+const GUESTS_SHARE_OF_TRIAL_MAX: f64 = 0.25;
 
 /// What a node has for the link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Need {
     Nothing,
+    /// Bulk alone. `wants_more` if that is more than its part carries.
+    Bulk {
+        precedence: Precedence,
+        wants_more: bool,
+    },
+    /// Anything else.
     Some,
     /// More of a boot set than its part carries.
     Urgent,
@@ -36,9 +47,36 @@ impl Need {
     fn weight(self) -> f64 {
         match self {
             Need::Nothing => 0.0,
-            Need::Some => 1.0,
+            Need::Bulk { .. } | Need::Some => 1.0,
             Need::Urgent => 16.0,
         }
+    }
+
+    fn precedence(self) -> Option<Precedence> {
+        if let Need::Bulk { precedence, .. } = self { Some(precedence) } else { None }
+    }
+
+    /// The highest precedence of the bulk that wants more.
+    fn first_of(all: &[Need]) -> Option<Precedence> {
+        let wanting = all.iter().filter(|need| matches!(need, Need::Bulk { wants_more: true, .. }));
+        wanting.filter_map(|need| need.precedence()).min()
+    }
+
+    fn yields_to(self, first: Option<Precedence>) -> bool {
+        first.is_some() && self.precedence() > first
+    }
+
+    /// Its share among `all`, which include it. Those that yield have what they would within one node.
+    fn share_among(self, all: &[Need], weights_min: f64) -> f64 {
+        let first = Need::first_of(all);
+        let yields = |need: &Need| need.yields_to(first);
+        let leading = all.iter().filter(|need| need.precedence() == first).count() as f64;
+        let yielding = all.iter().filter(|need| yields(need)).count() as f64;
+        let weight = |need: &Need| match yields(need) {
+            true => (leading / (LONGEST_WAITING_TURN - 1) as f64 / yielding).min(1.0),
+            false => need.weight(),
+        };
+        weight(&self) / all.iter().map(weight).sum::<f64>().max(weights_min)
     }
 }
 
@@ -51,6 +89,8 @@ pub struct Report {
     pub carried_bytes: u64,
     /// The bytes a second that its guests' reads have lately taken. They wait for no turn.
     pub demand: f64,
+    /// Whether a queue on the link keeps its rate at the least.
+    pub is_held_down: bool,
 }
 
 impl Report {
@@ -63,13 +103,17 @@ impl Report {
 pub struct Lease {
     /// From 0 to 1.
     pub part: f64,
-    /// The mean of the busy nodes' estimates.
+    /// Whether it gives way to bulk of a higher precedence. Its part is then too small to judge the link by.
+    pub yields: bool,
+    /// The mean of the estimates of the busy nodes that do not.
     pub estimate: Estimate,
     /// See [`Parts::peak`].
     pub peak: f64,
     /// The sum of the busy nodes' [`Report::demand`].
     pub demand: f64,
     pub drain_in_s: f64,
+    /// See [`Trial::rate`].
+    pub trial_rate: f64,
 }
 
 /// Kept by the site's first link node that is up. Its successor learns it again in a second.
@@ -81,6 +125,7 @@ pub struct Parts {
     drain_at: f64,
     carried: f64,
     peak: f64,
+    trial: Trial,
 }
 
 impl Parts {
@@ -94,6 +139,7 @@ impl Parts {
         let since_s = now - std::mem::replace(&mut self.reported_at, now);
         if since_s > PAUSE_S_MAX {
             self.estimate = self.estimate.after_pause(self.peak);
+            self.trial.stop();
         }
         if since_s > PAUSE_S_MAX || now >= self.drain_at {
             self.drain_at = now + DRAIN_EVERY_S;
@@ -105,26 +151,33 @@ impl Parts {
 
         self.busy.insert(node, (now, report));
         self.busy.retain(|_, (at, _)| now - *at < REPORT_LIFE_S);
-        let estimates =
-            Vec::from_iter(self.busy.values().filter_map(|(_, report)| report.estimate));
+        let needs = Vec::from_iter(self.busy.values().map(|(_, report)| report.need));
+        let first = Need::first_of(&needs);
+        let judges = self.busy.values().filter(|(_, report)| !report.need.yields_to(first));
+        let estimates = Vec::from_iter(judges.filter_map(|(_, report)| report.estimate));
         self.estimate = Estimate::mean(&estimates).unwrap_or(self.estimate);
         self.busy.retain(|_, (_, report)| report.need != Need::Nothing);
-        let weights: f64 = self.busy.values().map(|(_, report)| report.need.weight()).sum();
         // The others may be about to begin too, and credit that is out cannot be taken back.
         let is_first = report.estimate.is_none() && self.estimate.starting;
-        let rest = report.need.weight() / weights.max(if is_first { nodes as f64 } else { 1.0 });
+        let rest = report.need.share_among(&needs, if is_first { nodes as f64 } else { 1.0 });
         let demand: f64 = self.busy.values().map(|(_, report)| report.demand).sum();
         let whole = self.estimate.share.max(demand / GUESTS_SHARE_MAX);
+        let share = self.estimate.share;
+        let held_down = self.busy.values().filter(|(_, report)| report.is_held_down).count();
+        let is_held_down =
+            2 * held_down > self.busy.len() && demand < share * GUESTS_SHARE_OF_TRIAL_MAX;
         Lease {
             part: if report.has_work() {
                 (report.demand + rest * (whole - demand)) / whole
             } else {
                 0.0
             },
+            yields: report.need.yields_to(first),
             estimate: self.estimate,
             peak: self.peak,
             demand,
             drain_in_s: self.drain_at - now,
+            trial_rate: self.trial.rate(now, is_held_down, share, report.carried_bytes),
         }
     }
 }

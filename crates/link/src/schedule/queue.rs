@@ -17,7 +17,7 @@ use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 pub const LANES: usize = 16;
 const LEAD_LANE: usize = 0;
 /// One pick in this many goes to the job that has waited longest, whatever its size or precedence.
-const LONGEST_WAITING_TURN: u64 = 8;
+pub const LONGEST_WAITING_TURN: u64 = 8;
 /// A lane takes this many runs before the next is used, since each lane costs memory.
 const RUNS_USUAL: usize = 4;
 /// Pieces and raw bytes in flight. Past this, another run is started if there is one.
@@ -123,6 +123,12 @@ impl Queue {
 
     pub fn has_work(&self) -> bool {
         self.strands.iter().any(|strand| strand.is_looked_up)
+    }
+
+    /// The highest of any job that has chunks to ask for.
+    pub fn precedence(&self) -> Option<Precedence> {
+        let jobs = self.strands.iter().map(|strand| self.jobs.get(&strand.rank.job));
+        jobs.map(|job| job.unwrap_or(&self.new_job).precedence).min()
     }
 
     /// What a job's boot sets have yet to ask for, counting each chunk once. `None` during a look-up.

@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::parts::Lease;
+use super::trial;
 use crate::wire::{Flow, Stamp};
 
 const RATE_START: f64 = 3e6;
@@ -52,6 +53,8 @@ const CATCH_UP: f64 = 0.1;
 /// This much of the link is kept however long its queue is, unless the link does not carry it.
 const DUE_SHARE: f64 = 1.0 / 8.0;
 const JAM_LOOPS: f64 = 3.0;
+/// What a trial has asked for has come by this long after it.
+const TRIAL_AFTERMATH_S: f64 = 2.0;
 const TIMER_TICK_S: f64 = 0.0015;
 
 /// What one probe found.
@@ -166,6 +169,10 @@ pub struct Rate {
     part_felt: f64,
     site_share: f64,
     site_peak: f64,
+    trial_rate: f64,
+    /// Until when the peak is bounded, and by what. A trial overfills the link, and its bytes then come
+    /// in bursts that would pass for a faster one.
+    peak_bound: Option<(f64, f64)>,
     has_filled: bool,
     demand_bytes: Option<u32>,
     /// Since the last probe.
@@ -202,6 +209,8 @@ impl Default for Rate {
             part_felt: 1.0,
             site_share: RATE_START,
             site_peak: 0.0,
+            trial_rate: 0.0,
+            peak_bound: None,
             has_filled: false,
             demand_bytes: None,
             delivered_bytes: 0.0,
@@ -252,16 +261,29 @@ impl Rate {
     pub fn own_lease(&self, now: f64, part: f64, demand: f64) -> Lease {
         Lease {
             part,
+            yields: false,
             estimate: self.estimate(),
             peak: self.site_peak,
             demand,
             drain_in_s: self.drain_at - now,
+            trial_rate: 0.0,
         }
     }
 
     pub fn on_lease(&mut self, now: f64, lease: Lease) {
         (self.part, self.site_share, self.site_peak) =
             (lease.part, lease.estimate.share, lease.peak);
+        if lease.yields {
+            self.share = self.share.min(lease.estimate.share);
+            self.peak = self.peak.min(lease.estimate.peak);
+        }
+        self.trial_rate = lease.trial_rate;
+        self.peak_bound.take_if(|(until, _)| now > *until);
+        if lease.trial_rate > 0.0 {
+            let bound = self.peak_bound.map_or(self.peak, |(_, bound)| bound);
+            self.peak_bound =
+                Some((now + TRIAL_AFTERMATH_S, bound.max(lease.trial_rate / trial::GAIN)));
+        }
         if !(self.drain_at..self.drain_at + 4.0 * self.target()).contains(&now) {
             self.drain_at = now + lease.drain_in_s;
         }
@@ -274,6 +296,14 @@ impl Rate {
     /// Whether the link has a queue that would not be there if it had room.
     pub fn is_full(&self) -> bool {
         self.queue > 3.0 * self.target()
+    }
+
+    pub fn is_held_down(&self) -> bool {
+        self.is_full() && self.sending <= self.floor()
+    }
+
+    fn floor(&self) -> f64 {
+        (self.peak * DUE_SHARE).max(self.trial_rate).clamp(RATE_MIN, RATE_MAX)
     }
 
     pub fn note_window_full(&mut self) {
@@ -394,6 +424,7 @@ impl Rate {
         let is_full = self.is_full();
         let fading_s = if always_limited && !is_full && !self.starting { step_s } else { 0.0 };
         self.peak = carried.max(self.peak * 0.5f64.powf(fading_s / PEAK_HALF_LIFE_S));
+        self.peak = self.peak.min(self.peak_bound.map_or(RATE_MAX, |(_, bound)| bound));
         // A queue that goes before our answer to it can have reached the link was not a full link's.
         self.retraction.take_if(|(until, _)| now > *until);
         if let Some((_, before)) = self.retraction.take_if(|_| self.queue < target) {
@@ -439,7 +470,7 @@ impl Rate {
         if self.jam.0 > JAM_LOOPS * loop_s {
             self.judge_jam();
         }
-        let floor = (self.peak * DUE_SHARE).clamp(RATE_MIN, RATE_MAX);
+        let floor = self.floor();
         self.share = self.share.clamp(floor, RATE_MAX);
         self.sending = (self.share * (-0.5 * excess).exp()).max(floor).max(self.share / 4.0);
         if (self.drain_at..self.drain_at + 4.0 * target).contains(&now) {

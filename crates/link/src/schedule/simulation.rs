@@ -34,6 +34,9 @@ struct Path {
     foreign_queue: f64,
     busy_pairs: usize,
     first_boots: bool,
+    /// Of the first pair's bulk.
+    first_precedence: Precedence,
+    change_at: f64,
     cap_bits_per_s: Option<f64>,
     /// How long a question to storage waits for company.
     linger: f64,
@@ -69,6 +72,8 @@ const IDLE: Path = Path {
     foreign_queue: 0.0,
     busy_pairs: usize::MAX,
     first_boots: false,
+    first_precedence: Precedence::Normal,
+    change_at: CHANGE_AT,
     cap_bits_per_s: None,
     linger: 0.0,
     guests: 0,
@@ -171,6 +176,7 @@ fn median_and_p99(mut all: Vec<f64>) -> Option<(f64, f64)> {
 fn simulate(whole: Path) -> Outcome {
     let (mut rng, one_way) = (StdRng::seed_from_u64(1), whole.round_trip / 2.0);
     let mut pairs = Vec::from_iter((0..whole.pairs).map(|_| Pair::new(whole)));
+    pairs[0].schedule.set_precedence(0, whole.first_precedence);
     let before = Path {
         others: 0.0,
         resized: 1.0,
@@ -187,7 +193,7 @@ fn simulate(whole: Path) -> Outcome {
     let mut reads = recorded_misses().into_iter().cycle();
     for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
         let now = 1.0 + step as f64 * STEP_S;
-        let path = if now > CHANGE_AT { whole } else { before };
+        let path = if now > whole.change_at { whole } else { before };
         let rate = path.bits_per_s / 8.0 * path.resized;
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
         if let Some(guest) = missed_at[..path.guests].iter().position(Option::is_none) {
@@ -361,6 +367,18 @@ fn a_boot_set_at_one_node_goes_ahead_of_bulk_at_the_others() {
 }
 
 #[test]
+fn precedence_holds_between_nodes_and_starves_none() {
+    for (pairs, cap_bits_per_s) in [(3, None), (3, Some(4e7)), (8, None), (32, None)] {
+        let path = Path { pairs, cap_bits_per_s, ..IDLE };
+        let high = simulate(Path { first_precedence: Precedence::High, ..path });
+        assert!((0.8..0.9).contains(&high.first_share) && high.least_share > 0.05 / pairs as f64);
+        assert!(high.fill > 0.95 * simulate(path).fill && high.queue_p99 < 0.04);
+        let low = simulate(Path { first_precedence: Precedence::Low, ..path });
+        assert!((0.02..0.14).contains(&low.first_share));
+    }
+}
+
+#[test]
 fn fills_the_link_between_sites_whose_calls_linger() {
     for linger in [0.06, 0.18] {
         let outcome = simulate(Path { bits_per_s: 10e9, linger, report: (4.0, 31.0), ..IDLE });
@@ -413,6 +431,14 @@ fn follows_a_link_that_grows_tenfold() {
 fn keeps_going_behind_a_queue_that_is_not_its_own() {
     let outcome = simulate(Path { foreign_queue: 0.08, report: (30.0, 45.0), ..IDLE });
     assert!((0.1..0.17).contains(&outcome.fill));
+}
+
+#[test]
+fn finds_its_share_behind_a_queue_that_was_there_first() {
+    for (bits_per_s, pairs) in [(1e9, 1), (1e9, 4), (10e9, 32)] {
+        let path = Path { bits_per_s, pairs, foreign_queue: 0.08, change_at: 0.0, ..IDLE };
+        assert!((0.1..0.2).contains(&simulate(path).fill));
+    }
 }
 
 #[test]
