@@ -1,4 +1,3 @@
-# Expected to fail: see the README's known issues.
 """Blocks that the destination holds do not cross the link again, even if the new disk has them in another order."""
 
 import os

@@ -174,6 +174,12 @@ impl Method for GetRate {
     type Reply = Option<(f64, usize)>;
 }
 
+/// Has a link node hold back its guests' new reads from a site for a moment.
+#[derive(Serialize, Deserialize)]
+pub struct MakeWay(pub Name);
+
+rpc::method!(MakeWay, "link.make-way.v1" -> ());
+
 /// Passes a call on to a link node of another site.
 #[derive(Serialize, Deserialize)]
 pub struct Relay {

@@ -38,8 +38,15 @@ impl Pulse {
         let mut look_at = Instant::now() + round_trip + LOOK_EVERY;
         while !self.is_silent() {
             let due = *self.0.lock();
-            tokio::time::sleep(due.unwrap_or(look_at).saturating_duration_since(Instant::now()))
-                .await;
+            let wake_at = due.unwrap_or(look_at);
+            tokio::time::sleep(wake_at.saturating_duration_since(Instant::now())).await;
+            // If this process was held up, the answer may be here and unread.
+            if wake_at.elapsed() > LOOK_EVERY {
+                self.0
+                    .lock()
+                    .iter_mut()
+                    .for_each(|due| *due = (*due).max(Instant::now() + LOOK_EVERY));
+            }
             if Instant::now() < look_at {
                 continue;
             }

@@ -17,6 +17,8 @@ pub const PIECE_CHUNKS_MAX: usize = 1024;
 pub const PIECE_RAW_BYTES_MAX: usize = 2 << 20;
 /// Both ends size a piece of pages by this, or the source would send part of each back.
 pub const PAGE_BYTES_USUAL: usize = 8 << 10;
+/// Of one disk.
+pub const LENDERS_MAX: usize = 4;
 /// The destination begins a new stream rather than use one that has been idle for this long.
 pub const STREAM_IDLE_MAX: Duration = Duration::from_secs(5);
 
@@ -63,6 +65,14 @@ impl Disk {
     }
 }
 
+/// What a stream's pieces are of.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subject {
+    pub disk: Disk,
+    /// Other disks that both sites hold, from which pieces may borrow blocks.
+    pub lenders: Vec<Root>,
+}
+
 /// Names one of a destination's link nodes at its partner's gates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GateId([u8; 4]);
@@ -103,7 +113,7 @@ pub struct InStream {
     pub leads: bool,
     /// Whether the link is so fast that the source may send [`Piece::forwarded`].
     pub is_fast: bool,
-    /// On any other link, names the transfer, whose later pieces may borrow this one's blocks.
+    /// For bulk, names the transfer, whose later pieces may borrow this one's blocks.
     pub scope: Option<u32>,
     /// Whether the link is the limit, so that the reply should borrow what it can.
     pub borrows: bool,
@@ -112,7 +122,7 @@ pub struct InStream {
     /// The source leaves off the last items rather than send much more than this.
     pub budget_bytes: u32,
     /// Left out when it is the same as in the stream's last request.
-    pub disk: Option<Disk>,
+    pub subject: Option<Subject>,
     /// What the destination holds in place of some items' bases: an item's position, and a hash of
     /// each block of the bytes to code it against.
     pub held: Vec<(u16, Bytes)>,

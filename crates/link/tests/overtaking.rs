@@ -3,6 +3,7 @@
 mod common;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -96,4 +97,39 @@ async fn a_guests_chunk_overtakes_its_piece_and_crosses_once() {
 async fn wrong_bytes_ahead_of_a_piece_are_dropped_and_the_guest_asks_again() {
     let (again, _) = read_beside_stuck_bulk(Source::Lying).await;
     assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guest_waits_for_a_piece_however_slowly_it_comes() {
+    let _alone = ALONE.lock().await;
+    let Pair { east, west, wire } =
+        Pair::with_options(Options { link_nodes: 1, ..Options::default() }).await;
+    let disk = noise(1, DISK_BYTES);
+    let root = store(&east, &disk).await;
+    let transfer = west.transfer_from(&east, "job").await;
+    wire.starve_busy_connections(true);
+    let (done, _) = start_pull(&west, &transfer, &[wanted(root)]);
+    until(async || wire.bytes() > 256 << 10).await;
+    until_quiet(&wire, Duration::from_millis(500), 32 << 10).await;
+
+    // One chunk at a time, so that the guest's own reads do not crowd the link.
+    let (guest, read_bytes) = (west.link().source(&transfer, Class::Demand), AtomicUsize::new(0));
+    let reads = async {
+        for at in (0..4 * MIB).step_by(4096) {
+            let read = tree::read(&guest, root, at as u64..at as u64 + 4096).await;
+            assert!(read.unwrap() == disk[at..][..4096], "the bytes at {at} differ");
+            read_bytes.store(at, Relaxed);
+        }
+    };
+    let relief = async {
+        until(async || {
+            let before = read_bytes.load(Relaxed);
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            read_bytes.load(Relaxed) == before
+        })
+        .await;
+        wire.starve_busy_connections(false);
+    };
+    soon(async { tokio::join!(reads, relief, done) }).await;
+    assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
 }

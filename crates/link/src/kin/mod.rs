@@ -3,6 +3,7 @@
 //! The request carries short hashes of their blocks, and the source leaves out the blocks that match.
 //! So the source need not hold them, and no round trip is added. A wrong guess costs the hashes.
 
+pub mod lenders;
 mod neighbours;
 mod original;
 
@@ -12,6 +13,7 @@ use std::time::Duration;
 use format::{Fingerprint, Leaf, Root};
 use site::Site;
 
+use self::lenders::Lenders;
 use self::neighbours::Neighbours;
 use self::original::Originals;
 use crate::code::block_hashes;
@@ -28,6 +30,7 @@ pub struct Kin {
     pages: Pages,
     neighbours: Neighbours,
     originals: Originals,
+    pub lenders: Lenders,
 }
 
 impl Kin {
@@ -36,6 +39,7 @@ impl Kin {
             originals: Originals::new(site, pages.clone()),
             pages,
             neighbours: Neighbours::default(),
+            lenders: Lenders::default(),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::{BLOCK_BYTES, CHUNK_BYTES_MAX, Chunk, Fingerprint};
 use futures::future::BoxFuture;
@@ -10,6 +11,9 @@ use super::{Job, LinkNode};
 use crate::wire::Borrowed;
 
 const CHUNK_BLOCKS_MAX: usize = CHUNK_BYTES_MAX / BLOCK_BYTES;
+/// After a failure the source may name a chunk that is now in this very piece, or in one that waits
+/// for it. Pieces that are known to repeat a chunk borrow nothing, but a claim's keeper can forget.
+const WAIT_MAX: Duration = Duration::from_secs(20);
 
 impl LinkNode {
     /// The bytes of each list. One that is not sound, or whose chunks cannot be had, is left short.
@@ -43,8 +47,9 @@ impl LinkNode {
             let found = self.site.hasty().find(&Vec::from_iter(runs.keys().copied())).await;
             found.into_iter().flatten().flatten().for_each(|chunk| copy(chunk, &mut runs));
             // The rest are still on their way.
-            let rest =
-                self.demand(job, &Vec::from_iter(runs.keys().copied())).await.unwrap_or_default();
+            let rest = Vec::from_iter(runs.keys().copied());
+            let rest = tokio::time::timeout(WAIT_MAX, self.demand(job, &rest)).await;
+            let rest = rest.ok().and_then(Result::ok).unwrap_or_default();
             rest.iter()
                 .flat_map(|(id, packed)| packed.open(*id))
                 .for_each(|chunk| copy(chunk, &mut runs));

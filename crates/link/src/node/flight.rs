@@ -17,7 +17,6 @@ use super::unpack::Opened;
 use super::{Job, LinkNode};
 use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, timed};
-use crate::pulse::hedged;
 use crate::remote::Remote;
 use crate::schedule::{Outcome, Schedule, Want};
 use crate::wire::{Ask, Disk, Item, Piece};
@@ -25,7 +24,6 @@ use crate::{Class, LinkError, site_for};
 
 /// A site that is slower than this to say what it lacks is asked for the bytes instead.
 const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
-const HEDGE_PAUSE: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the trip.
 pub struct Flight {
@@ -67,7 +65,7 @@ impl Flight {
             job: job.clone(),
             class,
             claims: None,
-            listing: node.flights.list(trip, class, job.pairing.window.clone()),
+            listing: node.flights.list(trip, class, job.pairing.clone()),
             again: HashSet::new(),
             wants,
             later: Vec::new(),
@@ -128,20 +126,12 @@ impl Flight {
         let bytes = self.wants.iter().map(|want| want.bytes as u64).sum();
         let pass = pairing.window.enter(bytes, pick()?.least_round_trip(), pairing.known_rate());
         let (pass, first) = (pass.await?, pick()?);
-        let second = async {
-            loop {
-                let other = pairing.remotes.pick_heard()?;
-                // Behind a queue on the link, the earlier ping is answered before this one.
-                if !pairing.window.is_crowded()
-                    || (other.sound().await.is_some() && first.is_silent())
-                {
-                    return ask(other).await.ok();
-                }
-                first.falls_silent().await;
-                tokio::time::sleep(HEDGE_PAUSE).await;
-            }
+        let second = async { ask(pairing.remotes.stand_in_for(&first).await).await };
+        let reply = tokio::select! {
+            biased;
+            reply = ask(first.clone()) => reply,
+            Ok(reply) = second => Ok(reply),
         };
-        let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
         let (remote, piece) = {
             let reply = reply.map_err(|error| pairing.unreachable(error));
             match &reply {

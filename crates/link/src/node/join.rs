@@ -3,6 +3,9 @@
 //! A trip that has not left gives the chunk up. One whose piece is waiting at the source has the
 //! chunk **overtake** it: the source sends it by itself and leaves a filler in the piece, or refuses
 //! if coding has begun. Either way the chunk crosses once.
+//!
+//! A chunk belongs to its trip however slow that is. A guest asks for it again only on evidence of a
+//! failure: the trip has ended, the overtaking has failed, or the source's node is silent and another is not.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -14,7 +17,7 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::window::Window;
+use super::Pairing;
 use crate::Class;
 use crate::calls::Join;
 use crate::code::Decoder;
@@ -23,9 +26,8 @@ use crate::remote::Remote;
 use crate::schedule::Want;
 use crate::wire::{Overtake, Turn};
 
-/// A guest waits this long for a slower class to bring a chunk, and then has it sent again, unless
-/// that would be no quicker.
-const STALL_MAX: Duration = Duration::from_millis(1800);
+/// A piece on TCP that a guest has awaited for this long may be starving behind other guests' reads.
+const STARVED_AFTER: Duration = Duration::from_millis(700);
 
 pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 
@@ -40,11 +42,26 @@ pub struct Request {
     pub keep: Box<dyn Fn(Chunk) + Send + Sync>,
 }
 
+/// How a try to overtake a piece has ended.
+#[derive(Clone)]
+enum Early {
+    Came(Chunk),
+    /// The piece has the chunk.
+    TooLate,
+    Failed,
+}
+
+impl Early {
+    fn chunk(self) -> Option<Chunk> {
+        if let Early::Came(chunk) = self { Some(chunk) } else { None }
+    }
+}
+
 enum Stage {
     /// With the chunks that guests have taken back.
     Boarding(HashSet<Fingerprint>),
     /// With the tries to overtake it.
-    Asked(Arc<Request>, HashMap<Fingerprint, Shared<BoxFuture<'static, Option<Chunk>>>>),
+    Asked(Arc<Request>, HashMap<Fingerprint, Shared<BoxFuture<'static, Early>>>),
     /// Its piece is here.
     Unstoppable,
     /// It is a guest's own, so no other trip would be quicker, and it sees to a silent source itself.
@@ -54,7 +71,7 @@ enum Stage {
 #[derive(Clone)]
 pub struct SharedStage(Arc<Mutex<Stage>>);
 
-type Listed = (SharedStage, watch::Receiver<Option<Arrived>>, Arc<Window>);
+type Listed = (SharedStage, watch::Receiver<Option<Arrived>>, Arc<Pairing>);
 
 /// This node's trips, by number.
 #[derive(Clone, Default)]
@@ -69,24 +86,23 @@ pub struct Listing {
 }
 
 impl Flights {
-    pub fn list(&self, number: u64, class: Class, window: Arc<Window>) -> Listing {
+    pub fn list(&self, number: u64, class: Class, pairing: Arc<Pairing>) -> Listing {
         let stage =
             if class == Class::Demand { Stage::Hurried } else { Stage::Boarding(HashSet::new()) };
         let (stage, (arrived, receiver)) =
             (SharedStage(Arc::new(Mutex::new(stage))), watch::channel(None));
-        self.0.lock().insert(number, (stage.clone(), receiver, window));
+        self.0.lock().insert(number, (stage.clone(), receiver, pairing));
         Listing { flights: self.clone(), number, stage, arrived }
     }
 
     pub async fn join(&self, Join { flight, urgent }: Join) -> Option<Vec<(Fingerprint, Packed)>> {
-        let Some((stage, mut arrived, window)) = self.0.lock().get(&flight).cloned() else {
+        let Some((stage, mut arrived, pairing)) = self.0.lock().get(&flight).cloned() else {
             return Some(Vec::new());
         };
         if urgent.is_empty() {
             while arrived.changed().await.is_ok() {}
             return Some(Vec::new());
         }
-        let is_hurried = matches!(*stage.0.lock(), Stage::Hurried);
         let asked = match &mut *stage.0.lock() {
             Stage::Boarding(given_up) => {
                 given_up.extend(&urgent);
@@ -96,7 +112,8 @@ impl Flights {
                 return None;
             }
             Stage::Asked(request, tries) => {
-                let first_try = |id| overtake(request.clone(), window.clone(), id).boxed().shared();
+                let first_try =
+                    |id| overtake(request.clone(), pairing.clone(), id).boxed().shared();
                 let tries = urgent
                     .iter()
                     .map(|id| tries.entry(*id).or_insert_with(|| first_try(*id)).clone());
@@ -104,34 +121,27 @@ impl Flights {
             }
             Stage::Unstoppable | Stage::Hurried => None,
         };
-        let request = asked.as_ref().map(|(request, _)| request.clone());
-        let remote = request.as_ref().map(|request| &request.remote);
-        let is_crowded = || window.is_crowded() || remote.is_some_and(|it| it.is_behind_queue());
         let early = async {
             let Some((request, tries)) = asked else { return std::future::pending().await };
-            let tries = tries.map(|tries| tries.into_iter().collect::<Option<Vec<_>>>());
-            tokio::select! {
-                Some(chunks) = tries => chunks,
-                false = request.remote.falls_silent().map(|()| is_crowded()) => Vec::new(),
-                else => std::future::pending().await,
-            }
-        };
-        let stall = async {
-            let is_no_slower = |Request { remote, is_prompt, .. }: &Request| {
-                remote.queue() > STALL_MAX / 4
-                    || (*is_prompt && remote.are_prompt_pieces_coming(STALL_MAX / 2))
+            let overtaken = async {
+                let tries = tries.await;
+                let any = |kind: fn(&Early) -> bool| tries.iter().any(kind);
+                if any(|it| matches!(it, Early::TooLate)) && !any(|it| matches!(it, Early::Failed))
+                {
+                    tokio::time::sleep(STARVED_AFTER).await;
+                    let _starving = (!request.is_prompt).then(|| pairing.window.starve());
+                    std::future::pending::<()>().await;
+                }
+                Vec::from_iter(tries.into_iter().filter_map(Early::chunk))
             };
-            tokio::time::sleep(STALL_MAX).await;
-            // A trip whose source is lost ends by itself.
-            while window.is_crowded() || request.as_deref().is_some_and(is_no_slower) {
-                tokio::time::sleep(STALL_MAX / 4).await;
+            tokio::select! {
+                chunks = overtaken => chunks,
+                _ = pairing.remotes.stand_in_for(&request.remote) => Vec::new(),
             }
-            tracing::debug!(flight, "a guest gives up waiting for a trip");
         };
         tokio::select! {
             biased;
             _ = arrived.wait_for(Option::is_some) => {}
-            () = stall, if !is_hurried => {}
             early = early => return Some(early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect()),
         }
         let chunks = arrived.borrow().clone().unwrap_or_default();
@@ -154,7 +164,8 @@ impl SharedStage {
     pub async fn early(&self) -> HashMap<Fingerprint, Option<Chunk>> {
         let stage = std::mem::replace(&mut *self.0.lock(), Stage::Unstoppable);
         let Stage::Asked(_, tries) = stage else { return HashMap::new() };
-        HashMap::from_iter(join_all(tries.into_iter().map(async |(id, got)| (id, got.await))).await)
+        let tries = tries.into_iter().map(async |(id, early)| (id, early.await.chunk()));
+        HashMap::from_iter(join_all(tries).await)
     }
 }
 
@@ -164,16 +175,16 @@ impl Drop for Listing {
     }
 }
 
-async fn overtake(request: Arc<Request>, window: Arc<Window>, id: Fingerprint) -> Option<Chunk> {
+async fn overtake(request: Arc<Request>, pairing: Arc<Pairing>, id: Fingerprint) -> Early {
     let Request { remote, turn, ids, .. } = &*request;
-    let position = ids.iter().position(|other| *other == id)? as u16;
-    let overtake = Overtake { gate: remote.gate, turn: *turn, position, id };
-    let pass = window.push_in(Want::by_id(id).bytes as u64);
-    let piece = remote.call(&overtake).await.ok()?;
+    let Some(position) = ids.iter().position(|other| *other == id) else { return Early::TooLate };
+    let overtake = Overtake { gate: remote.gate, turn: *turn, position: position as u16, id };
+    let pass = pairing.window.push_in(Want::by_id(id).bytes as u64);
+    let Ok(piece) = remote.call(&overtake).await else { return Early::Failed };
     pass.land();
-    let piece = piece?;
+    let Some(piece) = piece else { return Early::TooLate };
     let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
     let chunk = entry.and_then(|entry| entry.open(id, None));
     if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();
-    chunk.inspect(|chunk| (request.keep)(chunk.clone()))
+    chunk.inspect(|chunk| (request.keep)(chunk.clone())).map_or(Early::Failed, Early::Came)
 }

@@ -18,11 +18,12 @@ use super::fetch::Errand;
 use super::flight::Flight;
 use super::join::Request;
 use crate::code::Decoder;
+use crate::kin::lenders::Lenders;
 use crate::maps::Against;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::{Path, Remote};
-use crate::schedule::{Outlook, Want};
-use crate::wire::{Ask, Disk, InStream, Refusal, STREAM_IDLE_MAX, Turn};
+use crate::schedule::Outlook;
+use crate::wire::{Ask, InStream, Refusal, STREAM_IDLE_MAX, Subject, Turn};
 use crate::{Class, LinkError, Transfer, site_for};
 
 #[derive(Default)]
@@ -31,7 +32,7 @@ pub struct Lane(Mutex<Option<Stream>>);
 struct Stream {
     remote: Arc<Remote>,
     next: Turn,
-    disk: Option<Disk>,
+    subject: Option<Subject>,
     /// Whose the last piece was.
     owner: Owner,
     decoder: Option<oneshot::Receiver<Decoder>>,
@@ -58,7 +59,7 @@ struct Place {
     turn: Turn,
     starts_frame: bool,
     /// `None` if it is the same as the last piece's.
-    disk: Option<Disk>,
+    subject: Option<Subject>,
     before: Option<oneshot::Receiver<Decoder>>,
     after: oneshot::Sender<Decoder>,
     broken: CancellationToken,
@@ -70,8 +71,16 @@ impl Lane {
         self.0.lock().take_if(|stream| stream.used.elapsed() > STREAM_IDLE_MAX);
     }
 
-    fn place(&self, remote: &Arc<Remote>, prompt: &Path, errand: &Errand) -> Place {
-        let (disk, owner) = (errand.disk, Owner::of(&errand.job.transfer));
+    fn place(
+        &self,
+        remote: &Arc<Remote>,
+        prompt: &Path,
+        errand: &Errand,
+        lenders: &Lenders,
+    ) -> Place {
+        let Errand { job, disk, .. } = errand;
+        let subject = disk.map(|disk| Subject { disk, lenders: lenders.of(job.number, disk.root) });
+        let owner = Owner::of(&job.transfer);
         self.shed();
         let mut stream = self.0.lock();
         stream
@@ -79,7 +88,7 @@ impl Lane {
         let stream = stream.get_or_insert_with(|| Stream {
             remote: remote.clone(),
             next: Turn { stream: rand::random(), number: 0 },
-            disk: None,
+            subject: None,
             owner: owner.clone(),
             decoder: None,
             used: Instant::now(),
@@ -88,11 +97,12 @@ impl Lane {
         });
         let (turn, (after, decoder)) = (stream.next, oneshot::channel());
         (stream.next.number, stream.used) = (turn.number + 1, Instant::now());
-        let disk = disk.filter(|disk| stream.disk.replace(*disk) != Some(*disk));
+        let subject =
+            subject.filter(|new| stream.subject.replace(new.clone()).as_ref() != Some(new));
         Place {
             turn,
             starts_frame: std::mem::replace(&mut stream.owner, owner) != stream.owner,
-            disk,
+            subject,
             before: stream.decoder.replace(decoder),
             after,
             broken: stream.broken.clone(),
@@ -116,7 +126,8 @@ impl Lane {
         flight.listing.stage.clone().depart(|given_up| {
             flight.give_up(given_up);
             flight.wants.first()?;
-            let turn = place.insert(self.place(remote, prompt, errand)).turn;
+            let turn =
+                place.insert(self.place(remote, prompt, errand, &flight.node.kin.lenders)).turn;
             let (node, floor) = (flight.node.clone(), errand.job.floor());
             let keep = move |chunk| {
                 let site = node.site.unhurried();
@@ -132,7 +143,7 @@ impl Lane {
             })
         });
         let Some(place) = place else { return Ok(()) };
-        let stream = Some(in_stream(errand, &flight.wants, &outlook, &place));
+        let stream = Some(in_stream(errand, flight, &outlook, &place));
         let Place { before, after, broken, .. } = place;
         let breaks_stream = broken.clone().drop_guard();
 
@@ -175,15 +186,15 @@ impl Lane {
 /// Tells the source how to code a piece.
 fn in_stream(
     errand: &Errand,
-    wants: &[Want],
+    flight: &Flight,
     outlook: &Outlook,
-    &Place { turn, starts_frame, disk, .. }: &Place,
+    &Place { turn, starts_frame, ref subject, .. }: &Place,
 ) -> InStream {
-    let held = (0..).zip(wants).filter_map(|(position, want)| match &want.against {
+    let held = (0..).zip(&flight.wants).filter_map(|(position, want)| match &want.against {
         Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
         _ => None,
     });
-    let lists_blocks = errand.class == Class::Bulk && !outlook.is_fast && errand.disk.is_some();
+    let lists_blocks = errand.class == Class::Bulk && errand.disk.is_some();
     InStream {
         turn,
         starts_frame,
@@ -191,9 +202,9 @@ fn in_stream(
         is_fast: outlook.is_fast && errand.job.is_first.load(Relaxed),
         scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),
         is_scarce: outlook.is_scarce,
-        borrows: outlook.is_link_the_limit,
+        borrows: outlook.is_link_the_limit && flight.again.is_empty(),
         budget_bytes: (outlook.link_bytes * 3 / 2) as u32,
-        disk,
+        subject: subject.clone(),
         held: held.collect(),
     }
 }

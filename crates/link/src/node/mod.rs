@@ -182,6 +182,9 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             (node.crew.nodes().await.ok()?.len(), node.pairing(&from).await.ok()?);
         Some(pairing.parts.lock().report(pairing.dispatcher.now(), call.caller, nodes, report))
     });
+    handle(router, node, |node, _, MakeWay(from)| async move {
+        node.pairings.borrow().get(&from).inspect(|pairing| pairing.window.hold());
+    });
     handle(router, node, |node, _, GetRate(from)| async move {
         let rate = node.pairing(&from).await.ok()?.site_rate()?;
         Some((rate, node.jobs.lock().values().filter(|job| job.is_staging()).count()))
@@ -261,9 +264,8 @@ impl LinkNode {
                 }
             }
         };
-        let reply = remote
-            .watch(Some(&connection), connection.call_raw(&relay.method, &relay.request))
-            .await?;
+        let reply =
+            remote.watch(&connection, connection.call_raw(&relay.method, &relay.request)).await?;
         let size = |bytes: &[u8]| bytes.len() as u64 + CALL_OVERHEAD_BYTES;
         self.traffic.count(Class::Demand, size(&reply), size(&relay.request));
         Ok(reply.into())

@@ -12,7 +12,8 @@ use tokio_util::sync::CancellationToken;
 use super::LinkNode;
 use super::dispatch::Dispatcher;
 use super::lane::Lane;
-use super::window::Window;
+use super::window::{HOLD_TIME, Window};
+use crate::calls::MakeWay;
 use crate::remote::{Remote, Remotes};
 use crate::schedule::{LANES, Parts};
 use crate::{Class, LinkError, PairedSite, room};
@@ -25,7 +26,7 @@ pub struct Pairing {
     pub from: Name,
     pub remotes: Remotes,
     pub dispatcher: Dispatcher,
-    pub window: Arc<Window>,
+    pub window: Window,
     /// In use at the site's first link node.
     pub parts: Mutex<Parts>,
     /// The link's rate as this node last heard it, and when it asked.
@@ -140,7 +141,7 @@ impl LinkNode {
             from,
             remotes: Remotes::default(),
             dispatcher: Dispatcher::new(self.tuning),
-            window: Arc::default(),
+            window: Window::default(),
             parts: Mutex::default(),
             rate: Mutex::default(),
             lanes: Default::default(),
@@ -153,10 +154,23 @@ impl LinkNode {
             tokio::join!(
                 node.dispatch(&running),
                 node.follow_roster(&running),
-                node.watch_for_cut(&running)
+                node.watch_for_cut(&running),
+                node.make_way_for_pieces(&running)
             );
         }));
         pairing
+    }
+
+    /// Holds back the whole site's new reads while they crowd out a piece that a guest here waits for.
+    async fn make_way_for_pieces(&self, Pairing { from, window, dispatcher, .. }: &Pairing) {
+        let is_crowded = || dispatcher.change(|schedule, now| schedule.credits.is_crowded(now));
+        loop {
+            let pause = tokio::time::sleep(HOLD_TIME / 2);
+            if window.has_starving_guest() && is_crowded() {
+                self.crew.call_all(&MakeWay(from.clone())).await;
+            }
+            pause.await;
+        }
     }
 
     /// Keeps [`crate::Link::is_cut`] up to date.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::fetch::Errand;
 use super::{LinkNode, survey};
 use crate::calls::{Done, Leaves, Part, Task};
+use crate::kin::lenders;
 use crate::maps::{self, Listed};
 use crate::metrics::{Counted, timed};
 use crate::schedule::{Tier, Want, total_bytes};
@@ -148,6 +149,9 @@ impl LinkNode {
         let is_scattered = Kind::of(lacking_bytes, data_bytes) == Kind::Sparse;
         wants.iter_mut().for_each(|want| want.is_scattered = is_scattered);
         errand.completes_bytes = if is_relief { 0 } else { data_bytes };
+        if lacking_bytes >= lenders::BYTES_MIN {
+            self.kin.lenders.choose(&self.crew, &job.transfer.from, job.number, disk.disk).await;
+        }
         self.fetch(&errand, wants).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), job.floor()).await?;
         Ok(Done::Whole(lacking_bytes))

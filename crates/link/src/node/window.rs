@@ -2,6 +2,7 @@
 //!
 //! Their replies wait at no gate. Without a bound they queue on the link for many seconds, where
 //! they cannot be told from lost ones, and are asked for again. So the surplus waits here instead.
+//! They also starve TCP, so all wait while an earlier guest waits for a piece that took it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,7 +17,8 @@ use crate::LinkError;
 const BYTES_MIN: u64 = 256 << 10;
 /// So may what the link carries in a round trip and this time.
 const QUEUE_TIME: Duration = Duration::from_millis(250);
-const CROWD_MEMORY: Duration = Duration::from_secs(2);
+/// Reads are held back for this long each time that it is asked for.
+pub const HOLD_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Window {
@@ -27,6 +29,8 @@ pub struct Window {
     /// Ends every wait, or a cut link would fail its reads one after another. Letting them all through
     /// instead would flood it as it heals.
     outage: watch::Sender<Option<LinkError>>,
+    /// Each receiver is a guest that waits for a late piece on TCP.
+    starving: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -37,7 +41,7 @@ struct State {
     landed_bytes: u64,
     /// A request has failed, and none has landed since.
     is_failing: bool,
-    crowded: Option<Instant>,
+    held_until: Option<Instant>,
 }
 
 pub struct Pass<'a> {
@@ -59,6 +63,11 @@ impl Window {
         let admitted = async {
             let _turn = self.turn.lock().await;
             loop {
+                let held_until = self.state.lock().held_until.take();
+                if let Some(until) = held_until {
+                    tokio::time::sleep_until(until).await;
+                    continue;
+                }
                 let freed = self.freed.notified();
                 if self.state.lock().has_room(round_trip + QUEUE_TIME, bytes_per_s) {
                     return self.push_in(bytes);
@@ -80,11 +89,17 @@ impl Window {
         Pass { window: self, bytes, has_landed: false, follows_failure: state.is_failing }
     }
 
-    /// Whether enough is on its way, or lately was, to hold up a ping or a piece.
-    pub fn is_crowded(&self) -> bool {
-        let state = self.state.lock();
-        state.flying_bytes > BYTES_MIN
-            || state.crowded.is_some_and(|at| at.elapsed() < CROWD_MEMORY)
+    /// For as long as the guard lives, a guest counts as starving.
+    pub fn starve(&self) -> impl Sized + use<> {
+        self.starving.subscribe()
+    }
+
+    pub fn has_starving_guest(&self) -> bool {
+        !self.starving.is_closed()
+    }
+
+    pub fn hold(&self) {
+        self.state.lock().held_until = Some(Instant::now() + HOLD_TIME);
     }
 }
 
@@ -115,9 +130,6 @@ impl Pass<'_> {
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
-        if state.flying_bytes > BYTES_MIN {
-            state.crowded = Some(Instant::now());
-        }
         state.flying_bytes -= self.bytes;
         if self.has_landed {
             state.landed.push_back((Instant::now(), self.bytes));
@@ -163,6 +175,17 @@ mod tests {
         };
         join_all((0..100).map(read)).await;
         assert_eq!(began.elapsed(), Duration::from_secs(6));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_wait_for_as_long_as_a_hold_is_renewed() {
+        let (window, began) = (Window::default(), Instant::now());
+        window.hold();
+        let (pass, ()) = tokio::join!(window.enter(1, Duration::ZERO, 0.0), async {
+            tokio::time::sleep(HOLD_TIME / 2).await;
+            window.hold();
+        });
+        assert!(pass.is_ok() && began.elapsed() == HOLD_TIME * 3 / 2);
     }
 
     #[tokio::test(start_paused = true)]

@@ -120,13 +120,18 @@ fn of_size(roots: &[Root], size: u64) -> impl Iterator<Item = Root> {
 
 /// Those of `roots` that have one of these sizes and that the source has too.
 async fn candidates(crew: &Crew, from: &Name, roots: &[Root], sizes: BTreeSet<u64>) -> Vec<Root> {
-    let shared = sizes.into_iter().map(|size| async move {
-        let alike = Vec::from_iter(of_size(roots, size).take(CANDIDATES_MAX));
-        let tops = alike.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let held = crew.relay(from, &Holds(tops)).await.unwrap_or_default();
-        Vec::from_iter(alike.iter().zip(held).filter(|(_, held)| *held).map(|(root, _)| *root))
-    });
-    join_all(Vec::from_iter(shared)).await.concat()
+    let of_size = |size| shared(crew, from, of_size(roots, size).take(CANDIDATES_MAX).collect());
+    join_all(Vec::from_iter(sizes.into_iter().map(of_size))).await.concat()
+}
+
+/// Those of `roots`, none of them empty, that the source has too.
+pub async fn shared(crew: &Crew, from: &Name, roots: Vec<Root>) -> Vec<Root> {
+    if roots.is_empty() {
+        return roots;
+    }
+    let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+    let held = crew.relay(from, &Holds(tops)).await.unwrap_or_default();
+    roots.into_iter().zip(held).filter(|(_, held)| *held).map(|(root, _)| root).collect()
 }
 
 /// The candidate that has the most of the sampled extents in the same place, and the first of equals.

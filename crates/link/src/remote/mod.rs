@@ -36,6 +36,7 @@ const LONE_SILENT_TICKS_MAX: u32 = 60;
 /// they would report a queue that the link does not have.
 const STEER_LANE: u8 = LANE + 1;
 const QUEUE_TIME_MIN: Duration = Duration::from_millis(100);
+const STAND_IN_PAUSE: Duration = Duration::from_millis(100);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
 
 struct Health {
@@ -104,16 +105,12 @@ impl Remote {
         self.health.lock().least_round_trip.unwrap_or_default()
     }
 
-    /// The queue that the latest probe met, whoever built it.
-    pub fn queue(&self) -> Duration {
-        self.round_trip().unwrap_or_default().saturating_sub(self.least_round_trip())
+    /// Whether the latest probe met a queue, whoever built it.
+    fn is_behind_queue(&self) -> bool {
+        self.round_trip().unwrap_or_default() > self.least_round_trip() + QUEUE_TIME_MIN
     }
 
-    pub fn is_behind_queue(&self) -> bool {
-        self.queue() > QUEUE_TIME_MIN
-    }
-
-    pub fn is_silent(&self) -> bool {
+    fn is_silent(&self) -> bool {
         self.pulse.is_silent()
     }
 
@@ -128,7 +125,18 @@ impl Remote {
 
     /// The warm connection that demand reads, probes and control calls share.
     pub async fn shared(self: &Arc<Self>) -> Result<Connection, RpcError> {
-        self.watch(None, self.wan.pooled(LANE, &self.peer)).await
+        self.dial(self.wan.pooled(LANE, &self.peer)).await
+    }
+
+    /// A connection that comes from the pool is no sign of life.
+    async fn dial(
+        self: &Arc<Self>,
+        dial: impl Future<Output = Result<Connection, RpcError>>,
+    ) -> Result<Connection, RpcError> {
+        let connection = self.unless_silent(None, dial).await?;
+        let mut health = self.health.lock();
+        health.heard = health.heard.max(Instant::now() - connection.idle_for());
+        Ok(connection)
     }
 
     pub async fn call<M: Method>(self: &Arc<Self>, request: &M) -> Result<M::Reply, RpcError> {
@@ -140,7 +148,7 @@ impl Remote {
         connection: &Connection,
         request: &M,
     ) -> Result<M::Reply, RpcError> {
-        self.watch(Some(connection), connection.call(request)).await
+        self.watch(connection, connection.call(request)).await
     }
 
     /// For advice, whose failure says nothing of the peer.
@@ -194,8 +202,7 @@ impl Remote {
         Some((reply, sent))
     }
 
-    /// Returns once a guest should stop counting on this peer.
-    pub async fn falls_silent(self: &Arc<Self>) {
+    async fn falls_silent(self: &Arc<Self>) {
         let ping = || {
             let remote = self.clone();
             async move { _ = remote.sound().await }
@@ -213,8 +220,19 @@ impl Remote {
         }
     }
 
-    /// Runs `work`, which uses `connection`, for as long as the peer shows signs of life.
+    /// Waits for a call over `connection`, for as long as the peer shows signs of life.
     pub async fn watch<T>(
+        self: &Arc<Self>,
+        connection: &Connection,
+        call: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let reply = self.unless_silent(Some(connection), call).await?;
+        self.health.lock().heard = Instant::now();
+        self.pulse.heard();
+        Ok(reply)
+    }
+
+    async fn unless_silent<T>(
         self: &Arc<Self>,
         connection: Option<&Connection>,
         work: impl Future<Output = Result<T, RpcError>>,
@@ -247,11 +265,7 @@ impl Remote {
             outcome = work => outcome,
             silence = falls_silent => silence,
         };
-        match &outcome {
-            Ok(_) => self.health.lock().heard = Instant::now(),
-            Err(error) => self.mark_down(error),
-        }
-        outcome
+        outcome.inspect_err(|error| self.mark_down(error))
     }
 }
 
@@ -284,6 +298,21 @@ impl Remotes {
     pub fn pick_heard(&self) -> Option<Arc<Remote>> {
         let is_heard = |remote: &&Arc<Remote>| !remote.is_down() && !remote.is_silent();
         self.list.lock().iter().find(is_heard).cloned()
+    }
+
+    /// Returns another node once a guest should stop counting on `first`. That takes an answer to a later
+    /// ping than the one that `first` owes, since a queue or a cut silences all alike.
+    pub async fn stand_in_for(&self, first: &Arc<Remote>) -> Arc<Remote> {
+        loop {
+            first.falls_silent().await;
+            if let Some(other) = self.pick_heard()
+                && other.probe().await.is_some()
+                && first.is_silent()
+            {
+                return other;
+            }
+            tokio::time::sleep(STAND_IN_PAUSE).await;
+        }
     }
 
     pub fn are_all_down(&self) -> bool {

@@ -54,7 +54,7 @@ pub struct Paths {
 
 impl Remote {
     pub async fn prompt(self: &Arc<Self>) -> Result<Arc<Path>, RpcError> {
-        let connection = self.watch(None, self.wan.pooled(PROMPT_LANE, &self.peer)).await?;
+        let connection = self.dial(self.wan.pooled(PROMPT_LANE, &self.peer)).await?;
         let prompt = &mut self.paths.lock().prompt;
         prompt.take_if(|path| path.connection.is_closed());
         Ok(prompt.get_or_insert_with(|| self.path(connection)).clone())
@@ -85,11 +85,6 @@ impl Remote {
         (self.call_over(&path.connection, request).await, path.count())
     }
 
-    /// Whether the prompt connection has brought bytes within `time`.
-    pub fn are_prompt_pieces_coming(&self, time: Duration) -> bool {
-        self.paths.lock().prompt.as_ref().is_some_and(|path| path.connection.idle_for() < time)
-    }
-
     fn lightest_path(self: &Arc<Self>) -> Option<Arc<Path>> {
         let Paths { open, opening, .. } = &mut *self.paths.lock();
         open.retain(|path| !path.connection.is_closed());
@@ -103,7 +98,7 @@ impl Remote {
             *opening += 1;
             let remote = self.clone();
             tokio::spawn(async move {
-                let connection = remote.watch(None, remote.wan.connect(&remote.peer)).await;
+                let connection = remote.dial(remote.wan.connect(&remote.peer)).await;
                 let path = connection.ok().map(|connection| remote.path(connection));
                 let mut paths = remote.paths.lock();
                 paths.open.extend(path.clone());

@@ -21,7 +21,7 @@ use super::moved::{Moved, Sought};
 use crate::code::{Basis, Input, block_hashes};
 use crate::crew::Crew;
 use crate::handle;
-use crate::wire::{Borrowed, Disk, Item};
+use crate::wire::{Borrowed, Item, LENDERS_MAX, Subject};
 
 /// Each piece makes two calls to each of this many nodes.
 const KEEPERS_MAX: usize = 4;
@@ -109,17 +109,18 @@ impl Blocks {
         Blocks { crew: crew.clone(), scope, parts }
     }
 
-    /// Finds those that the disk's basis has in another place.
+    /// Finds those that the disk's basis has in another place, or one of its lenders.
     pub async fn find_moved(
         &mut self,
         moved: &Moved,
-        disk: Disk,
+        Subject { disk, lenders }: &Subject,
         items: &[Item],
         inputs: &[Input],
     ) {
         // Two chunks of a basis that is arriving could wait for each other's blocks.
-        let Some(basis) = disk.basis.filter(|_| !disk.may_lack_basis) else { return };
-        let blocks = Vec::from_iter(self.parts.iter_mut().flat_map(|(_, blocks)| blocks));
+        let basis = disk.basis.filter(|_| !disk.may_lack_basis).map(|basis| (basis, 1));
+        let lenders = lenders.iter().take(LENDERS_MAX).map(|root| (*root, lenders.len() as u64));
+        let mut blocks = Vec::from_iter(self.parts.iter_mut().flat_map(|(_, blocks)| blocks));
         let mut new_blocks = vec![0; inputs.len()];
         blocks.iter().for_each(|block| new_blocks[block.position] += 1);
         let is_dense = |at: &usize| match &inputs[*at] {
@@ -131,18 +132,23 @@ impl Blocks {
         let dense = Vec::from_iter((0..inputs.len()).filter(is_dense));
         let span =
             |at: &usize| if let Item::At { span, .. } = items[*at] { Some(span) } else { None };
-        let sought = Sought {
+        let sought = |(basis, sharers)| Sought {
             root: disk.root,
             basis,
+            sharers,
             scope: self.scope,
             spans: dense.iter().filter_map(span).collect(),
             hashes: blocks.iter().map(|block| block.hash).collect(),
             dense_blocks: dense.iter().map(|at| new_blocks[*at] as u64).sum(),
         };
-        _ = tokio::time::timeout(SEARCH_TIME_MAX, moved.search(&sought)).await;
-        for (block, earlier) in blocks.into_iter().zip(moved.known(&sought)) {
-            block.note(earlier);
+        let sought = Vec::from_iter(basis.into_iter().chain(lenders).map(sought));
+        let searches = join_all(Vec::from_iter(sought.iter().map(|sought| moved.search(sought))));
+        _ = tokio::time::timeout(SEARCH_TIME_MAX, searches).await;
+        for sought in &sought {
+            blocks.iter_mut().zip(moved.known(sought)).for_each(|(block, known)| block.note(known));
         }
+        let found = blocks.iter().filter(|block| block.earlier.is_some()).count();
+        moved.note_yield(disk.root, self.scope, blocks.len() as u64, found as u64);
     }
 
     /// Finds those that have crossed before.

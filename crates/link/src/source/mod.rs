@@ -168,15 +168,19 @@ impl Source {
         reading: Reading<'_>,
         ask: &InStream,
     ) -> Result<(Piece, usize), Refusal> {
-        let place = stream.place(ask.turn.number, ask.disk).await.ok_or(Refusal::StreamBroke)?;
-        let haste = self.haste(ask);
+        let place = stream.place(ask.turn.number, ask.subject.clone()).await;
+        let (place, haste) = (place.ok_or(Refusal::StreamBroke)?, self.haste(ask));
+        let subject = place.subject.as_ref();
+        let disk = subject.map(|subject| subject.disk);
+        let is_searched = (subject.zip(ask.scope))
+            .is_some_and(|(subject, scope)| self.moved.is_worth_opening(subject, scope, ask.turn));
         // A disk with a basis has its chunks opened anyway, and gains more from a stream.
-        let forwards =
-            haste == Haste::Forward && place.disk.is_some_and(|disk| disk.basis.is_none());
+        let forwards = haste == Haste::Forward
+            && disk.is_some_and(|disk| disk.basis.is_none())
+            && !is_searched;
         let (class, items, line) = (reading.class, reading.items, Some(place.line));
-        let (mut inputs, _room) = self
-            .read(Reading { disk: place.disk, held: &ask.held, line, forwards, ..reading })
-            .await?;
+        let (mut inputs, _room) =
+            self.read(Reading { disk, held: &ask.held, line, forwards, ..reading }).await?;
         let mut blocks = OptionFuture::from(
             ask.scope
                 .filter(|_| !forwards)
@@ -184,8 +188,8 @@ impl Source {
         )
         .await;
         let borrow = blocks.as_mut().map(async |blocks| {
-            if let Some(disk) = place.disk {
-                blocks.find_moved(&self.moved, disk, items, &inputs).await;
+            if let Some(subject) = subject {
+                blocks.find_moved(&self.moved, subject, items, &inputs).await;
             }
             if ask.borrows {
                 blocks.find_sent().await;

@@ -1,4 +1,5 @@
 //! Finds blocks that a disk's basis has in another place, as after a guest has copied or defragmented files.
+//! Each of the disk's [lenders](crate::kin::lenders) is searched as if it were the basis.
 //!
 //! No index is kept. As new data passes, a small share as much of the basis is read, from all over. A span
 //! that turns out to have any of the new data is read whole, with its neighbours, and the destination
@@ -16,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::blocks::Place;
 use crate::maps::{self, Pages};
+use crate::wire::{Subject, Turn};
 use crate::{Class, blocking};
 
 /// 2 GB of data, in about 40 MB.
@@ -39,6 +41,10 @@ const NEIGHBOURS: usize = 4;
 /// With this many read in vain so far, it is one. They would otherwise push each other out of the table.
 const UNUSED_SPANS_MAX: usize = 128;
 const SPANS_AT_ONCE: usize = 4;
+/// A disk that would cross unopened is opened for this many blocks, and for so many more for each
+/// that is found. After that one piece in so many is.
+const OPENED_BLOCKS: u64 = 16 << 10;
+const OPENED_ONE_IN: u64 = 16;
 
 pub struct Moved {
     site: Site,
@@ -46,6 +52,8 @@ pub struct Moved {
     /// By a block's hash or an anchor, mixed with the search's key: its span, and a block's place.
     table: Cache<u64, (u64, Option<Place>)>,
     searches: Cache<u64, Arc<Mutex<Search>>>,
+    /// By disk and scope, the blocks that have been searched for and that no find has paid for.
+    unpaid: Cache<(Root, u32), u64>,
 }
 
 /// What is known of one basis in one transfer.
@@ -67,6 +75,8 @@ struct Search {
 pub struct Sought {
     pub root: Root,
     pub basis: Root,
+    /// How many searches share one's allowance of samples.
+    pub sharers: u64,
     /// Seeds the hashes.
     pub scope: u32,
     pub spans: BTreeSet<u64>,
@@ -100,7 +110,21 @@ impl Moved {
             pages: pages.clone(),
             table: Cache::with_options(options, UnitWeighter, hasher, lifecycle),
             searches: Cache::new(SEARCHES_MAX),
+            unpaid: Cache::new(SEARCHES_MAX),
         }
+    }
+
+    /// Whether to look for a piece's blocks even on a link with room, where it would cross as it is stored.
+    pub fn is_worth_opening(&self, subject: &Subject, scope: u32, turn: Turn) -> bool {
+        let unpaid = self.unpaid.get(&(subject.disk.root, scope)).unwrap_or(0);
+        !subject.lenders.is_empty()
+            && (unpaid < OPENED_BLOCKS || turn.number.is_multiple_of(OPENED_ONE_IN))
+    }
+
+    pub fn note_yield(&self, root: Root, scope: u32, sought_blocks: u64, found_blocks: u64) {
+        let unpaid =
+            (self.unpaid.get(&(root, scope)).unwrap_or(0) + sought_blocks).min(OPENED_BLOCKS);
+        self.unpaid.insert((root, scope), unpaid.saturating_sub(found_blocks * OPENED_ONE_IN));
     }
 
     /// Where the basis has each block, as far as it has been read.
@@ -196,8 +220,9 @@ impl Search {
     fn next_sample(&mut self, sought: &Sought) -> (Vec<u64>, Vec<u64>) {
         self.new_blocks += sought.dense_blocks;
         let (blocks, spans) = (self.new_blocks, sought.basis.spans());
-        let leaves = spans.next_power_of_two().min(blocks / BLOCKS_PER_LEAF);
-        let chunks = EAGER_CHUNKS.min(blocks / BLOCKS_PER_EAGER_CHUNK) + blocks / BLOCKS_PER_CHUNK;
+        let shared = blocks / sought.sharers;
+        let leaves = spans.next_power_of_two().min(shared / BLOCKS_PER_LEAF);
+        let chunks = EAGER_CHUNKS.min(blocks / BLOCKS_PER_EAGER_CHUNK) + shared / BLOCKS_PER_CHUNK;
         // Counting with the bits reversed spreads any number of them evenly.
         let spread = |it: u64| ((u128::from(it.reverse_bits()) * u128::from(spans)) >> 64) as u64;
         let next = |done: &mut u64, due| (std::mem::replace(done, due)..due).map(spread).collect();

@@ -12,7 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::code::Encoder;
-use crate::wire::{Disk, STREAM_IDLE_MAX, Turn};
+use crate::wire::{STREAM_IDLE_MAX, Subject, Turn};
 
 /// A request that has not come this long after a later one never will.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -40,7 +40,7 @@ impl Line {
 
 /// One piece's place in its stream.
 pub struct Place {
-    pub disk: Option<Disk>,
+    pub subject: Option<Subject>,
     pub before: Option<oneshot::Receiver<Coder>>,
     pub after: oneshot::Sender<Coder>,
     pub line: Line,
@@ -48,7 +48,7 @@ pub struct Place {
 
 #[derive(Default)]
 struct State {
-    disk: Option<Disk>,
+    subject: Option<Subject>,
     coder: Option<oneshot::Receiver<Coder>>,
     last_in_line: Option<oneshot::Receiver<()>>,
     /// The first turn whose coding has not begun.
@@ -67,7 +67,7 @@ pub struct Stream {
 
 impl Stream {
     /// Waits until every earlier request has its place. `None` if one never comes.
-    pub async fn place(&self, turn: u64, disk: Option<Disk>) -> Option<Place> {
+    pub async fn place(&self, turn: u64, subject: Option<Subject>) -> Option<Place> {
         let mut next = self.next.subscribe();
         tokio::time::timeout(TURN_WAIT_MAX, next.wait_for(|next| *next == turn))
             .await
@@ -75,10 +75,15 @@ impl Stream {
             .ok()?;
         let (mut state, (after, coder), (_behind, last)) =
             (self.state.lock(), oneshot::channel(), oneshot::channel());
-        state.disk = disk.or(state.disk);
+        state.subject = subject.or(state.subject.take());
         self.next.send_replace(turn + 1);
         let line = Line { ahead: state.last_in_line.replace(last), _behind };
-        Some(Place { disk: state.disk, before: state.coder.replace(coder), after, line })
+        Some(Place {
+            subject: state.subject.clone(),
+            before: state.coder.replace(coder),
+            after,
+            line,
+        })
     }
 
     /// Takes a chunk out of a piece, unless the piece's coding has begun. The piece is then awaited.

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -11,6 +11,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
+
+/// A connection that carries pieces soon passes this much. One that carries probes does not.
+const BUSY_BYTES: usize = 256 << 10;
+const TRICKLE: (usize, Duration) = (64, Duration::from_millis(50));
 
 struct Shape {
     delay: Duration,
@@ -27,6 +31,7 @@ pub struct Wire {
     /// Nothing passes once this many bytes have.
     cut_at: watch::Sender<u64>,
     shape: Arc<Mutex<Option<Shape>>>,
+    trickles: Arc<AtomicBool>,
 }
 
 impl Default for Wire {
@@ -36,6 +41,7 @@ impl Default for Wire {
             era: Arc::default(),
             cut_at: watch::Sender::new(u64::MAX),
             shape: Arc::default(),
+            trickles: Arc::default(),
         }
     }
 }
@@ -63,6 +69,11 @@ impl Wire {
 
     pub fn heal(&self) {
         self.cut_at.send_replace(u64::MAX);
+    }
+
+    /// While this is set, busy connections bring almost nothing, as TCP does behind a flood of others' packets.
+    pub fn starve_busy_connections(&self, starves: bool) {
+        self.trickles.store(starves, Relaxed);
     }
 
     pub fn shape(&self, round_trip: Duration, bits_per_s: f64) {
@@ -118,7 +129,7 @@ impl Wire {
             Ok(())
         };
         let deliver = async {
-            let mut cut_at = self.cut_at.subscribe();
+            let (mut cut_at, mut delivered) = (self.cut_at.subscribe(), 0);
             loop {
                 let next = arriving.recv().await;
                 _ = cut_at.wait_for(|at| self.bytes() < *at).await;
@@ -129,7 +140,16 @@ impl Wire {
                 if era == self.era.load(Relaxed) {
                     self.carried.fetch_add(bytes.len() as u64, Relaxed);
                 }
-                to.write_all(&bytes).await?;
+                let mut rest = &bytes[..];
+                delivered += rest.len();
+                while delivered > BUSY_BYTES
+                    && self.trickles.load(Relaxed)
+                    && let Some(drop) = rest.split_off(..TRICKLE.0)
+                {
+                    to.write_all(drop).await?;
+                    tokio::time::sleep(TRICKLE.1).await;
+                }
+                to.write_all(rest).await?;
             }
         };
         tokio::try_join!(send, deliver).map(drop)

@@ -27,7 +27,7 @@ use super::{Site, View};
 use crate::layout::Partition;
 use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 
-/// How long a guest's fetch waits for an answer to its claims.
+/// How long a guest's fetch waits for a keeper that answers none of the calls in its claims' queue.
 const GUEST_WAIT_MAX: Duration = Duration::from_millis(300);
 /// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
 const RELEASE_WAIT: Duration = Duration::from_millis(300);
@@ -172,7 +172,7 @@ impl Site {
             claims: Claims { flight, traffic, homes, unconfirmed: HashSet::new() },
             places: by_home.into_values().collect(),
             replies,
-            deadline,
+            deadline: deadline - patience + CLAIM_WAIT_MAX,
             silence_max,
             verdicts: vec![(Verdict::Granted { again: false }, true); bids.len()],
         }
@@ -209,9 +209,11 @@ impl Bidding {
     }
 
     fn is_worth_waiting(&self) -> bool {
-        let mut homes = self.claims.homes.iter().zip(&self.places);
-        Instant::now() < self.deadline
-            && homes.any(|((home, _), places)| !places.is_empty() && home.answers(self.silence_max))
+        let (now, mut homes) = (Instant::now(), self.claims.homes.iter().zip(&self.places));
+        let is_at_work =
+            |home: &Remote| !home.is_silent(self.claims.traffic, now, self.silence_max);
+        now < self.deadline
+            && homes.any(|((home, _), places)| !places.is_empty() && is_at_work(home))
     }
 }
 
