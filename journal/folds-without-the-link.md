@@ -30,6 +30,9 @@ A fold used to push every patch beyond the limit at once. It now pushes about tw
 A mask's count of blocks is what `missing_bytes` reports, and patches spoil it. So a fold still rewrites the leaves if it can read them without the link.
 Otherwise it adds a patch, and the next filling or salvage puts all patches into the leaves.
 
+The first version put them in by closing what they close, as if a patch could only take marks away. But a salvage drops a leaf that is missing, and the patch over it
+then holds the only marks of a block that was written in part. The property test of a second salvage read zeros there.
+
 ## What still waits
 
 A disk whose top page has not come, and one with more than 65,536 sectors written into blocks that have not.

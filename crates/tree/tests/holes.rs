@@ -341,6 +341,11 @@ fn a_write_under_a_mask_that_never_came_outlasts_another_to_its_block() {
 }
 
 #[test]
+fn the_rest_of_a_written_block_stays_a_hole_when_only_a_patch_of_the_mask_says_so() {
+    block_on(write_around_a_second_salvage([vec![], vec![(0, 0, 1, 0)]], [(62, 94), (84, 96)]));
+}
+
+#[test]
 fn a_written_part_that_the_second_source_has_yet_to_send_holds_up_no_other_block() {
     block_on(async {
         let mut disk = Disk::new().await;
@@ -412,6 +417,7 @@ fn holes_with_an_origin_of_the_first_version_are_filled() {
 fn a_mask_whose_patches_close_every_hole_goes_with_nothing_to_fill_it_from() {
     block_on(async {
         let mut disk = Disk { patches_mask: true, ..Disk::new().await };
+        disk.collect();
         let lost = tree::extents(&disk.store, disk.root, &[used(SPANS[2])]).await.unwrap()[0].chunk;
         disk.store.chunks.lock().remove(&lost);
         disk.root = Salvage::new(&disk.store).await.unwrap().root(disk.root).await.unwrap();

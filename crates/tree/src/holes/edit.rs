@@ -12,7 +12,7 @@ use rangemap::RangeSet;
 
 use super::Stock;
 use super::blocks::{Blocks, Fresh, Loaded};
-use super::mask::{all_missing, bytes_changed, bytes_of, mark, missing};
+use super::mask::{all_missing, bytes_changed, bytes_of, mark, marked, missing};
 use crate::{ChunkSink, ChunkSource, ReadError, UpdateError};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -71,22 +71,23 @@ pub async fn closing(
 
 /// The same mask with no patches, so that its count of blocks is exact.
 pub(super) async fn settle(stock: &dyn Stock, mask: Root) -> Result<Root, UpdateError> {
-    let (listed, mut closed) = (crate::patch_refs(stock, mask).await?, RangeSet::new());
+    let listed = crate::patch_refs(stock, mask).await?;
     if listed.is_empty() {
         return Ok(mask);
     }
+    // A patch may mark what no leaf does, since a salvage drops the leaves that are missing.
+    let (mut opened, mut closed) = (RangeSet::new(), RangeSet::new());
     for some in listed.chunks(SPANS_AT_ONCE) {
         for change in crate::patches(stock, some).await?.iter().flat_map(|it| &it.changes) {
-            let bytes = bytes_changed(change);
-            let left = match change {
-                Change::Zeros(_) => RangeSet::new(),
-                Change::Data { .. } => super::mask::marked(stock, mask, bytes.clone()).await?,
-            };
-            closed.extend(left.gaps(&bytes));
+            closed.insert(bytes_changed(change));
+            opened.extend(matches!(change, Change::Data { .. }).then(|| bytes_changed(change)));
         }
     }
+    for bytes in Vec::from_iter(opened.iter().cloned()) {
+        marked(stock, mask, bytes).await?.into_iter().for_each(|hole| closed.remove(hole));
+    }
     let bare = crate::repatch(stock, stock, mask, BTreeMap::new(), Vec::new()).await?;
-    edit(stock, stock, bare, &RangeSet::new(), &closed).await
+    edit(stock, stock, bare, &opened, &closed).await
 }
 
 /// Marks whole blocks of a mask that may have patches, and may lack the pages of other blocks.
