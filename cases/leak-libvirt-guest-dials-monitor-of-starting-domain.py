@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from two_domains import RUN, launch_of, two_domains
-from verdict import CONTROL, conclude, enter_namespace, need
+from verdict import CONTROL, conclude, enter_namespace, need, until
 
 
 def answer_at(socket: Path) -> str:
@@ -18,11 +18,19 @@ def answer_at(socket: Path) -> str:
     return said.stdout
 
 
+def hears_open_socket(socket: Path) -> bool:
+    with subprocess.Popen(["socat", f"unix-listen:{socket},mode=660,fork", "exec:cat"]) as echo:
+        try:
+            return bool(until(lambda: answer_at(socket), 30))
+        finally:
+            echo.terminate()
+
+
 def check() -> tuple[bool, str]:
     with two_domains() as c, ThreadPoolExecutor() as pool:
         launch = "launch", "east:f", "--disks-only", "--vm"
         need(lambda: c.works(*launch, "a", timeout=200), 30, "the launch")
-        need(lambda: not answer_at(launch_of("a") / "q/qmp"), 0, "a's monitor to be closed")
+        need(lambda: hears_open_socket(launch_of("a") / "open.sock"), 60, "the intruder to work")
         own, second = launch_of("a") / "q/qmp", pool.submit(c.works, *launch, "b", timeout=200)
         (monitor,) = need(lambda: set(RUN.glob("launches/*/q/qmp")) - {own}, 120, "b", 0.002)
         if CONTROL:

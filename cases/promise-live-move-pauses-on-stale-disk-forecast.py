@@ -1,4 +1,4 @@
-# Takes 3 minutes
+# Takes 5 minutes
 """`move --live --when complete` moves a guest whose steady writes, to disk and memory together, need half of the link."""
 
 import time
@@ -15,8 +15,9 @@ SCRIPT = """sleep 2; n=0; while n=$((n + 1)); do
   dd if=/dev/urandom of={} bs=64k count=8 2> /dev/null
   wait; echo WROTE
 done"""
-# What the link carries in 400 s and in 1 s. A busy machine takes longer over it.
-BYTES_MAX, STALL_BYTES = 800_000_000, 2_000_000
+# A busy machine slows the link, so the move's time is not fixed. The link must keep gaining on the guest's
+# writes, until it has gained about the size of the disks. A calm machine's move then ends in 60 loops.
+GAIN_MAX, LOOPS_MAX, STALL_BYTES = 100 << 20, 150, 1 << 20
 
 
 def check():  # In the control it fills no memory.
@@ -33,16 +34,24 @@ def check():  # In the control it fills no memory.
                 steps.append((round(time.monotonic() - began, 1), view["step"]))
             return view["ended"] and view
 
+        def loops():
+            return log().count("WROTE")
+
         try:
             c.run("launch", "east:f")
-            need(lambda: "WROTE" in console(c, "east:f", "a")(), 90, "the guest")
+            log = console(c, "east:f", "a")
+            need(loops, 90, "the guest")
             flags = "--live", "--when", "complete", "--max-pause", "3s", "--detach"
             job, began = c.run("move", "east:f", "west", *flags)["job"], time.monotonic()
-            start = carried = c.link_bytes()
-            while not (view := until(ended, 30, 0.3)):
-                before, carried = carried, c.link_bytes()
-                if not before + STALL_BYTES < carried < start + BYTES_MAX:
-                    raise SetUpFailed(f"the move has not ended after {carried - start} bytes")
+            start, first = c.link_bytes(), loops()
+            best, best_at, carried = 0, 0, 0
+            while not (view := until(ended, 20, 0.3)):
+                before, carried, now = carried, c.link_bytes() - start, loops() - first
+                if (gained := min(carried - (now << 20), GAIN_MAX)) > best:
+                    best, best_at = gained, now
+                print(f"after {now} loops the link is {(carried >> 20) - now} MiB ahead")
+                if carried < before + STALL_BYTES or now > best_at + LOOPS_MAX:
+                    raise SetUpFailed("gave up waiting for the move's end")
             print(*steps, sep="\n")
             return view["state"] == "done", f"the move is {view['state']}: {view['error']}"
         finally:

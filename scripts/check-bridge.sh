@@ -67,7 +67,7 @@ flockshift launch east:tiny 2>said && exit 1
 grep CAP_NET_ADMIN said
 flockshift move east:tiny west 2>said && exit 1
 grep 'at site west.*CAP_NET_ADMIN' said
-rights=(--inh-caps +net_admin --ambient-caps +net_admin)
+rights=(--inh-caps '+net_admin,+kill' --ambient-caps '+net_admin,+kill')
 for site in east west; do restart "$site-host-1"; done
 
 flockshift launch east:tiny

@@ -5,11 +5,11 @@ use std::time::Duration;
 use host::Mode;
 use jiff::Timestamp;
 
-use super::forecast::{self, Meter, Pass};
+use super::forecast::{self, Brake, Meter, Next, Pass};
 use super::source::{Effect, Event};
 use super::wire::{Report, Want};
 use crate::handover::Arrival;
-use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Reached, Round, Step};
+use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Reached, Round, Slowed, Step};
 use crate::samples::{West, cargo, flock, name, time};
 use crate::{MoveRequest, When};
 
@@ -164,15 +164,14 @@ fn guests_are_slowed_further_before_their_move_is_given_up() {
 }
 
 #[test]
-fn a_few_slow_rounds_near_the_bound_fail_no_move() {
-    let mut source = Source::complete(Some(4.5), 3., 1.9);
-    (0..3).for_each(|_| source.round(0.));
-    for fixed_s in [3., 3.3, 3.6, 3.9] {
-        source.fixed_s = fixed_s;
-        source.round(0.);
+fn slowed_rounds_without_headway_fail_a_move_only_far_from_its_bound() {
+    let slowed = Slowed { since: time(), after_rounds: 0, factor: 4, raised: None };
+    for (crossing_s, goes_on) in [(6.9, true), (9.1, false)] {
+        let crossing = secs(crossing_s);
+        let rounds = [Round { crossing, writing: crossing / 4, ..Round::default() }; 3];
+        let next = forecast::next(&rounds, Some(crossing), secs(4.5), Brake::On(slowed, secs(30.)));
+        assert_eq!(next, if goes_on { Next::Round } else { Next::GiveUp(crossing) });
     }
-    source.fixed_s = FIXED_S;
-    assert_eq!(source.rounds(), Step::Stopping);
 }
 
 #[test]

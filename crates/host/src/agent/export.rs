@@ -226,7 +226,10 @@ impl nbd::Export for Export {
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
         let admitted = async {
-            self.throttle.admit_churn(data.len() as u64).await;
+            // Zeros are not stored.
+            if data.iter().any(|byte| *byte != 0) {
+                self.throttle.admit_churn(data.len() as u64).await;
+            }
             self.throttle.brake().pass().await;
             self.admitted(data.len() as u64).await
         };
