@@ -30,7 +30,7 @@ Load can defeat any forecast. Trying again after a miss was not built: it needs 
 In 0.9.0's CI the case took 269 s, and once passed its limit of 400 s. The further turns were suspected, but took 4 s of 275 in a logged run. There were two causes.
 
 **The case measured the machine.** About 145 MB must cross beside writes of 1.03 MB/s. At the link's 2 MB/s that takes 150 s. At a load of 250 a copy got 1.35 MB/s through the emulator, where plain TCP got 1.9,
-and the same move then needs 450 s. The case now waits for as many bytes as the link carries in 400 s, and fails if it stalls.
+and the same move then needs 450 s. The case now waits while the link gains on the guest's writes, and for 150 of the guest's loops more. A bound in bytes lost: it outlasted the guest's memory, and so the trigger.
 
 **The move gave up for nothing.** With ten busy loops on its two cores it failed after 362 s. One slow answer had left the disks 1.4 s of the bound, and their rounds levelled at 1.8 s, which is mostly fixed costs.
 That counted as outrunning the link, so the minute of slowing began while memory was still 30 s behind. Once it was over, one slow round failed the move.
@@ -41,3 +41,10 @@ A slowed move within twice its bound goes on for the whole minute.
 **Test.** `a_live_move_does_not_slow_its_guests_to_fit_an_old_forecast_of_memory`.
 
 **Cost.** A move that cannot get through takes a few more turns to fail.
+
+**A third cause** showed in one of the next two runs at a load of 200. A forecast that only just fitted got another turn, came out worse, and the move paused for that very reason: 1.7 s were forecast, and 2.3 s did not suffice.
+The disks' turn also ended at the first round that fitted, though the pause carries all that is written since that round began.
+Now those rounds go on while they shrink, and a move whose worst case does not fit takes up to eight more turns in search of one of its best moments. Five runs side by side then passed, at a load of 75 to 200, with forecasts of 0.5 to 1.0 s.
+`a_live_move_that_only_just_fits_does_not_pause_at_a_worse_moment` tests it.
+
+**What is left.** With ten more busy loops on its two cores, on that machine, the link once carried less than the guest wrote, and the case gave up.

@@ -170,9 +170,9 @@ pub struct Live {
     /// The least pause of disks and memory together that was too long, and how many since were no shorter.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missed: Option<(Duration, usize)>,
-    /// The last forecast that fitted, but too narrowly to be trusted, at its worst.
+    /// The same for forecasts that fitted, but too narrowly to be trusted, at their worst.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub doubted: Option<Duration>,
+    pub doubted: Option<(Duration, usize)>,
     /// Sent so far.
     pub memory_bytes: u64,
     /// One way over the link.

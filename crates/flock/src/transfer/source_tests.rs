@@ -190,6 +190,23 @@ fn a_live_move_does_not_slow_its_guests_to_fit_an_old_forecast_of_memory() {
 }
 
 #[test]
+fn a_live_move_that_only_just_fits_does_not_pause_at_a_worse_moment() {
+    let (when, max_pause_s) = (When::Complete, Some(3.));
+    let request = MoveRequest { live: true, when, max_pause_s, ..Default::default() };
+    let (mut source, mut passes) = (Source::new(Some(request), 4., 0.3), 0);
+    let passes_s = [1., 2.6, 3.4, 3.5, 0.5];
+    while source.rounds() == Step::Copying {
+        source.wait(passes_s[passes.min(passes_s.len() - 1)]);
+        passes += 1;
+        let pass = Pass { bytes: 1, bytes_per_s: 0, pause: secs(0.5) };
+        source.apply(Event::MemorySent { pass, trip: Duration::ZERO });
+        source.hear(source.arrived());
+    }
+    assert_eq!(source.job.task.step, Step::Stopping);
+    assert!(2. * (FIXED_S + source.backlog_s) <= 2.2, "{} s are unsent", source.backlog_s);
+}
+
+#[test]
 fn a_cut_link_neither_slows_the_guests_nor_fails_their_move() {
     let mut source = Source::complete(Some(3.), 60., 0.6);
     [0., 12., 600., 5.].into_iter().for_each(|cut_s| source.round(cut_s));

@@ -18,6 +18,16 @@ pub const FINISH_PATIENCE: Duration = Duration::from_secs(10);
 const MARGIN_MIN: Duration = Duration::from_secs(2);
 /// A live move that overruns its pause fails, so it plans for only this share of it.
 const LIVE_PAUSE_PLANNED: f64 = 0.9;
+/// A move whose forecast only just fits pauses after this many turns that did not shorten it.
+const DOUBTED_TURNS_MAX: usize = 8;
+
+/// The least forecast so far, and how many since were not much shorter.
+fn least(before: Option<(Duration, usize)>, forecast: Duration) -> (Duration, usize) {
+    match before {
+        Some((best, futile)) if forecast > best.mul_f64(LOAD_MAX) => (best, futile + 1),
+        _ => (forecast, 0),
+    }
+}
 
 pub fn between(earlier: Timestamp, later: Timestamp) -> Duration {
     later.duration_since(earlier).try_into().unwrap_or_default()
@@ -82,24 +92,24 @@ impl Move {
 
     pub fn after_round(&self, now: Timestamp) -> Next {
         let Some(bound) = self.bound() else { return forecast::next_unbounded(&self.rounds) };
-        let (pause, brake) = (self.pause(now), self.brake(now));
-        match (&self.live, &self.rounds[..]) {
+        let next = forecast::next(&self.rounds, self.pause(now), bound, self.brake(now));
+        let worst = forecast::pause_at_worst(&self.rounds, self.unsent(now));
+        let (Some(live), Some(worst), Some(last)) = (&self.live, worst, self.rounds.last()) else {
+            return next;
+        };
+        match next {
+            _ if last.has_gaps || last.crossing > live.max_pause => next,
             // A short round that makes no headway is mostly fixed costs. Memory falls behind meanwhile,
             // so it gets its turn, and the turns decide whether the guests are slowed.
-            (Some(live), [.., last])
-                if forecast::needs_more_than(LOAD_MAX, &self.rounds, 1)
-                    && last.crossing <= live.max_pause
-                    && !last.has_gaps
-                    && pause.is_some() =>
-            {
-                Next::Stop
-            }
-            _ => forecast::next(&self.rounds, pause, bound, brake),
+            _ if forecast::needs_more_than(LOAD_MAX, &self.rounds, 1) => Next::Stop,
+            // The pause carries all that was written since this round began.
+            Next::Stop if worst > bound => Next::Round,
+            _ => next,
         }
     }
 
     /// None of the disks' writes crossed while memory did, so the two take turns until both fit at once.
-    /// A forecast is a guess, so one that only just fits gets further turns too, while they shorten it.
+    /// A forecast is a guess, so one that only just fits gets further turns too, in search of a better moment.
     pub fn after_memory(&mut self, now: Timestamp) -> Next {
         let (worst, brake) =
             (forecast::pause_at_worst(&self.rounds, self.unsent(now)), self.brake(now));
@@ -109,18 +119,16 @@ impl Move {
             return Next::Stop;
         };
         if let Some(worst) = worst.filter(|_| pause <= bound) {
-            let has_shrunk = live.doubted.is_none_or(|before| worst <= before.mul_f64(LOAD_MAX));
-            if worst <= bound || !has_shrunk {
+            let (best, futile) = least(live.doubted, worst);
+            let is_among_best = futile >= FUTILE_ROUNDS && worst.mul_f64(LOAD_MAX) <= best;
+            if worst <= bound || is_among_best || futile >= DOUBTED_TURNS_MAX {
                 return Next::Stop;
             }
-            (live.doubted, live.is_due) = (Some(worst), false);
+            (live.doubted, live.is_due) = (Some((best, futile)), false);
             return Next::Round;
         }
         let both = pause + live.pause;
-        let (best, futile) = match live.missed {
-            Some((best, futile)) if both > best.mul_f64(LOAD_MAX) => (best, futile + 1),
-            _ => (both, 0),
-        };
+        let (best, futile) = least(live.missed, both);
         let (futile, next) = match brake {
             _ if futile < FUTILE_ROUNDS => (futile, Next::Round),
             Brake::Unused => (0, Next::Slow(Slowed::factor_min())),
