@@ -5,12 +5,12 @@ Known from reading the code, and shown by a model. On a host with no status hook
 **Cause.** Only a process with a named or a network socket was taken for a relay.
 
 **Fix.** So is one with a channel both ways to another program: a Unix socket whose other end is not the agent's, or pipes in and out that one process holds, or that no visible process does.
-A script in a pipeline has another program at each end, and is still believed.
+At first a script with another program at each end was still believed, [which lost too](loss-probe-through-filtered-relay-passes-for-the-guest.md).
 
 **What lost.** Doubting every process with a pipe would catch any script that runs a command. A pipe's times would show whether it is in use, but newer kernels do not keep them.
 The crate for `sock_diag` would add four dependencies for one request of 40 bytes.
 
-**What is left.** A relay that goes by a terminal, by files, or by two different programs is missed. A status hook settles it.
+**What is left.** A relay that goes by files or shared memory, or by two different programs and not its standard input, is missed. A status hook settles it.
 
 **Tests.** The case of this name, and those in `host/src/relay.rs`.
 

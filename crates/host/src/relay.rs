@@ -11,13 +11,16 @@ use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketType, netlink};
 /// A pipe or a FIFO, and whether this is the end that is read.
 type End = (FDTarget, bool);
 
-/// Whether it has a socket on the network, one that listens or was accepted, or a channel in both
-/// directions to another program, as under `ssh HOST COMMAND`. True if that cannot be found out.
+/// Whether it has a socket on the network, one that listens or was accepted, a terminal, or a channel in
+/// both directions to other programs, as under `ssh HOST COMMAND`. True if that cannot be found out.
 pub fn has_way_in(pid: i32) -> bool {
     let look = || -> ProcResult<bool> {
         let process = Process::new(pid)?;
         let files = files_of(&process)?;
-        Ok(files.is_empty() || has_socket(&process, &files)? || has_pipes(pid, &files)?)
+        Ok(files.is_empty()
+            || files.iter().any(is_terminal)
+            || has_socket(&process, &files)?
+            || has_pipes(pid, &files)?)
     };
     // The kernel's list may skip a socket while others come and go.
     (0..3).all(|_| look().unwrap_or(true))
@@ -25,6 +28,16 @@ pub fn has_way_in(pid: i32) -> bool {
 
 fn files_of(process: &Process) -> ProcResult<Vec<FDInfo>> {
     Ok(process.fd()?.flatten().collect())
+}
+
+/// One that it may read from.
+fn is_terminal(file: &FDInfo) -> bool {
+    let FDTarget::Path(path) = &file.target else { return false };
+    let name = path.to_string_lossy();
+    !(1..=2).contains(&file.fd)
+        && ["/dev/pts/", "/dev/ptmx", "/dev/tty", "/dev/console"]
+            .iter()
+            .any(|it| name.starts_with(it))
 }
 
 fn sockets(files: &[FDInfo]) -> HashSet<u64> {
@@ -87,8 +100,8 @@ fn ends(files: &[FDInfo]) -> Vec<End> {
     each.collect()
 }
 
-/// Whether one other process both writes to a pipe that it reads, and reads one that it writes. Another
-/// user's process is hidden, so pipes both ways with no visible holder count too.
+/// Whether it writes to a pipe, and reads one that is its standard input, or that the same other process
+/// holds. Another user's process is hidden, so pipes both ways with no visible holder count too.
 fn has_pipes(pid: i32, files: &[FDInfo]) -> ProcResult<bool> {
     let is_pipe = |file: &&FDInfo| {
         let found = std::fs::metadata(format!("/proc/{pid}/fd/{}", file.fd));
@@ -102,6 +115,9 @@ fn has_pipes(pid: i32, files: &[FDInfo]) -> ProcResult<bool> {
         |ends: &[End]| [true, false].iter().all(|way| ends.iter().any(|it| it.1 == *way));
     if !is_two_way(&far) {
         return Ok(false);
+    }
+    if files.iter().filter(is_pipe).any(|file| file.fd == 0) {
+        return Ok(true);
     }
     let mut unseen = far.clone();
     for other in all_processes()?.flatten().filter(|other| other.pid != pid) {
@@ -142,12 +158,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn pipes_are_a_way_in_if_one_program_is_at_both() {
+    async fn pipes_are_a_way_in_if_they_lead_both_ways() {
         assert!(may_relay(&holder(Stdio::piped(), Stdio::piped())));
         assert!(!may_relay(&holder(Stdio::null(), Stdio::piped())));
         let (input, feed) = io::pipe().unwrap();
         let _first_of_a_pipeline = holder(Stdio::null(), feed);
-        assert!(!may_relay(&holder(input, Stdio::piped())));
+        assert!(may_relay(&holder(input, Stdio::piped())));
     }
 
     #[tokio::test]

@@ -163,6 +163,18 @@ impl Guest {
         Ok(stream)
     }
 
+    /// Once a stream has ended, undoes what would fail the other master's own, as for `virsh save`.
+    /// Whoever holds `turn` is sending the guest again.
+    pub async fn tidy(&self, turn: &tokio::sync::Mutex<()>) -> io::Result<()> {
+        if self.is_hooked && self.release().await? >= ACKNOWLEDGING_RELEASE {
+            self.earlier_move_ended().await?;
+            if let Ok(_turn) = turn.try_lock() {
+                self.switch(&["return-path", "switchover-ack"], false).await?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) async fn earlier_move_ended(&self) -> io::Result<()> {
         while ["setup", "active", "cancelling"]
             .map(Value::from)

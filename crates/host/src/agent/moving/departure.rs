@@ -25,6 +25,7 @@ const READ_BYTES: usize = 1 << 20;
 const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
 const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
+const TIDY_TIME_MAX: Duration = Duration::from_secs(30);
 const GONE: &str = "QEMU stopped sending it, or has gone";
 const ENDED: &str = "its move has ended";
 
@@ -73,7 +74,8 @@ impl Departure {
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
         tokio::spawn(note_boot_files(host.clone(), held.transit.spec.clone(), served));
-        tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
+        let (sent, leaving) = (guest.clone(), OwnedMutexGuard::mutex(&turn).clone());
+        let departing = held.void.clone().run_until_cancelled_owned(async move {
             let _turn = turn;
             let sending = async {
                 let stream = guest.send().await.map_err(|error| error.to_string())?;
@@ -85,6 +87,10 @@ impl Departure {
                 failed = slow_down(&guest, &dir, wishes.clone()) => failed,
             };
             states.send_modify(|state| state.ended = Some(ended));
+        });
+        tokio::spawn(host.stop.clone().run_until_cancelled_owned(async move {
+            departing.await;
+            let _or_it_has_gone = timeout(TIDY_TIME_MAX, sent.tidy(&leaving)).await;
         }));
         Self { hardware, wish, state }
     }

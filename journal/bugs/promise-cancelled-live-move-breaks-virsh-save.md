@@ -1,0 +1,13 @@
+# A cancelled live move broke `virsh save`
+
+Found by a tester, a model, under the QEMU hook and QEMU 10.
+
+**Cause.** The move left `return-path` and `switchover-ack` on, and libvirt's own migration cannot use them.
+
+**Fix.** The agent switches them off once its stream has ended, unless another move has begun.
+
+**What is left.** They stay on if the agent dies during the move, until another move of that guest ends.
+
+**Test.** The case of this name.
+
+**Cost.** None.
