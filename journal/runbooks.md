@@ -47,3 +47,6 @@ That step now names its own disk.
 
 A third run, of a debug build of 0.9.0 at a load of over 100, counted the boots at every step. It had five, so the extra one is still unexplained. Every step passed up to the closing `demo`,
 whose storage nodes did not answer on the two emulated processors. The script has yet to reach its end.
+
+Three more runs, at loads of 100 to 250, did not reach it either. Two had a release build. In one the machine ended without a word at `virsh destroy`, perhaps by a panic of its kernel. In the other, and with a debug build, the first move
+failed because the emulated machine answered too slowly. None showed an extra boot. One way to get it is by design, and unproven here: a move whose destination misses one letter just after the shutdown boots the guest again at its source, and tries anew.

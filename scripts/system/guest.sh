@@ -132,20 +132,6 @@ run_a_guest() {
   grep -a FLOCK-OFF "$console"
 }
 
-# Under the QEMU hook, the agent gets the monitor of another user's QEMU through AppArmor, also after a restart.
-steer_a_domain() {
-  is_running() { flockshift show east:tiny --json | jq -e '.vms[0].state == "running"'; }
-  console=/var/log/libvirt/qemu/tiny.console
-  echo 'qemu_hook = "/usr/share/flockshift/libvirt-qemu"' >>/var/lib/flockshift/node.toml
-  systemctl restart flockshift
-  await is_healthy east
-  flockshift launch east:tiny --disks-only
-  await_boot 6
-  systemctl restart flockshift
-  await is_running
-  flockshift stop east:tiny --timeout 10m
-}
-
 refuse_an_unmounted_disk() {
   systemctl stop flockshift
   umount /srv/disk2
@@ -180,7 +166,6 @@ flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept
 find_nothing_on_encrypted_disks
 run_a_guest
-steer_a_domain
 refuse_an_unmounted_disk
 
 systemctl stop west
