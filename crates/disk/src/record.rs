@@ -331,13 +331,22 @@ pub fn had_left_out(dump: &Dump, id: &str) -> Result<bool, CatalogError> {
     }))
 }
 
+/// Whether the records that a catalog is restored from have every commit of the one before.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Age {
+    /// So each journal that they list was never deleted, and one that is missing is lost.
+    Latest,
+    MayLag,
+}
+
 /// Prepares a backup of the catalog for being restored.
 ///
 /// Every disk loses its writer. One whose journal has since been folded and deleted goes back to
 /// its root as of the backup, like everything else in it, where it would otherwise be damaged.
-pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+pub fn after_restore(dump: &mut Dump, age: Age) -> Result<(), CatalogError> {
     for (id, mut record) in dump.list::<DiskRecord>()? {
-        (record.holder, record.journal.from_backup) = (None, true);
+        record.holder = None;
+        record.journal.from_backup |= age == Age::MayLag;
         record.may_be_collected = true;
         if record.journal.segments.is_empty() && record.journal.floor.take().is_some() {
             dump.delete::<HoldRecord>(&crate::named::hold_id(&id));

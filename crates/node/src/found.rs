@@ -88,7 +88,10 @@ pub async fn init_from_backup(
     let (cert_pem, endpoint) = (identity.cert_pem.clone(), Endpoint::new(identity)?);
     data::check(&settings, ca_pem)?;
     let own_log = if losses.force { None } else { data::records_in(&settings.data_dir)? };
-    let own_log = own_log.filter(|log| log.revision() > dump.revision());
+    let own_log = match own_log {
+        Some(log) if crate::abandoned::follows(&log, &dump)? => Some(log),
+        _ => None,
+    };
     let (kept_log, dump) = (own_log.is_some(), own_log.unwrap_or(dump));
     let enrol = |dump: &mut Dump| restore::enrol(&folder, dump, node.clone());
     let listing = restore::Listing::Absent;

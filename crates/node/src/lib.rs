@@ -3,6 +3,7 @@
 //! A node's own folder holds what it is: settings, key and certificate. Its data folders hold what
 //! it stores, and any of them may come back old or empty at any start.
 
+mod abandoned;
 mod address;
 mod admission;
 pub mod backup;

@@ -184,7 +184,8 @@ async fn begin_epoch(
     site::LostWitnesses::note_recovery(&mut records, &taken)?;
     let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
     let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
-    let done = restore::rebuild(folder, &memories, settings, logs, records, listing, taken)?;
+    let age = survey.require_every_commit(lost).map_or(disk::Age::MayLag, |()| disk::Age::Latest);
+    let done = restore::rebuild(folder, &memories, settings, logs, (records, age), listing, taken)?;
     folder.save_seeds(&[settings.peer()])?;
     Ok((survey, done.token))
 }

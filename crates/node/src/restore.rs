@@ -130,7 +130,8 @@ pub(crate) async fn pass_over_logs(
     memories.extend(newer.as_ref().map(Memory::in_log).transpose()?);
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
-    let done = rebuild(folder, &memories, settings, &logs, dump, listing, taken)?;
+    let records = (dump, disk::Age::MayLag);
+    let done = rebuild(folder, &memories, settings, &logs, records, listing, taken)?;
     Ok(Restoration { dropped, unread: survey.silent(&lost), ..done })
 }
 
@@ -214,7 +215,7 @@ pub(crate) fn rebuild(
     memories: &[Memory],
     settings: &Settings,
     logs: &Logs,
-    mut dump: Dump,
+    (mut dump, age): (Dump, disk::Age),
     listing: Listing,
     taken: Taken,
 ) -> anyhow::Result<Restoration> {
@@ -233,10 +234,11 @@ pub(crate) fn rebuild(
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let adjust = |dump: &mut Dump, floor| {
+        crate::abandoned::note(dump, floor)?;
         site::after_restore(dump, floor, &taken)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         collect::after_restore(dump);
-        disk::after_restore(dump)?;
+        disk::after_restore(dump, age)?;
         host::after_restore(dump)
     };
     logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, taken.epoch, adjust))?;

@@ -123,6 +123,6 @@ async fn restore(site: &site::Site, mut backup: catalog::Dump) {
     impl catalog::Record for Raw {
         const TABLE: &str = "disk";
     }
-    disk::after_restore(&mut backup).unwrap();
+    disk::after_restore(&mut backup, disk::Age::MayLag).unwrap();
     site.catalog().put("d", &backup.get::<Raw>("d").unwrap().unwrap()).await.unwrap();
 }

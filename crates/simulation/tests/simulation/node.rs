@@ -114,7 +114,7 @@ impl Plan {
         let adjust = |dump: &mut Dump, floor| {
             site::after_restore(dump, floor, &taken)?;
             flock::after_restore(dump, &self.name, std::slice::from_ref(partner), None)?;
-            disk::after_restore(dump)?;
+            disk::after_restore(dump, disk::Age::MayLag)?;
             host::after_restore(dump)
         };
         keeper
