@@ -1,3 +1,4 @@
+# Takes 2 minutes
 """Flushed writes that are lost with all their storage nodes show as damage, also after `site recover --lost`.
 
 The operator follows "Too few storage nodes" in docs/runbooks.md. No voter is lost and no backup is restored. The

@@ -14,7 +14,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
 | [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
 | [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
-| [A record of three sites](three-site-record/README.md) | Random salvages, restores and unpairings, with their checker |
+| [A record, checked against every promise](promise-record/README.md) | Three loads and 38 trials by testers, with their checkers and verdicts |
 | [Enrolled keys](enrolled-keys.md) | The authority's key alone does not make a node |
 | [Confining guests](confined-guests.md) | Each QEMU sees only its own files, and sends only from its project's addresses |
 | [What plans owe a flock](what-is-owed.md) | Launches and ways back are stored |

@@ -25,9 +25,3 @@ handshakes in its first seconds, on 0.7.0 too, and the imports now ended before 
 limits unchanged, and passed 64 of 64 and 48 of 48. The second's copies then cost 5 kB.
 
 **Not tried.** A setting for the 10 minutes after which a node is given up, and more than eight cluster tests at once.
-
-## Undone in 0.9.0: the checker beside the tests
-
-By then five checker runs and seven long cases ran beside 32 test threads, at a load of over 200. Runs that take 200 s alone took 420 to 708 s,
-and one used up its overtime with nine kinds of fault still undealt. Four reruns of that seed at a load of 180 to 250 passed, with single faults lasting up to 88 s,
-so [the cause](bugs/flaky-checker-runs-out-of-time.md) is not proven. The checker's runs now follow the tests. No limit, seed or load of any test changed.

@@ -9,10 +9,8 @@ if (($#)); then exec "${tests[@]}" "$@"; fi
 
 "${tests[@]}" --no-run
 binary=target/debug/flockshift
-# The tests take every processor, and so would starve the checker's clusters.
-status=0
-scripts/stages.sh 1 "${tests[*]}" || status=$?
 scripts/stages.sh $(($(nproc) / 6 + 1)) \
+  "${tests[*]}" \
   "checker/run.sh $binary --seed 1" \
   "FLOCKSHIFT_TIGHT=1 checker/run.sh $binary --seed 2" \
   "checker/run.sh $binary --halfway --seed 3" \
@@ -21,5 +19,4 @@ scripts/stages.sh $(($(nproc) / 6 + 1)) \
   "scripts/check-manual.sh $binary" \
   "scripts/check-bridge.sh $binary" \
   "scripts/check-page.sh $binary" \
-  scripts/test-full-disk.sh || status=$?
-exit $status
+  scripts/test-full-disk.sh
