@@ -29,7 +29,7 @@ pub struct Recovery {
     /// The node with the best log.
     pub from: Name,
     pub revision: u64,
-    /// The nodes that have yet to be started, this one among them if it is stopped.
+    /// The nodes that have yet to be started, this one among them if it is stopped or must restart.
     pub to_start: Vec<Name>,
     /// Every link node was lost, so this node has taken that role.
     pub has_new_roles: bool,
@@ -103,6 +103,10 @@ pub async fn recover(
     };
     let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
     if has_new_roles {
+        // One that runs at an earlier address takes the role only when it starts again.
+        if stopped.is_none() && endpoint.connect(&settings.peer()).await.is_err() {
+            to_start.insert(settings.name.clone());
+        }
         let me = endpoint.identity();
         folder.save(&settings.with_link_role()?, &me.cert_pem, &me.ca_pem, &folder.seeds()?)?;
     }
