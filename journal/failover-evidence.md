@@ -48,7 +48,7 @@ Two guesses were wrong, as a tester (a model) showed. Copies need the guard too,
 That promise was too coarse both ways. It held up moves for partners that had never held the flock, and it said nothing of a partner's partners, so failovers waited for them.
 
 Now sites pass on all pairings that they hear of, and a cargo names the flock's holders and the pairings that its source knows. The destination refuses only if one of those holders is its partner,
-and could rule it out by what it has been told. A test checks that for every set of pairings among five sites. The standby in turn relies on the promise only for a flock that one of its homes sent there, since
+and could rule it out by what it has been told. A test checks that for every set of pairings among five sites. The standby in turn relies on the promise only for a flock that the lost site sent there, since
 a home may not know of a copy of a copy.
 
 I first meant to add a flock's earlier homes to the destination's own circle. That would have refused moves along old pairings too, whenever a far holder was down.

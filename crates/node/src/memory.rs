@@ -84,6 +84,17 @@ pub(crate) fn revoked<'a>(
     credentials.into_iter().filter(|(_, it)| it.revoked).map(|(key, _)| key.clone())
 }
 
+/// The record to store for a revoked credential, unless the `known` one will do. A catalog that never had
+/// it gets one too, so that later nodes learn of it.
+fn revoke_again(key: &str, known: Option<Credential>) -> Option<Credential> {
+    let known = known.unwrap_or_else(|| Credential {
+        name: format!("revoked-{key:.8}"),
+        role: api::Role::ReadOnly,
+        ..Credential::first_admin()
+    });
+    (!known.revoked).then_some(Credential { revoked: true, ..known })
+}
+
 impl Memory {
     pub fn in_folder(folder: &Folder) -> anyhow::Result<Self> {
         let mut roll = Roll::default();
@@ -185,8 +196,8 @@ impl Memory {
             }
         }
         for key in &self.revoked_credentials {
-            if let Some(credential) = dump.get::<Credential>(key)? {
-                dump.put(key, &Credential { revoked: true, ..credential });
+            if let Some(revoked) = revoke_again(key, dump.get(key)?) {
+                dump.put(key, &revoked);
             }
         }
         Ok(())
@@ -201,9 +212,8 @@ impl Memory {
                 }
             }
             for key in &self.revoked_credentials {
-                if let Some(credential) = tx.get::<Credential>(key).await?.filter(|it| !it.revoked)
-                {
-                    tx.put(key, &Credential { revoked: true, ..credential });
+                if let Some(revoked) = revoke_again(key, tx.get(key).await?) {
+                    tx.put(key, &revoked);
                 }
             }
             for withdrawal in self.withdrawals.values() {

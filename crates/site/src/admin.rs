@@ -104,7 +104,7 @@ impl Site {
     /// may not have found the catalog.
     pub async fn stores_and_runs(&self, tx: &Txn, name: &Name) -> Result<bool, CatalogError> {
         let (node, newer) = futures::try_join!(tx.get::<Node>(name), tx.get::<NewerNode>(name))?;
-        if newer.is_none() && !node.as_ref().is_some_and(|it| it.has(Role::Storage)) {
+        if newer.is_none() && node.as_ref().is_some_and(|it| !it.has(Role::Storage)) {
             return Ok(false);
         }
         let remembered = KnownKey::of(tx, name).await?.into_iter().flat_map(|it| it.addresses);

@@ -68,9 +68,9 @@ async fn change_node(
                 require_no_vms(&api, &node, "use --force if it is lost for good").await?;
                 require_other_route(&api, &node, "use --force").await?;
                 disk::journal::ok_to_forget(&api.site, &node).await?;
-                api.site.remove(&node, false, &api.link.working_nodes().await).await
+                remove(&api, &node, false).await
             }
-            NodeAction::ForceRemove => remove_by_force(&api, &node).await,
+            NodeAction::ForceRemove => remove(&api, &node, true).await,
         }?)
     };
     let done = once_in_steps(
@@ -85,17 +85,22 @@ async fn change_node(
     if removes { api.lasting(done).await } else { done }
 }
 
-/// Removing storage nodes by force would destroy locked snapshots, so it takes more than a token.
-async fn remove_by_force(api: &Api, node: &Name) -> Result<(), AdminError> {
+/// Removing storage nodes by force would destroy locked snapshots, so it takes more than a token. So does
+/// removing any that a restored site knows only by its key.
+async fn remove(api: &Api, node: &Name, force: bool) -> Result<(), AdminError> {
     let may_go = |tx: Txn| async move {
-        if flock::Pledge::any_binds(&tx).await? && api.site.stores_and_runs(&tx, node).await? {
+        let is_unchecked = force || tx.get::<catalog::Node>(node).await?.is_none();
+        if is_unchecked
+            && flock::Pledge::any_binds(&tx).await?
+            && api.site.stores_and_runs(&tx, node).await?
+        {
             return Err(AdminError::Refused(format!(
                 "{node} is running, and may hold locked snapshots; drain it, or stop it first"
             )));
         }
         Ok(())
     };
-    api.site.remove_if(node, true, &api.link.working_nodes().await, may_go).await
+    api.site.remove_if(node, force, &api.link.working_nodes().await, may_go).await
 }
 
 /// Succeeds if the site would lose nothing by a node's machine stopping now, and otherwise says why not.

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use self::circles::Known;
 pub use self::circles::run;
 use super::probe::{self, insist};
-use crate::records::{Entry, Flock, Schedule};
+use crate::records::{Flock, Schedule};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Error, Flocks, GoneSite, Result, terms};
 
@@ -44,14 +44,10 @@ async fn others(flocks: &Flocks, lost: &Name) -> Result<Vec<Name>> {
     Ok(sites.into_iter().map(|(_, site)| site.name).filter(|site| site != lost).collect())
 }
 
-/// Whether the flock's homes know that site `me` holds it, since they have sent it here themselves. A promise
-/// covers only such a flock.
+/// Whether the `lost` home knows that site `me` holds the flock, since it has crossed between those two. A
+/// promise covers only such a flock.
 fn is_on_record(flock: &Flock, me: &Name, lost: &Name) -> bool {
-    let is_first_hand = |entry: &Entry| {
-        let home = entry.label.term.as_ref().map(|term| &term.home);
-        home.into_iter().chain([lost]).any(|site| entry.shared.contains(site))
-    };
-    flock.snapshots.iter().any(is_first_hand)
+    flock.snapshots.iter().any(|entry| entry.shared.contains(lost))
         || flock.readers.iter().all(|it| [me, lost].contains(&it))
 }
 

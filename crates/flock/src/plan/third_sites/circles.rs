@@ -19,7 +19,7 @@ use crate::detour::{Portable, Route};
 use crate::partner::own_epoch;
 use crate::plan::probe::insist;
 use crate::records::{Cargo, Flock};
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, ForgottenSite, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(20);
@@ -116,6 +116,18 @@ async fn pairings(tx: &Txn) -> Result<BTreeMap<Name, (Epoch, u64)>> {
     let epoch = own_epoch(tx).await?;
     let current = met.into_iter().filter(|it| paired.iter().any(|(_, pair)| it.is(pair)));
     Ok(current.map(|it| (it.site, (epoch, it.pairing))).collect())
+}
+
+/// The paired sites, and those whose pairing a restore has made this site forget. An unpairing leaves the
+/// same record, but also a [`Traded`].
+async fn partners(tx: &Txn) -> Result<BTreeSet<Name>> {
+    let mut sites = BTreeSet::from_iter(pairings(tx).await?.into_keys());
+    for (site, _) in tx.list::<ForgottenSite>("").await? {
+        if tx.get::<Traded>(&site).await?.is_none() {
+            sites.insert(Name::new(site)?);
+        }
+    }
+    Ok(sites)
 }
 
 async fn update(tx: &Txn, site: &Name, change: impl FnOnce(&mut Traded)) -> Result<()> {
@@ -279,7 +291,7 @@ pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result
         .await?;
     let find = |tx: Txn| async move {
         let (circles, mut misled) = (all(&tx, me).await?, Vec::new());
-        for site in pairings(&tx).await?.into_keys().filter(|site| site != from) {
+        for site in partners(&tx).await?.into_iter().filter(|site| site != from) {
             // With neither, it was promised nothing.
             let (traded, forgotten) =
                 tokio::try_join!(tx.get::<Traded>(&site), tx.get(Forgotten::KEY))?;
@@ -294,8 +306,9 @@ pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result
         Box::pin(insist(|| trade(flocks, &site, Route::Any))).await.ok_or_else(|| {
             Error::Conflict(format!(
                 "site {site} has held the flock, and has not heard of the pairings by which it can reach \
-                 {me}, so a failover there could take it from {me}; bring {site} back, or run \
-                 `site unpair {me} {site} --force` if it is lost for good, and try again"
+                 {me}, so a failover there could take it from {me}; bring {site} back and see that \
+                 it is paired with {me}, or run `site unpair {me} {site} --force` if it is lost for good, and \
+                 try again"
             ))
         })?;
     }
