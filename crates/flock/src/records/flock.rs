@@ -794,6 +794,13 @@ impl Flock {
         }
     }
 
+    /// Those that [`Self::keep_former_roots`] has kept.
+    pub async fn former_roots(&self, tx: &Txn, entry: &Entry) -> Result<BTreeSet<Root>> {
+        let key = self.contents_key(&entry.label.id);
+        let keys = Vec::from_iter((0..entry.former_pins).map(|n| former_pin_key(&key, n)));
+        Ok(tx.get_many::<Pin>(&keys).await?.into_iter().flatten().flat_map(|it| it.roots).collect())
+    }
+
     /// Saves the present state of a stopped flock as a snapshot, and returns its name.
     pub async fn save_disks(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = self.disks.clone() else { return Ok(None) };
