@@ -3,6 +3,8 @@
 //! Salvaging and filling give one snapshot other roots at each site. So other roots under a known id
 //! are neither believed nor refused unseen: their bytes are compared once all are here.
 
+use std::collections::BTreeSet;
+
 use catalog::Txn;
 use format::Root;
 use tree::{ChunkSource, Likeness, ReadError};
@@ -48,6 +50,15 @@ async fn likeness(
     Ok(likeness)
 }
 
+/// Whether the round has only roots that the snapshot has here, or had before a salvage or a mend
+/// reshaped it. That needs no byte of what is held.
+fn is_former_shape(held: &Description, sent: &Description, former: &BTreeSet<Root>) -> bool {
+    let ((machines, old), (others, new)) = (take_apart(held), take_apart(sent));
+    let was_held =
+        |(old, new): (Root, Root)| old == new || (new.holes.is_none() && former.contains(&new));
+    machines.same_content(&others) && old.into_iter().zip(new).all(was_held)
+}
+
 /// The machines with nothing in their disks and files, and the roots of those.
 fn take_apart(description: &Description) -> (Description, Vec<Root>) {
     let disks = description.images().map(|(_, _, image)| image.root);
@@ -84,6 +95,11 @@ pub async fn list_whole(
             _ if held.same_content(&cargo.description) => {}
             Some(compared) if compared.held.same_content(&held) => likeness = compared.likeness,
             _ => return Ok(Some(held)),
+        }
+        if likeness.is_none()
+            && is_former_shape(&held, &cargo.description, &flock.former_roots(tx, &entry).await?)
+        {
+            likeness = Some(Likeness::Covers);
         }
     }
     match likeness {
