@@ -50,7 +50,8 @@ def check():  # In the control it fills no memory.
                 if (gained := min(carried - (now << 20), GAIN_MAX)) > best:
                     best, best_at = gained, now
                 print(f"after {now} loops the link is {(carried >> 20) - now} MiB ahead")
-                if carried < before + STALL_BYTES or now > best_at + LOOPS_MAX:
+                is_late = now > best_at + LOOPS_MAX or time.monotonic() > began + 900
+                if is_late or carried < before + STALL_BYTES:
                     raise SetUpFailed("gave up waiting for the move's end")
             print(*steps, sep="\n")
             return view["state"] == "done", f"the move is {view['state']}: {view['error']}"
