@@ -15,6 +15,10 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
 | [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
 | [A record, checked against every promise](promise-record/README.md) | Three loads and 38 trials by testers, with their checkers and verdicts |
+| [Room for moves](room-for-moves.md) | Copies move only as far as there is room for them |
+| [Folds without the link](folds-without-the-link.md) | An arriving disk takes writes while its source is away |
+| [A shelter for lost maps](shelter.md) | Collection goes on beside a locked snapshot that is damaged |
+| [Detours](detours.md) | A third site carries questions round a cut link |
 | [Enrolled keys](enrolled-keys.md) | The authority's key alone does not make a node |
 | [Confining guests](confined-guests.md) | Each QEMU sees only its own files, and sends only from its project's addresses |
 | [What plans owe a flock](what-is-owed.md) | Launches and ways back are stored |

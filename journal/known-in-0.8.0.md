@@ -1,17 +1,17 @@
 # What was known of 0.8.0
 
 A reading of that release's manual and journal listed its admitted faults, numbered worst first. K1 to K27 are losses and second writers, K28 to K53 wrong answers,
-and K84 to K101 security holes. These verdicts are model-labelled, and each says whether anything was run. A number that is not here has none yet.
+K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and leads. These verdicts are model-labelled, and each says whether anything was run. A number that is not here has none yet.
 
 - K1: fixed; the unit test above (ran). It was not run on a real 0.7.0.
 - K2: fixed, by `loss-failover-overrules-silent-third-site` and `loss-failover-trusts-pairings-heard-before-a-cut` (ran). A schedule's standby still does not wait for a third site that it is not paired with (read).
-- K3: open, not attempted (read only). The excuse applies only when all who knew the newer roster or restore are called lost or are silent. The restore then sees just what it would if they did not exist, and the manual promises that it goes through then. Only refusing `--lost` would close it.
+- K3: no fix possible; open with `loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members` (run).
 - K4: no fix possible (read only): nothing stops machines that nobody reaches and that suffice among themselves. docs/catalog.md no longer contradicts the limit.
 - K5: two storage nodes down is fixed by `loss-failover-overrules-site-with-two-storage-nodes-down` (ran). For a site that is cut off or silent for 8 s no fix is possible: the standby sees what it sees of a dead one, and `--force` is the operator's word on that.
 - K6: fixed where a holder links the two sites; loss-promotion-leaves-unpaired-home-writing (ran; fails without the fix). With no such site, no message can reach the old home, and the job asks for a pairing.
-- K7: open, with no case; only read. If every node that stored a pairing is `--lost`, nothing at the site knows of it.
+- K7: no fix possible; open with `loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing` (run).
 - K8: fixed; `a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer` (ran). It covers the asked site only, and the race was not run on real sites.
-- K9: open, loss-probe-through-piped-relay-passes-for-the-guest (ran). Relays on sockets were fixed.
+- K9: fixed, loss-probe-through-piped-relay-passes-for-the-guest and loss-probe-through-filtered-relay-passes-for-the-guest (ran). A relay that goes by files or shared memory, or by two programs and not its standard input, is still missed, since NBD has no name for a client.
 - K10: no fix possible (read). The hook is the only witness of a guest with no connection. A connected client still blocks the stop.
 - K11: open, no case (read). Following such a child needs a cgroup or a PID namespace for hooks, and work handed to a daemon is out of any reach.
 - K12: no fix possible (read only): if every record of a commit goes back, nothing is left to notice by.
@@ -29,7 +29,7 @@ and K84 to K101 security holes. These verdicts are model-labelled, and each says
 - K24: open, with no case; not attempted. A clock that is wrong from a node's start, with dates in order, cannot be told from a pause (read).
 - K25: `rm` still deletes it, as asked, but the home sends it again at once; promise-copy-deleted-at-standby-is-not-sent-again (ran). With the home lost, `rm` has no guard.
 - K26: the unlisted folder is synced with `syncfs`; the two existing cases pass, and no power cut was tried. Renames no longer replace a file wherever the file system can prevent it; that race has no test. On a share with neither hard links nor `RENAME_NOREPLACE` it remains, and the only cure found, taking the name with an empty file, leaves a false image after a crash (read).
-- K27: no whole fix possible, and not shrunk; promise-latch-can-be-deleted-through-monitor stays open (read).
+- K27: shrunk, promise-latch-can-be-deleted-through-monitor passes (ran). The rest has no fix: promise-latch-can-be-taken-apart-through-monitor (ran).
 - K28: fixed; wrong-failover-boots-guest-that-powered-off (ran, with hooks; not with QEMU). A status hook that takes over 1.5 s is never seen off, as in a move.
 - K29: no fix is possible for what a lost home told nobody. What any other holder heard now reaches the standby (ran: wrong-copy-misses-news-without-a-pairing).
 - K30: open and documented (docs/failures.md), no case. No node can tell by itself, but a survey after all owners restart together could. Only read.
@@ -43,20 +43,46 @@ and K84 to K101 security holes. These verdicts are model-labelled, and each says
 - K39: no fix possible for an unknown stub, which cannot be told from a boot loader; `boot = true` settles it. Hooks are still not told of `boot = true` (read).
 - K40: fixed, by `wrong-import-takes-disk-that-its-partitions-do-not-fit` and `an_image_that_is_written_meanwhile_is_refused` (run). A cut file with no partition table cannot be told from a whole one. Writes to a block device or an NBD server are still not seen.
 - K41: fixed; ran wrong-recovered-site-says-node-cannot-reach-storage (4 of 4 failed before, 4 of 4 pass). It shows the fault after an outage of the catalog, not through `site recover` itself. This ends the README bullet "Reports".
-- K42: first half open, ran: `wrong-recovered-site-calls-lost-chunks-out-of-reach`; the message and runbook do say to run `gc`. Second half has no possible fix, since a node that is down may hold the chunk; only read.
-- K43: first half open, ran once: `wrong-status-never-lists-arriving-copy-that-cannot-be-whole`. Second half is by design, since a restored source cannot prove absence before `gc` (docs/internals/losses.md); only read.
-- K44: open, not attempted (read only). Heartbeats take no detour on purpose, so that such a node gets no new work.
-- K45: open, not attempted (read only). Such voters cannot tell a restore from storage nodes that are down, when `status` is promised to work.
+- K42: first half fixed for `site recover`; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. It rests on the operator's word, since no proof is possible (see its journal entry). After a restore of a backup it still takes `gc`, on purpose.
+- K43: first half fixed, by wrong-status-never-lists-arriving-copy-that-cannot-be-whole (ran). The second half is by design, as before.
+- K44: not changed (read only). The manual says that a node which cannot call the leader shows as down. It can take no work, so calling it up would be the wrong answer.
+- K45: no fix possible; open with `wrong-voter-that-was-called-lost-answers-from-old-records` (run).
 - K46: open, with no case; not attempted. Labels of 0.6.0 record neither term nor site (read).
 - K47: fixed: `ok-to-stop` asks the journal service itself. Ran `wrong-ok-to-stop-ignores-node-that-refuses-journals` (passes).
-- K48: open, ran 2 of 2: `wrong-verify-counts-too-few-copies-beside-cut-off-link-node`.
+- K48: fixed; ran `wrong-verify-counts-too-few-copies-beside-cut-off-link-node`. The reply with `uncounted`, for when the asked node is the one that is cut off, was not run.
 - K49: not changed (read only). `unknown` is true: the restored catalog cannot know what the lost one decided. `cancelled` beside a whole snapshot arises when a cancel cannot reach the destination, and the alternative is a cancel that waits for the link.
-- K50: open, no case (read only, not run). A parked copy sees that it is orphaned only at its turn to look, one a second. Ending a schedule should interrupt its copy.
-- K51: open, with no case; not attempted. A lost last answer cannot be told from a lost last request, but the command could say that it does not know (read).
+- K50: fixed, by `wrong-copy-of-ended-schedule-stays-stalled-among-many-jobs` (run, and fails on 2de1cb0e).
+- K51: fixed, by the tests in `crates/flock/src/unpair/parting.rs` (run). No case cuts the link between the last two calls. If the agreement's answer is lost for good, the command fails and the other site unpairs alone.
 - K52: narrowed earlier (read). The state is rewritten in place, needs no space and is retried every second. It takes an I/O error in the run folder and the agent's death before a retry works.
 - K53: read only. A plan's `bytes_remaining` in lists, and queued moves in the metric, are fixed. A transfer's stays an estimate, and `job ls` shows 0 for one that has not cut its disks. I did not look at the odd-sized disk or the restored standby.
-- K65: fixed by `hang-flock-runs-nowhere-if-hosts-fill-during-its-move` (ran), unless a host fills within seconds of the hand-over.
-- K75: fixed by `hang-deaf-guest-holds-up-other-moves` (ran). K121: fixed by `promise-low-priority-takes-quota-of-slow-urgent-flock` (ran).
+- K54, K55, K56: fixed; ran `hang-damaged-inode-keeps-node-down`, `hang-damaged-index-or-journal-inode-keeps-node-down` and `hang-damaged-catalog-inode-keeps-voter-down`, which pass.
+- K57: fixed, by hang-scattered-writes-stall-arriving-disk (ran). The bound is now about 30 million runs, which was calculated and not run.
+- K58, K146: any two storage nodes may be down wherever five nodes can vote, and journal/surviving-logs.md shows that no majority can survive every pair of four. Only read, and no code changed. A rack and one more at the same moment, in three or four racks, is open with no case: nine or seven seats would do, and were not built. Ran `hang-rack-and-then-one-more-voter-stop-the-site` (passes).
+- K59: no fix is possible while a disk may have been rolled back. After a reboot a voter cannot tell whether it and the missing one alone confirmed a change. `site recover` is the way out. Only read.
+- K60: a page that may be only on a silent node must stop a sweep, since it may name any chunk; starting or removing the node ends that. Ran `hang-gc-fails-with-a-rack-down-in-a-small-site` and `hang-gc-fails-with-two-owners-full-and-one-down` (pass). What their journal entries leave (two racks; a transfer that was overtaken) is open with no case, and was not attempted.
+- K61: fixed, by hang-locked-snapshot-with-damaged-map-stops-collection (ran). Garbage from before the loss was found stays until the map is mended. Mending from a partner was there already (read). The collection model was not extended.
+- K62: no fix possible (read only). At the limit, either a locked snapshot goes or a new one is refused. Protection resumes when locks end (`hang-protection-never-resumes-when-standbys-locks-end`).
+- K63: no fix is possible, since the same silence is what a catalog sees after a restore on the other side of a cut. `site recover --lost` is the way out. Only read.
+- K64: no fix possible (read). A client that ended without `NBD_CMD_DISC` may have been a relay, and a start hook's guest may not have dialled yet. The refusal names the status hook and `--force`.
+- K65: fixed earlier, hang-flock-runs-nowhere-if-hosts-fill-during-its-move (ran), unless a host fills within seconds of the hand-over.
+- K66 and K105: no fix possible, since the source cannot tell a lost letter from a lost answer; promise-cut-after-hand-over-overruns-pause stays open (read). Waits for a fence before the hand-over are bounded, for drains too.
+- K67: no fix possible (read). A block's other bytes are unknown, so a snapshot or a read that finished would be wrong. The write stays in the journal, and `restore` or `salvage` is the way out.
+- K68: open, unchanged, with no case (read). Both bounds are documented. Ending them takes a second map over the root, which journal/folds-without-the-link.md weighs. The variant with holes is fixed, by hang-arriving-disk-with-holes-takes-no-writes-with-link-cut (ran).
+- K69: not examined beyond its journal entries (read). A refused `stop` or `launch` no longer ends the copy; a valid `launch` that finds nothing to start still does, and the copy says that it failed.
+- K70: partly fixed. A cut link no longer stops a restored flock if a third site reaches both ends (`hang-restored-flock-waits-for-site-that-another-reaches`, run). A partner that nobody reaches may have the flock, so that wait must stay. The refusals of a plain `promote` after a lost partner were not attempted (read only); `--force` is the way out.
+- K71: still so, with no case (read). libvirt has no read policy that pauses for one error only, and reporting every error would show a guest its agent's restarts. docs/libvirt.md gives `rerror_policy='report'`, which the packaged hooks cannot set.
+- K72: still so, and is what `after` promises (read). `show` says what the VM waits for, and stopping the VM that it comes after ends the wait.
+- K73: fixed in the simulation (`finds_its_share_behind_a_queue_that_was_there_first`: 12 to 15% of the link; ran). Not run on real packets.
+- K74: open, not attempted. The likely cause of the wait for a paused node is an election, when that node leads the catalog (journal/guest-io.md). The pause with no fault is unexplained. It is a bound on time, and loses nothing.
+- K75: fixed earlier, hang-deaf-guest-holds-up-other-moves (ran).
+- K76: still possible by its journal entry, and not reproduced (read). The service restarts the agent, and guests wait for it.
+- K77: open, not attempted. The manual says that a voter which cannot read its file is now silent while its other roles work. A failed fsync or a damaged index still needs a restart. The third part was not checked.
+- K78: another process name was fixed earlier (read). Behind a relay it still shows: open, hang-relayed-qemu-cannot-write-last-sector-of-odd-disk (ran).
+- K79: a site that fills after a move began is fixed: the move is cut short and `status` says so. Ran `hang-repair-fills-site-that-is-too-small`, `hang-called-off-drain-leaves-site-full` and `a_move_is_cut_short_when_its_receiver_runs_out_of_room`. A drain must wait for an unreadable only copy, or it would delete it; `node remove --force` is the way out (only read).
+- K80: waiting while a bad sector may hide an entry's only copy is right, since going on would drop a flushed write. Ran `hang-bad-sectors-in-different-places-lock-a-journal` (passes). A copy with an unreadable header is tried again at each request and gives nothing meanwhile: open, only read.
+- K81: still shows under the start hook: open, promise-old-libvirts-guest-stays-paused-after-agent-restart (ran). Under the QEMU hook guests go on (cluster tests, ran).
+- K82: fixed under the packaged service by `CAP_KILL` (read; only a signal to another user's QEMU was run).
+- K83: not reproduced (run). With link nodes five hours apart for eight days and the advised quota, protection went on, on this release and on 0.8.0. Since that script shows nothing on 0.8.0, it was not kept.
 - K84: fixed for guests, leak-qemu-opens-nodes-key-and-other-disks (ran).
 - K84: that every node can change all records is open, with no case (journal/unfinished/trust.md).
 - K85: fixed; ran leak-authority-key-outlasts-removal. The key itself still cannot be changed.
@@ -76,7 +102,31 @@ and K84 to K101 security holes. These verdicts are model-labelled, and each says
 - K99: not fixed (read). The manual promises that a declared image may name its own files, and backing files in other folders are usual, so a refusal would break that.
 - K100: changed, but not tested under a flood: QUIC handshakes now take a place in a lobby, and are sent a Retry when it is half full.
 - K101: not changed (read). All are documented limits. A killed import's unpacked image stays, in a folder that only its owner can enter.
+- K102: fixed for blocks in the basis or in four other disks that both sites hold, at any rate (`promise-held-blocks-cross-again`, `crates/link/tests/held.rs`; ran, the fast path by tuning and not at 10 Gbit/s). The rest is open as `promise-blocks-that-only-the-destination-holds-cross-again`.
+- K103: the time limit is gone (`a_guest_waits_for_a_piece_however_slowly_it_comes`; ran, but not against the old code). The case passed 11 runs of 16 at loads of 40 to 200 and stays open: a node that stalls for 0.3 s is gone round, as the manual promises.
+- K104: a keeper that is slow but answering is now waited for, up to 2 s (no test of its own). One that is silent for 0.3 s still lets the fetches under way go unclaimed, which P6 allows after a stall; open with `promise-guest-reads-cross-twice`. A chunk whose holders are all down is still sent again, since a transfer should not wait for them (read only).
+- K106: fixed, promise-live-move-pauses-on-stale-disk-forecast (6 of 6 on the last design, at a load of 75 to 200). A burst of load during the pause can still fail a move, within its bound.
+- K107: fixed, promise-newer-qemu-does-not-slow-a-fast-guest (ran). For libvirt's QEMU only the signals were run, by scripts/system/run.sh. A disk error while memory crosses can still fail the move.
+- K108: still so, as docs/moves.md says: promise-shutdown-burst-overruns-pause passes (ran). The time that a guest takes to shut down cannot be forecast.
+- K109: a short cut no longer fails the move, since the factor is raised (promise-short-cut-ends-slowing-and-fails-bounded-move, ran). A cut of most of a minute still fails the move of guests that outrun the link, since they may be slowed for only a minute (read).
+- K110: fixed for updates from this release on, by promise-reimport-does-not-mend-partly-replaced-chunk (ran). No fix is possible for slices that 0.8.0 stored, since nothing says what they held.
+- K111: fixed where the copy has a shape that the snapshot once had here, by promise-copy-does-not-mend-reshaped-snapshot (ran). Otherwise nothing can prove that the copy is the same snapshot.
+- K112: fixed earlier, by `wrong-second-run-is-done-with-flock-down` (run).
 - K113: no fix possible (read only): 0.7.0's command line sends nothing that tells it from other programs, which must keep working.
-- K114: open, unchanged (read the specification). A server that offers write-zeroes MUST take the flag, so the refusal does break it. Taking it would break promise-no-hole-sets-no-space-aside and D5, and not offering write-zeroes breaks a documented command.
+- K114: no fix keeps both (read). D5 says that the flag gets `ENOTSUP`. The specification says that a server which offers write-zeroes must take it, and that later writes then never fail for space, which a store that never overwrites cannot promise. Not offering the command satisfies both on paper, but breaks programs that follow 0.8.0's manual, and makes zeroing a sparse terabyte take 50 minutes (journal/true-reports.md).
+- K115: the wrong clock is fixed (`promise-schedule-passes-snapshot-quota`, run). After a restore a schedule can pass its quota until the first `gc`, since the other ways end protection or delete the only copies of lost work (read only).
+- K116: docs/failures.md now says that one promise rests on a timeout. journal/roster-lease.md shows that a host which is cut off can be stopped only by time or by refusing the restore. Only read.
+- K117: drains and rebalancing now leave reserved room; ran `promise-drain-takes-room-reserved-for-arriving-flock`. Guests' writes and repair may still take it, on purpose: the manual promises that no guest's write is refused for a reservation.
+- K118: open by design. A rack with over 40% of the weight must hold two copies of some partitions, or the other racks fill first. 0.9.0 widens that to a rack with over a third, once a node would be 85% full. Only read.
+- K119: fixed earlier, promise-fenced-host-boots-guests-out-of-order (ran).
 - K123: open, with no case; not attempted. The tombstone is what tells a restored standby of a deletion, so it has no safe time to go.
-- K127: cause not found. One run of scripts/system/run.sh (debug build, load over 100) had exactly five boots and passed every step up to the closing `demo`, whose storage nodes did not answer. It has not reached its end.
+- K124: fixed. The table and the text both give `flockshift/0.9` (read).
+- K127: cause not found. scripts/system/run.sh has still not reached its end: three runs at loads of 100 to 250 failed in the emulated machine before the reboot, with no extra boot. journal/runbooks.md has an unproven candidate.
+- K144: partly fixed. CI now runs `--plans`, the open cases and one checker run on a disk (ran). It still cuts no machine's power, and the checker's two excuses stay.
+- K145: fixed. The case of K106 has no mark, and CI runs it.
+- K156: no fix possible, as K39 (read). An unknown stub cannot be told from a boot loader.
+- K159: stays (read). At half speed, guests that need 1.5 times the link do not get through in a minute. The least factor that suffices is still tried first.
+- K160: fixed, as there is no such time limit any more. The checker's excuse can go; see below.
+- K169: fixed earlier, by hang-busy-guest-starves-salvage: a salvage or a filling that loses twice has the folds rest.
+- K172: still so (read). Nothing records whether a flock is meant for hooks, and the manual says to give them to each host. Writes with the top page missing were not tried.
+- K173: ran `hang-link-node-loses-its-route-to-the-source` and `…-to-the-destination` once each: all 16 reads were answered and every move ended. The reads were not timed more finely than those cases' 60 s.

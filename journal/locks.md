@@ -26,7 +26,7 @@ The options against were weighed by reasoning, and not built, except where a dra
 
 - A long lock on a short schedule reaches `SNAPSHOTS_MAX`, and protection then stops. A thief at the home can cause that, though he deletes nothing.
   Refusing such a lock would let him keep the standby's admin from setting any.
-- A damaged snapshot cannot be deleted while it is locked, and a damaged map stops collection. Damage can be passing, so it lifts no lock.
+- A damaged snapshot cannot be deleted while it is locked, and a damaged map stopped collection until [0.9.0](shelter.md). Damage can be passing, so it lifts no lock.
 - Each link node checks only its own maximum.
 - Any node can write the catalog. Roles in certificates would close that.
 
