@@ -29,6 +29,7 @@ def check():
             return had["high"] > most
 
         need(is_nearly_across, 180, "the high move to cross", 0.3)
+        need(lambda: all(job["ended"] for job in jobs(c, "west")), 180, "the moves to end", 0.3)
         # In the last count the others may have had the link to themselves.
         first, last = counts[0], counts[-2 if len(counts) > 3 else -1]
         share = (last[0] - first[0]) / (last[1] - first[1])
