@@ -127,6 +127,6 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K156: no fix possible, as K39 (read). An unknown stub cannot be told from a boot loader.
 - K159: stays (read). At half speed, guests that need 1.5 times the link do not get through in a minute. The least factor that suffices is still tried first.
 - K160: fixed, as there is no such time limit any more. The checker's excuse can go; see below.
-- K169: fixed earlier, by hang-busy-guest-starves-salvage: a salvage or a filling that loses twice has the folds rest.
+- K169: fixed earlier, by hang-busy-guest-starves-salvage (ran): a salvage or a filling that loses twice has the folds rest.
 - K172: still so (read). Nothing records whether a flock is meant for hooks, and the manual says to give them to each host. Writes with the top page missing were not tried.
 - K173: ran `hang-link-node-loses-its-route-to-the-source` and `…-to-the-destination` once each: all 16 reads were answered and every move ended. The reads were not timed more finely than those cases' 60 s.

@@ -18,6 +18,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
+- [A node that a backup lacks hands its chunks to the restored site](flaky-newer-node-hands-over-to-restored-site.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
@@ -28,7 +29,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [With its source away, an arriving disk that had holes took no more writes](hang-arriving-disk-with-holes-takes-no-writes-with-link-cut.md)
 - [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
+- [A flock that was arriving at a rebuilt site could not be promoted](hang-arriving-flock-of-rebuilt-site-cannot-be-promoted.md)
 - [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
 - [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
@@ -42,6 +45,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [The copy of a blank flock stalled every evacuation of its source](hang-copy-of-blank-flock-stalls-every-evacuation.md)
 - [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
 - [A damaged inode in the index or a journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
 - [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
@@ -61,6 +65,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
 - [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
 - [A drain waits for an empty node that is off](hang-drain-waits-for-empty-node-that-is-off.md)
+- [Elections last on slow disks](hang-elections-last-on-slow-disks.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
@@ -125,6 +130,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
 - [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
 - [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
+- [A locked snapshot with a damaged map stopped the whole site's collection](hang-locked-snapshot-with-damaged-map-stops-collection.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
@@ -142,6 +148,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A stalled move kept the copy that was deleted for it](hang-move-to-full-site-keeps-the-copy-that-was-deleted-for-it.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
+- [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
 - [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
 - [A move waited for a round that its restored destination had forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
 - [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
@@ -176,6 +183,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A QEMU behind a relay cannot write the last sector of a disk of an odd length](hang-relayed-qemu-cannot-write-last-sector-of-odd-disk.md)
 - [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
+- [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
@@ -203,16 +211,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site that is restored with a node down never sweeps](hang-restored-site-with-a-node-down-never-sweeps.md)
 - [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
 - [A returning node fills up, and rebalancing never ends](hang-returning-node-fills-up-and-rebalancing-never-ends.md)
-- [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
+- [With the link cut, very many scattered writes stalled an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
 - [A schedule took every place in `--jobs` from an evacuation](hang-schedule-takes-every-job-place-from-evacuation.md)
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
+- [A second salvage took memory and time by the disk's size](hang-second-salvage-of-large-disk-takes-gigabytes.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
 - [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
 - [Short folded journals kept an empty site full](hang-short-folded-journals-keep-empty-site-full.md)
 - [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
+- [A site that 0.8.0 filled with journals stays full](hang-site-that-last-release-filled-with-journals-stays-full.md)
 - [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
 - [Slowed writes wait on after the quota is raised](hang-slowed-writes-wait-on-after-quota-is-raised.md)
@@ -323,6 +333,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
 - [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
 - [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
+- [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
@@ -330,6 +341,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
 - [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
+- [A failover trusted a copy that a former home had sent](loss-failover-trusts-copy-that-came-from-former-home.md)
 - [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
@@ -406,6 +418,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
+- [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
 - [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
 - [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
@@ -446,6 +459,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
+- [A restore from before its holes were filled lost a stopped flock's writes](loss-restore-from-before-filling-loses-stopped-flocks-writes.md)
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
@@ -454,6 +468,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
+- [A restored site forgot its promise to a partner that was newer than the backup](loss-restored-site-forgets-promise-to-newer-partner.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
@@ -464,6 +479,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
@@ -533,6 +549,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
+- [A cancelled live move broke `virsh save`](promise-cancelled-live-move-breaks-virsh-save.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
 - [A cancelled move leaves its destination past the disk quota](promise-cancelled-move-leaves-destination-past-disk-quota.md)
 - [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
@@ -540,9 +557,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
+- [A connection broke a second after the link had healed](promise-connection-breaks-just-after-link-heals.md)
 - [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
 - [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
 - [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
+- [A copy did not mend a damaged snapshot whose map had another shape](promise-copy-does-not-mend-reshaped-snapshot.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
 - [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
@@ -617,7 +636,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
 - [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
-- [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
+- [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
+- [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
+- [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
@@ -650,6 +671,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
 - [A live move resumed a restored domain that was suspended](promise-live-move-resumes-suspended-restored-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
+- [A token removed running storage nodes that a restore had called lost](promise-lock-lets-node-that-was-called-lost-be-removed.md)
 - [Locks let running storage nodes be removed after a restore](promise-lock-lets-running-newer-nodes-be-removed.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
@@ -710,7 +732,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A refused `stop` ended a waiting copy](promise-refused-stop-ends-waiting-copy.md)
 - [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
 - [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
-- [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
+- [Importing again did not mend a chunk that an update had partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A node with a key newer than the backup was shut out of the rebuilt site](promise-rejoined-node-is-shut-out-of-rebuilt-site.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
@@ -738,6 +760,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
 - [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
+- [Two restores revived a revoked credential](promise-restores-revive-revoked-credential.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
@@ -778,6 +801,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [A transfer starved beside a flow that keeps the queue full](promise-transfer-starves-beside-full-queue.md)
 - [Holes that could not fill kept other deleted flocks](promise-unfillable-holes-keep-other-deleted-flocks.md)
 - [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
@@ -796,6 +820,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
+- [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
 - [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
 - [The web page's faults, W2 to W9](web-page.md)
@@ -971,7 +996,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
 - [A recovered site calls lost chunks out of reach](wrong-recovered-site-calls-lost-chunks-out-of-reach.md)
 - [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
+- [After `site recover`, a disk lost its journal without a word](wrong-recovery-drops-lost-journal-in-silence.md)
+- [`site recover` on the only link node advises commands that need one](wrong-recovery-of-only-link-node-advises-commands-that-need-it.md)
+- [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
+- [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A repeated export says that its snapshot has changed](wrong-repeated-export-says-that-snapshot-has-changed.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
@@ -1026,6 +1055,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
+- [`status` never listed an arriving copy that could not be whole](wrong-status-never-lists-arriving-copy-that-cannot-be-whole.md)
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
 - [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
