@@ -251,7 +251,7 @@ async fn a_catalog_from_the_past_collects_only_once_it_is_known_to_be_restored()
 async fn a_node_that_keeps_failing_the_walk_is_left_out() {
     #[derive(serde::Serialize, serde::Deserialize)]
     struct Walk;
-    rpc::method!(Walk, "collect.walk.v2" -> ());
+    rpc::method!(Walk, "collect.walk.v3" -> ());
 
     let cluster = cluster(4).await;
     let site = &cluster.site();
