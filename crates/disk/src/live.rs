@@ -215,11 +215,16 @@ impl LiveDisk {
             if arriving.is_none() {
                 return read.await;
             }
-            tokio::select! {
+            let late = tokio::time::sleep(SLOW_READ).then(|()| disk.read_without_link(range));
+            let error = tokio::select! {
                 biased;
-                read = read.boxed() => read,
-                Ok(read) = disk.read_without_link(range).boxed() => Ok(read),
-            }
+                read = read.boxed() => match read {
+                    Err(error) => error,
+                    read => return read,
+                },
+                Ok(read) = late.boxed() => return Ok(read),
+            };
+            disk.read_without_link(range).boxed().await.or(Err(error))
         })
         .await
     }
@@ -359,9 +364,8 @@ impl Attached {
         self.unless_ended(self.shared.stalls.watch(&self.lease.disk, std::pin::pin!(request))).await
     }
 
-    /// For a read that waits for the link. The site may have patches that cover it, though the cache has not.
+    /// For a read that the link has failed or kept waiting. The site may have patches that cover it, though the cache has not.
     async fn read_without_link(&self, range: &Range<u64>) -> Result<Vec<Bytes>, ReadError> {
-        tokio::time::sleep(SLOW_READ).await;
         let (root, parts) = {
             let state = self.state.lock();
             (state.root, state.overlay.parts(range.clone()))
