@@ -24,6 +24,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
+- [A simulation panicked after its last check](flaky-simulation-panics-as-it-ends.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
@@ -163,6 +164,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A partner that was overruled fences a restored flock](hang-overruled-partner-fences-restored-flock.md)
+- [With its source down, an arriving disk could not read its own writes](hang-own-writes-unreadable-while-source-is-down.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
 - [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
 - [A promotion's job waited for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)

@@ -97,6 +97,7 @@ pub fn run(
             sim.set_link_latency(a.name.as_str(), b.name.as_str(), LINK_DELAY);
         }
     }
+    let nodes = Vec::from_iter(plans.iter().flat_map(|it| &it.nodes).map(|it| it.name.clone()));
     let stage = Rc::new(Stage::default());
     let shared = stage.clone();
     sim.client("client", async move {
@@ -118,6 +119,8 @@ pub fn run(
     let mut tally = stage.tally.take();
     tally.insert("seconds", sim.elapsed().as_secs());
     tally.insert("trace", stage.trace.borrow().finish() >> 8);
+    // A request that is dropped sends a reply, and outside a crash there is no network to take it.
+    nodes.iter().for_each(|node| sim.crash(node.as_str()));
     Ok(tally)
 }
 

@@ -1,0 +1,7 @@
+# A simulation panicked after its last check
+
+**Found by** a run of the tests, in `stops`.
+
+**Cause.** The harness dropped its nodes outside the simulated network. A request that was still open then sent its reply, and turmoil panicked. Whether one is open depends on the seed and the build.
+
+**Fix.** The harness crashes each node first. No seed, load or check changed.
