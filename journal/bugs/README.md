@@ -131,6 +131,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
 - [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
 - [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
+- [Beside a locked map with a lost page, no cycle ends while a storage node is down](hang-locked-damaged-map-stops-collection-while-node-is-down.md)
 - [A locked snapshot with a damaged map stopped the whole site's collection](hang-locked-snapshot-with-damaged-map-stops-collection.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
@@ -547,6 +548,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
+- [Blocks in a disk that only the destination holds cross again](promise-blocks-that-only-the-destination-holds-cross-again.md)
 - [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
 - [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)

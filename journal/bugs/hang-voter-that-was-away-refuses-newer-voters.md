@@ -10,6 +10,6 @@
 
 **A trap.** A removed machine can sign new keys into a node that has not heard of its removal. So a node signs only for keys on its own list, or such a key would leave with a signature that lasts.
 
-**Test.** The case of this name.
+**Tests.** The case of this name. `hang-node-that-was-away-refuses-newer-voters` does the same for a node with no vote, and for a paired site.
 
 **Cost.** The first election takes a few seconds longer than with known keys.
