@@ -210,7 +210,7 @@ pub async fn stops(stage: &Stage, sides: &[Side]) -> Result<()> {
     let work = async {
         let contents = Contents::numbered(1, 256);
         import(side, "f", &contents).await?;
-        let mut guest = Guest::new(stage, contents, String::new());
+        let (mut guest, mut is_first) = (Guest::new(stage, contents, String::new()), true);
         for _ in 0..8 {
             let uri = launch(side).await?;
             let vm = persist("finding the launch", assigned).await?;
@@ -219,7 +219,7 @@ pub async fn stops(stage: &Stage, sides: &[Side]) -> Result<()> {
             pause(10_000).await;
             tokio::select! {
                 stopped = persist("stopping", stop) => stopped?,
-                Err(error) = dawdle(stage, hypervisor, &vm, &mut guest, &uri) => return Err(error),
+                Err(error) = dawdle(stage, hypervisor, &vm, &mut guest, &uri, &mut is_first) => return Err(error),
             };
             ensure!(!hypervisor.is_on(&vm), "a plain stop fenced a guest that is on");
             hypervisor.set_mute(false);
@@ -229,20 +229,21 @@ pub async fn stops(stage: &Stage, sides: &[Side]) -> Result<()> {
     under_faults(stage, sides, work).await
 }
 
-/// Plays a guest that uses its disk again only to shut down.
+/// Plays a guest that uses its disk again only to shut down. It ignores the first request, and a quarter of the rest.
 async fn dawdle(
     stage: &Stage,
     hypervisor: &FakeHypervisor,
     vm: &Assignment,
     guest: &mut Guest<'_>,
     uri: &str,
+    is_first: &mut bool,
 ) -> Result<std::convert::Infallible> {
     loop {
         sleep(Duration::from_millis(50)).await;
         if !hypervisor.take_request(vm) {
             continue;
         }
-        if rand::random_ratio(1, 4) {
+        if rand::random_ratio(1, 4) | std::mem::take(is_first) {
             stage.note("ignored requests", ());
             continue;
         }
