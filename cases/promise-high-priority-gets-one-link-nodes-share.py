@@ -3,6 +3,8 @@
 Six moves of low priority fill a capped link, and then one of high priority begins. With seven pieces in
 eight, it would have about three quarters of the bytes while it crosses. The control has one link node, not three."""
 
+import time
+
 from cluster import cluster
 from two_sites import jobs, make
 from verdict import CONTROL, conclude, need
@@ -28,8 +30,10 @@ def check():
             counts.append((had["high"], sum(had.values())))
             return had["high"] > most
 
+        deadline = time.monotonic() + 180
         need(is_nearly_across, 180, "the high move to cross", 0.3)
-        need(lambda: all(job["ended"] for job in jobs(c, "west")), 180, "the moves to end", 0.3)
+        left = deadline - time.monotonic()
+        need(lambda: all(job["ended"] for job in jobs(c, "west")), left, "the moves to end", 0.3)
         # In the last count the others may have had the link to themselves.
         first, last = counts[0], counts[-2 if len(counts) > 3 else -1]
         share = (last[0] - first[0]) / (last[1] - first[1])

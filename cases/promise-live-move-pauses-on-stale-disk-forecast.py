@@ -15,8 +15,8 @@ SCRIPT = """sleep 2; n=0; while n=$((n + 1)); do
   dd if=/dev/urandom of={} bs=64k count=8 2> /dev/null
   wait; echo WROTE
 done"""
-# A busy machine slows the link, so the move's time is not fixed. The link must keep gaining on the guest's
-# writes, until it has gained about the size of the disks. A calm machine's move then ends in 60 loops.
+# The move has 400 of the guest's loops, which are seconds unless the machine starves it. The link must keep gaining on
+# the guest's writes, until it has gained about the size of the disks. A calm machine's move then ends in 60 loops.
 GAIN_MAX, LOOPS_MAX, STALL_BYTES = 100 << 20, 150, 1 << 20
 
 
@@ -50,7 +50,7 @@ def check():  # In the control it fills no memory.
                 if (gained := min(carried - (now << 20), GAIN_MAX)) > best:
                     best, best_at = gained, now
                 print(f"after {now} loops the link is {(carried >> 20) - now} MiB ahead")
-                is_late = now > best_at + LOOPS_MAX or time.monotonic() > began + 900
+                is_late = now > min(best_at + LOOPS_MAX, 400) or time.monotonic() > began + 900
                 if is_late or carried < before + STALL_BYTES:
                     raise SetUpFailed("gave up waiting for the move's end")
             print(*steps, sep="\n")

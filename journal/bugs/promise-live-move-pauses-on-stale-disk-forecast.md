@@ -48,3 +48,5 @@ Now those rounds go on while they shrink, and a move whose worst case does not f
 `a_live_move_that_only_just_fits_does_not_pause_at_a_worse_moment` tests it.
 
 **What is left.** With ten more busy loops on its two cores, on that machine, the link once carried less than the guest wrote, and the case gave up.
+
+**The case's limit.** Two independent checks found a limit on progress alone looser than the 400 s that it replaced. So the move also has only 400 of the guest's loops, as the first had proposed. In a full run of CI it took 240 s.
