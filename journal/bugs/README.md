@@ -14,6 +14,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [A failback after the upgrade must find what 0.8.0 displaced](failback-takes-flocks-displaced-before-upgrade.md)
+- [A failover must not wait for an unrelated silent site](failover-passes-over-unrelated-silent-site.md)
+- [A failover must spare a flock that left by a pairing which the standby does not know](failover-spares-flock-that-came-by-far-pairing.md)
 - [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
@@ -139,6 +142,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [Forty guests' short journals filled a nearly empty site](hang-many-guests-journals-fill-site.md)
 - [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
 - [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
 - [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
@@ -156,6 +160,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
+- [A node and a partner that were off must follow a site's new keys](hang-node-that-was-away-refuses-newer-voters.md)
 - [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
 - [A third site's old news fenced a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
@@ -228,6 +233,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site that 0.8.0 filled with journals stays full](hang-site-that-last-release-filled-with-journals-stays-full.md)
 - [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [A guest that is being slowed must run on if its agent dies](hang-slowed-guest-stays-stopped-when-agent-dies.md)
 - [Slowed writes wait on after the quota is raised](hang-slowed-writes-wait-on-after-quota-is-raised.md)
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
@@ -309,6 +315,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
+- [A host must keep its guests when its run folder changes](loss-changed-run-folder-strands-guests.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
 - [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
@@ -373,6 +380,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
+- [A `gc` from before a restore must not end its protection](loss-gc-under-way-ends-restores-reprieve.md)
 - [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
@@ -393,6 +401,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
 - [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
 - [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
+- [A confirmed lock must outlast a catalog that dies at once](loss-lock-dies-with-the-catalog-that-confirmed-it.md)
 - [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
 - [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
@@ -459,6 +468,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
 - [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
 - [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
+- [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
@@ -517,6 +527,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
 - [With no hooks, `stop` fenced an idle hypervisor 18 s after an agent's restart](loss-stop-fences-idle-client-without-hooks.md)
 - [A plain `stop` did not wait for an idle guest after a fence and a restart](loss-stop-fences-idle-guest-after-fence-and-restart.md)
+- [`stop` must wait for a hooked guest of the last release that has yet to dial](loss-stop-fences-upgraded-guest-after-a-probe.md)
+- [`stop` must go by whether a hooked QEMU of the last release still runs](loss-stop-fences-upgraded-qemu-after-a-probe.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [A stop hook's child outlived its `stop`, and destroyed the next launch's guest](loss-stop-hooks-child-kills-the-next-launch.md)
 - [A daemon that a stop hook began outlived its `stop` and its agent](loss-stop-hooks-daemon-outlives-its-stop.md)
@@ -537,7 +549,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An upgraded source filled its holes and dropped what it had sent](loss-upgraded-source-fills-its-holes-and-drops-what-it-sent.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
+- [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
+- [Pairing again must fence a home whose flock has since moved on](pairing-again-fences-home-of-flock-that-moved-on.md)
 - [An evacuation ended protection at the advised quota](promise-advised-quota-ends-protection-after-evacuation.md)
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
@@ -575,6 +589,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
 - [A cut between two steps starts `--force --timeout` again](promise-cut-between-steps-restarts-forced-timeout.md)
 - [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
+- [A source that has lost a chunk must still free what it sent](promise-damaged-source-collects-after-salvage.md)
 - [A dead host's hold stopped collection](promise-dead-hosts-idle-hold-blocks-collection.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
@@ -642,6 +657,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
 - [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
+- [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
 - [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
@@ -792,6 +808,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
 - [`stop` booted a destroyed guest that was launched since its agent's restart](promise-stop-boots-destroyed-guest-that-was-launched-since-restart.md)
 - [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
+- [A direct client that dials again and leaves cleanly must allow a plain `stop`](promise-stop-fails-for-direct-client-that-came-back.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
 - [`stop` fails once for a QEMU that ended during the upgrade from 0.6.0](promise-stop-fails-for-qemu-that-ended-during-upgrade.md)
@@ -820,6 +837,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
+- [Each snapshot that waits for the link must keep its own sectors](promise-waiting-snapshots-keep-their-own-sectors.md)
 - [A waiting VM with `freeze` failed every snapshot](promise-waiting-vm-with-freeze-fails-every-snapshot.md)
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
@@ -836,6 +854,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
 - [The audit log misses what a plan moves](wrong-audit-misses-what-a-plan-moves.md)
+- [The audit log must name each flock of an evacuation](wrong-audit-misses-what-an-evacuation-moves.md)
 - [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
 - [`audit --since` misses what a partner's schedule has deleted](wrong-audit-since-misses-partners-deletions.md)
 - [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
