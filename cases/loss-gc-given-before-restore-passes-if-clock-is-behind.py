@@ -5,13 +5,9 @@ It is given, as by cron, while the catalog node is stopped for the restore. The 
 answers it has a clock that is 30 s behind, except in the control.
 The store is nine tenths full, so that cycles follow each other by themselves once one has run."""
 
-import os
-import time
-from concurrent.futures import ThreadPoolExecutor
-
+from reprieve import fill_between_backups, newer_backup_outlasts
 from sites_by_hand import Sites, main
 from stepped_clock import Clock
-from verdict import until
 
 
 def trial(s: Sites, control: bool) -> tuple[bool, str]:
@@ -21,40 +17,10 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     clock = Clock(s.home / "api")
     clock.set(0 if control else -30)
     s.start("api", env=clock.env)
-    s.list_urls("east")
-    s.settle("east")
-    s.run("site", "backup", "east", "older")
-    s.load("east", "shop", {"vm": os.urandom(4 << 20)})
-    for number in range(64):
-        store = next(it for it in s.status("east")["nodes"] if it["name"] == "s1")
-        if store["free_bytes"] < store["disk_bytes"] / 9:
-            break
-        s.load(
-            "east", f"filler{number}", {"vm": os.urandom(max(store["free_bytes"] // 4, 1 << 20))}
-        )
-    s.run("site", "backup", "east", "newer")
-
+    fill_between_backups(s)
     s.nodes["head"]["roles"] = "catalog"
     s.list_urls("east")  # The client now knows only the other link node.
-    s.stop("head")
-    with ThreadPoolExecutor() as pool:
-        order = pool.submit(s.attempt, "gc", "east")
-        time.sleep(3)
-        s.restore("head", s.home / "older")
-        s.start("head")
-        said = order.result()
-
-    def last_cycle() -> dict[str, int]:
-        return s.status("east")["collection"]["last"] or {}
-
-    if until(last_cycle, 10, 1):
-        until(lambda: last_cycle()["bytes_freed"], 200, 1)
-    s.stop("head")
-    s.restore("head", s.home / "newer")
-    s.start("head")
-    is_whole = until(lambda: s.run("verify", "east:shop@one")["ok"], 15, 1)
-    found = s.attempt("verify", "east:shop@one")[1]
-    return bool(is_whole), f"the order ended with {said}; in the newer backup verify says {found}"
+    return newer_backup_outlasts(s, "gc")
 
 
 main(trial)

@@ -1,0 +1,81 @@
+"""A flock that moves to a site which holds its base, and whose patch of scattered writes never arrives."""
+
+import os
+import random
+import time
+
+from cluster import binary
+from nbd import NbdError
+from partitioned_sites import jobs_end
+from salvaged import BLOCK, MIB, connect, write
+from sites_by_hand import Sites
+from verdict import need, until
+
+SIZE = 96 * MIB
+FIRST = 18 * MIB + 301 * BLOCK  # Two blocks before the end of one of the base's chunks.
+
+
+def move_and_lose_source(s: Sites) -> bytearray:
+    """Returns the disk's true bytes."""
+    truth = bytearray(random.Random(1).randbytes(20 * MIB).ljust(SIZE, b"\0"))
+    s.found_pair()
+    s.load("east", "shop", {"a": truth})
+    s.run("copy", "east:shop@one", "west")
+    jobs_end(s, "east")
+    s.run("launch", "east:shop", "--disks-only")
+    for at in range(FIRST, 40 * MIB, 2 * MIB):
+        write(s, "east:shop", truth, at, BLOCK)
+    s.run("link", "cap", "east", "west", "8kbit")
+    s.load("east", "other", {"a": os.urandom(4 * MIB)})
+    s.run("copy", "east:other@one", "west", "--detach")
+    time.sleep(3)
+    s.run("move", "east:shop", "west")
+    with connect(s, "west:shop") as disk:
+        disk.read(SIZE - BLOCK, BLOCK)  # Brings the top page alone.
+    s.stop("e1")
+    return truth
+
+
+def write_up_to_patch(s: Sites, truth: bytearray) -> None:
+    write(s, "west:shop", truth, FIRST - MIB, MIB)
+    write(s, "west:shop", truth, FIRST - 18 * MIB, 17 * MIB)
+
+
+def salvage(s: Sites) -> int:
+    """Returns the bytes that are missing."""
+    time.sleep(2)
+    s.run("salvage", "west:shop", "--force")
+    holes = s.run("show", "west:shop")["missing_bytes"]
+    need(
+        lambda: 10 * MIB < holes < 30 * MIB, 0, f"the patch alone to be missing, not {holes} bytes"
+    )
+    return holes
+
+
+def upgrade_west(s: Sites) -> None:
+    s.stop("w1")
+    s.program = binary()
+    s.start("w1")
+    need(lambda: s.run("show", "west:shop")["vms"][0]["state"] == "serving", 60, "west to start")
+
+
+def write_on(s: Sites, truth: bytearray) -> None:
+    write(s, "west:shop", truth, SIZE - 40 * MIB, 36 * MIB)
+    time.sleep(2)
+
+
+def fills_when_source_returns(
+    s: Sites, flock: str, truth: bytearray, holes: int
+) -> tuple[bool, str]:
+    s.start("e1")
+    need(lambda: s.status("east"), 60, "east to start")
+    s.run("link", "cap", "east", "west", "off")
+    until(lambda: not s.run("show", flock)["missing_bytes"], 30, 0.5)
+    left = s.run("show", flock)["missing_bytes"]
+    need(lambda: s.run("verify", "east:shop")["ok"], 0, "east to be whole")
+    try:
+        with connect(s, flock) as disk:
+            is_right = all(disk.read(at, MIB) == truth[at : at + MIB] for at in range(0, SIZE, MIB))
+    except NbdError as error:
+        return False, f"{left} bytes stay missing though the source is back and whole: {error}"
+    return is_right, f"all {holes} bytes were filled; the disk reads right: {is_right}"
