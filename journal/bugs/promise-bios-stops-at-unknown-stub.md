@@ -1,12 +1,10 @@
-# A BIOS guest stops at a data disk with an unknown stub
+# A BIOS guest could not be told which disk to boot
 
-**Open.** It is what [passing over known stubs](promise-bios-boots-partitioned-data-disk.md) leaves, and a model reproduced it. The stub on the first disk
-finds nothing to start and hands back to the BIOS, as Syslinux's does. The guest never tries its root disk.
+A model reproduced it. It is what [passing over known stubs](promise-bios-boots-partitioned-data-disk.md) left: the stub on the first disk
+finds nothing to start, and the guest never tries its root disk.
 
-**Cause.** SeaBIOS tries one hard disk, so the agent must choose it beforehand, and only running a sector's code shows whether it starts a system.
+**Cause.** SeaBIOS tries one hard disk, so the agent must choose it beforehand.
 
-**Tried.** A list of known stubs, which covers Parted, Windows and `mkfs.fat`, and can never be complete. Requiring an active partition would stop guests that GRUB boots.
+**Fix.** `boot = true` names the disk. [Without that the bug stays](promise-bios-guest-with-unnamed-boot-disk-stops-at-stub.md).
 
-**Way out.** List the root disk first.
-
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
