@@ -1,9 +1,9 @@
 # What was known of 0.8.0
 
 A reading of that release's manual and journal listed its admitted faults, numbered worst first. K1 to K27 are losses and second writers, K28 to K53 wrong answers,
-K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and leads. These verdicts are model-labelled, and each says whether anything was run. A number that is not here has none yet.
+K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and leads. These verdicts are model-labelled, and each says whether anything was run.
 
-- K1: fixed; the unit test above (ran). It was not run on a real 0.7.0.
+- K1: fixed, by [a unit test](bugs/loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md) (ran). It was not run on a real 0.7.0.
 - K2: fixed, by `loss-failover-overrules-silent-third-site` and `loss-failover-trusts-pairings-heard-before-a-cut` (ran). A schedule's standby still does not wait for a third site that it is not paired with (read).
 - K3: no fix possible; open with `loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members` (run).
 - K4: no fix possible (read only): nothing stops machines that nobody reaches and that suffice among themselves. docs/catalog.md no longer contradicts the limit.
@@ -42,7 +42,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K38: does not occur in my trial (ran twice): four flocks that a survey passed over, written to as they arrived, were all named. That had no restore; in the one run with a restore the flock was named before it could be launched. `examine` in mend.rs counts roots that were folded over. By reading, `look_into` still drops a doubt whose disk folds before it looks; not shown.
 - K39: no fix possible for an unknown stub, which cannot be told from a boot loader; `boot = true` settles it. Hooks are still not told of `boot = true` (read).
 - K40: fixed, by `wrong-import-takes-disk-that-its-partitions-do-not-fit` and `an_image_that_is_written_meanwhile_is_refused` (run). A cut file with no partition table cannot be told from a whole one. Writes to a block device or an NBD server are still not seen.
-- K41: fixed; ran wrong-recovered-site-says-node-cannot-reach-storage (4 of 4 failed before, 4 of 4 pass). It shows the fault after an outage of the catalog, not through `site recover` itself. This ends the README bullet "Reports".
+- K41: fixed; ran wrong-recovered-site-says-node-cannot-reach-storage (4 of 4 failed before, 4 of 4 pass). It shows the fault after an outage of the catalog, not through `site recover` itself.
 - K42: first half fixed for `site recover`; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. It rests on the operator's word, since no proof is possible (see its journal entry). After a restore of a backup it still takes `gc`, on purpose.
 - K43: first half fixed, by wrong-status-never-lists-arriving-copy-that-cannot-be-whole (ran). The second half is by design, as before.
 - K44: not changed (read only). The manual says that a node which cannot call the leader shows as down. It can take no work, so calling it up would be the wrong answer.
@@ -83,12 +83,11 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K81: still shows under the start hook: open, promise-old-libvirts-guest-stays-paused-after-agent-restart (ran). Under the QEMU hook guests go on (cluster tests, ran).
 - K82: fixed under the packaged service by `CAP_KILL` (read; only a signal to another user's QEMU was run).
 - K83: not reproduced (run). With link nodes five hours apart for eight days and the advised quota, protection went on, on this release and on 0.8.0. Since that script shows nothing on 0.8.0, it was not kept.
-- K84: fixed for guests, leak-qemu-opens-nodes-key-and-other-disks (ran).
-- K84: that every node can change all records is open, with no case (journal/unfinished/trust.md).
+- K84: fixed for guests, leak-qemu-opens-nodes-key-and-other-disks (ran). That every node can change all records is open, with no case (journal/unfinished/trust.md).
 - K85: fixed; ran leak-authority-key-outlasts-removal. The key itself still cannot be changed.
 - K86: fixed while the site works; ran leak-token-adds-node-to-site-with-locks. An admin's token can still fetch a backup, and rebuild the site with it during an outage.
 - K87: open, not attempted: a paired site is trusted with this. Only its enrolled keys now count; ran leak-stolen-backup-poses-as-paired-site.
-- K88: fixed, leak-guest-sends-from-another-projects-address and leak-libvirt-guest-reaches-other-guests (ran), but for the open case about a starting domain's monitor.
+- K88: fixed, leak-guest-sends-from-another-projects-address and leak-libvirt-guest-reaches-other-guests (ran), and leak-libvirt-guest-dials-monitor-of-starting-domain (read).
 - K89: open; leak-read-time-tells-what-others-store, whose entry shows why it has no fix.
 - K90: backups still hold the key and can be plain, but that is no longer enough against a working site; ran the three leak-stolen-backup-* cases.
 - K91: fixed, by `promise-project-fills-the-site-by-overwriting` and `…-with-deleted-copies`. journal/turnover.md has what is left.
@@ -119,14 +118,62 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K117: drains and rebalancing now leave reserved room; ran `promise-drain-takes-room-reserved-for-arriving-flock`. Guests' writes and repair may still take it, on purpose: the manual promises that no guest's write is refused for a reservation.
 - K118: open by design. A rack with over 40% of the weight must hold two copies of some partitions, or the other racks fill first. 0.9.0 widens that to a rack with over a third, once a node would be 85% full. Only read.
 - K119: fixed earlier, promise-fenced-host-boots-guests-out-of-order (ran).
+- K120: by design. A drain that meets a live move fails and says so, since the guest may yet go on there. One that lands on a draining host moves on by itself. Ran `wrong-drain-during-live-move-gives-raw-error` and `promise-live-move-stays-on-draining-host` (pass).
+- K121: fixed, by `promise-low-priority-takes-quota-of-slow-urgent-flock` (ran). Flocks still race where K32 says so.
+- K122: `restore --before` takes `--vm`, by `promise-restore-before-refuses-one-vm` (ran). The bound on guests' reads [was fixed](bugs/flaky-reads-flood-a-link-that-heals.md) before 0.8.0, whose list was out of date (read). The address is open, with `hang-wrong-api-address-that-resolves-needs-restart` (ran).
 - K123: open, with no case; not attempted. The tombstone is what tells a restored standby of a deletion, so it has no safe time to go.
 - K124: fixed. The table and the text both give `flockshift/0.9` (read).
+- K125, K126: open, with no case. Descriptors are a possible cause, and `hang-many-written-disks-use-up-storage-descriptors` fixed that, but 1,000 flocks were not run again. With 200 on seed 4, all boots after the restart ended with every flushed write, in both of two runs. A hundredth of the writes took 9 and 12 s, at a load of about 300.
 - K127: cause not found. scripts/system/run.sh has still not reached its end: three runs at loads of 100 to 250 failed in the emulated machine before the reboot, with no extra boot. journal/runbooks.md has an unproven candidate.
+- K128: open, with no case (read, in the log of a run on an idle machine). Every step of the script passed, the changed one too, up to the closing `demo`. Its move failed with "west did not answer in time", on two emulated cores. The same demo passes outside that machine.
+- K129: does not occur in 2,000 commands (ran). That proves little, since 11,509 did not show it before the fix. The runtime is no longer shut down, which removes the call that the kernel's log pointed to (read).
+- K130: open, and of the benchmark's making as far as is known. Both of two runs of `restart evacuate` with 200 flocks failed, at a load of about 300. The first had the old message, but its binary had another name, so by the code the host took it for a relay. In the second a client was still connected. The benchmark's guests write on through a move with no stop hook, and writes took up to 25 s, which would explain that. The earlier fix, to a half-written ticket, was not tested.
+- K131, K149: open, with no case (read). They take many machines, and no cause was looked for. They are known issues, and no longer limits.
+- K132: for the pauses, see K74. K106 is fixed (read).
+- K133: a gap in the tests, which stays (read). Cases now upgrade real programs during a `stop`, but from 0.8.0, so they miss the path from 0.7.0. A first roster's keys and a partner that lies still have only tests within one process.
+- K134: no new journal has names, so only those that 0.8.0 left are at stake. With a named chunk of one lost, the upgraded site refused the disk and named the cause, and `restore` saved the rest as `salvaged-…`. With none lost it read back (ran once each; the script was not kept). The janitor's decision and the longer copy still have no test (read).
+- K135: read errors in the flush log are tested, by `loss-passing-read-error-deletes-flush-log` (ran). `hang-stalled-disk-stops-its-nodes-vms` stalls a device (ran), but no test aims at the guard of reads in place (read).
+- K136: with 40 flocks on one machine, a failover, the old site's return and the read-back of 170 MB all ended, and found no wrong byte (ran once). The benchmark's faults in both were mended before 0.8.0 (read). Neither has been run on many machines, or with 1,000 flocks.
+- K137: open, with no case (read). None of the three was seen again or looked into. They cost space or link bytes, and lose nothing.
+- K138: `virsh_cannot_resume_…` is fixed, since its cut no longer races the hand-over (read). The other two are unchanged, and still need a machine that does a round in time. The case passed (ran), and the test passed in two runs of CI (read). The 117 s are open, with no case.
+- K139: the two chunks are probably the false matches of short hashes that 0.7.0 ended; ran `promise-false-block-match-sends-chunk-twice` (passes), but no copy of 3 TB. The export and the stalled reads were seen once on 0.6.0, and stay unexplained (read).
+- K140: does not occur: `hang-snapshot-of-busy-wide-flock-cannot-be-used` passed at a load of about 250 (ran). The second fix's gain is still unmeasured.
+- K141: all five guards held on real sites (ran once each; the scripts were not kept, so they still have no case). A plain `promote` and a restored site's `launch` were refused after `site pair --replace`. A source did not take a hand-over back from a site that it gave up. `gc` and a new import worked after a restore of a backup with an import open. A backup from a rebuilt site's wait kept the flock waiting. A late report of an unpairing did not undo a newer pairing.
+- K142: a gap in the tests, which stays. `transfer-mutants.patch` no longer applies (ran `git apply --check`), so no mutant of transfers has been tried on this release.
+- K143: open, with no case; not measured again (read). docs/performance.md gives the larger figure.
 - K144: partly fixed. CI now runs `--plans`, the open cases and one checker run on a disk (ran). It still cuts no machine's power, and the checker's two excuses stay.
 - K145: fixed. The case of K106 has no mark, and CI runs it.
+- K147: fixed, as K32; ran `wrong-dry-run-names-other-flocks-than-fail` and `wrong-evacuation-dry-run-overlooks-lack-of-room`. Where the flocks do not all fit, a dry run still names too many: open, with `wrong-dry-run-names-clones-beside-flock-that-does-not-fit` (ran).
+- K148: the gaps in plans, reports and restores are fixed, as K112, K35, K41 and K36. For the boots, see K127 and K125 (read).
+- K150: see K74. The wait is among the known issues, and is no limit (read).
+- K151: fixed, as K1. The limit is gone, and P7 names each way in which an operator can make a second writer (read).
+- K152: four of the five are fixed, as K28, K33, K112 and K75; ran `wrong-failover-boots-guest-that-powered-off`. The record that stays, K123, is a known issue and no longer a limit.
+- K153: these stay, for the reasons under K60, K4, K10 and K63. For `NO_HOLE`, see K114 (read).
+- K154: the `gc` is no longer needed, as K42; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. The `rm` stays by design, since `restore` must save the state that it replaces, damaged or not (read).
+- K155: fixed. docs/encrypting.md says that the script as a whole has not passed (read).
 - K156: no fix possible, as K39 (read). An unknown stub cannot be told from a boot loader.
+- K157: both are fixed, as K96 and K91 (read).
+- K158: fixed while the site works, as K86; ran `leak-token-adds-node-to-site-with-locks`. The rest is open, with `leak-backup-rebuilds-site-that-is-down-despite-its-locks`.
 - K159: stays (read). At half speed, guests that need 1.5 times the link do not get through in a minute. The least factor that suffices is still tried first.
-- K160: fixed, as there is no such time limit any more. The checker's excuse can go; see below.
+- K160: fixed, as there is no such time limit any more. The checker still has its excuse for it (read).
+- K161: stays by design, with an upgrade step in the changelog of 0.8.0. Only an unchanged flock goes without, and its copy's age stays true; ran `idle-flocks-age-stays-true` (passes).
+- K162: still true (read). Each set of testers of 0.9.0 found new losses, so more should be expected.
+- K163: mostly closed (read). [The wider record](promise-record/coverage.md) covers locks, salvage, `site recover`, hooks, upgrades, racks, credentials, quotas, sealed backups, keep rules and large writes, some only by a script and not under faults. No record has libvirt, and locks and readiness are still not simulated.
+- K164: testers have since aimed at the link's priorities, the `backup` role, the audit of a partner's deletions, the flood limits, rosters and stops, and found bugs in each, which have cases. The 16 places for urgent cuts still have no test (read).
+- K165: a gap in the models, which stays (read). Those that it names have not grown. New ones cover needs and the roster's lease, and cases cover some of the rest.
+- K166, K174: not run, since this release had one machine. docs/scale.md says so.
+- K167: CI runs `scripts/check-upgrade.sh` from 0.8.0, and checks the package (read). Both demos passed (ran). An install from a git URL was not run for this verdict. An upgrade during a live move is still only warned against.
+- K168: nine cases about guests that live through an upgrade are back, from 0.8.0, and one has a QEMU that ends meanwhile; ran `promise-stop-fails-for-qemu-that-ended-during-upgrade`. The command line of 0.8.0 is refused by name. Two lost voters that returned on 0.8.0 after a restore confirmed no change, and answered reads as in K45 (both ran once; the script was not kept). For the command line of 0.7.0, see K113.
 - K169: fixed earlier, by hang-busy-guest-starves-salvage (ran): a salvage or a filling that loses twice has the folds rest.
+- K170: still not run under KVM or with the kernel's NBD client. The README and docs/live.md say the first (read).
+- K171: a gap in the tests, which stays (read). `--machines` has not run on this release. Cases do cut the power of real file systems; ran `promise-logged-flushes-outlive-a-power-cut` (passes).
 - K172: still so (read). Nothing records whether a flock is meant for hooks, and the manual says to give them to each host. Writes with the top page missing were not tried.
 - K173: ran `hang-link-node-loses-its-route-to-the-source` and `…-to-the-destination` once each: all 16 reads were answered and every move ended. The reads were not timed more finely than those cases' 60 s.
+
+## Seen by testers of 0.8.0, with no number
+
+- A connection that broke just after the link healed: fixed, by `a_call_on_quic_outlasts_a_cut_that_tcp_is_quicker_to_get_over` (read).
+- The web page's jobs, shares and search after a failover: fixed, by `wrong-page-disagrees-with-job-list` (read).
+- `export` of an arriving flock's `before-restore-…` snapshot: still refused, with the job to wait for, as docs/moves.md says of any snapshot that has yet to arrive. It then read back whole (ran).
+- `stop` after `virsh suspend` and `virsh reset`: open, with `hang-stop-leaves-suspended-and-reset-domain-paused` (ran).
+- `TZ=CET-1CEST`: open, with `wrong-plan-takes-unknown-zone-for-utc` (ran).
