@@ -9,7 +9,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K4: no fix possible (read only): nothing stops machines that nobody reaches and that suffice among themselves. docs/catalog.md no longer contradicts the limit.
 - K5: two storage nodes down is fixed by `loss-failover-overrules-site-with-two-storage-nodes-down` (ran). For a site that is cut off or silent for 8 s no fix is possible: the standby sees what it sees of a dead one, and `--force` is the operator's word on that.
 - K6: fixed where a holder links the two sites; loss-promotion-leaves-unpaired-home-writing (ran; fails without the fix). With no such site, no message can reach the old home, and the job asks for a pairing.
-- K7: no fix possible; open with `loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing` (run).
+- K7: no fix keeps the other promises; open with `loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing` (run).
 - K8: fixed; `a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer` (ran). It covers the asked site only, and the race was not run on real sites.
 - K9: fixed, loss-probe-through-piped-relay-passes-for-the-guest and loss-probe-through-filtered-relay-passes-for-the-guest (ran). A relay that goes by files or shared memory, or by two programs and not its standard input, is still missed, since NBD has no name for a client.
 - K10: no fix possible (read). The hook is the only witness of a guest with no connection. A connected client still blocks the stop.
@@ -40,13 +40,13 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K35: fixed; wrong-status-ok-while-slow-partners-schedule-fails (ran).
 - K36, K37: fixed; wrong-restore-before-repeats-answer-for-other-time and wrong-restore-before-holds-later-writes (ran).
 - K38: does not occur in my trial (ran twice): four flocks that a survey passed over, written to as they arrived, were all named. That had no restore; in the one run with a restore the flock was named before it could be launched. `examine` in mend.rs counts roots that were folded over. By reading, `look_into` still drops a doubt whose disk folds before it looks; not shown.
-- K39: no fix possible for an unknown stub, which cannot be told from a boot loader; `boot = true` settles it. Hooks are still not told of `boot = true` (read).
+- K39: open, with `promise-bios-guest-with-unnamed-boot-disk-stops-at-stub` (ran). An unknown stub cannot be told from a boot loader, and `boot = true` settles it. Hooks are still not told of `boot = true` (read).
 - K40: fixed, by `wrong-import-takes-disk-that-its-partitions-do-not-fit` and `an_image_that_is_written_meanwhile_is_refused` (run). A cut file with no partition table cannot be told from a whole one. Writes to a block device or an NBD server are still not seen.
 - K41: fixed; ran wrong-recovered-site-says-node-cannot-reach-storage (4 of 4 failed before, 4 of 4 pass). It shows the fault after an outage of the catalog, not through `site recover` itself.
 - K42: first half fixed for `site recover`; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. It rests on the operator's word, since no proof is possible (see its journal entry). After a restore of a backup it still takes `gc`, on purpose.
 - K43: first half fixed, by wrong-status-never-lists-arriving-copy-that-cannot-be-whole (ran). The second half is by design, as before.
 - K44: not changed (read only). The manual says that a node which cannot call the leader shows as down. It can take no work, so calling it up would be the wrong answer.
-- K45: no fix possible; open with `wrong-voter-that-was-called-lost-answers-from-old-records` (run).
+- K45: no fix keeps the other promises; open with `wrong-voter-that-was-called-lost-answers-from-old-records` (run).
 - K46: open, with no case; not attempted. Labels of 0.6.0 record neither term nor site (read).
 - K47: fixed: `ok-to-stop` asks the journal service itself. Ran `wrong-ok-to-stop-ignores-node-that-refuses-journals` (passes).
 - K48: fixed; ran `wrong-verify-counts-too-few-copies-beside-cut-off-link-node`. The reply with `uncounted`, for when the asked node is the one that is cut off, was not run.
@@ -151,7 +151,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K153: these stay, for the reasons under K60, K4, K10 and K63. For `NO_HOLE`, see K114 (read).
 - K154: the `gc` is no longer needed, as K42; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. The `rm` stays by design, since `restore` must save the state that it replaces, damaged or not (read).
 - K155: fixed. docs/encrypting.md says that the script as a whole has not passed (read).
-- K156: no fix possible, as K39 (read). An unknown stub cannot be told from a boot loader.
+- K156: open, as K39, and its case is back as it was (ran).
 - K157: both are fixed, as K96 and K91 (read).
 - K158: fixed while the site works, as K86; ran `leak-token-adds-node-to-site-with-locks`. The rest is open, with `leak-backup-rebuilds-site-that-is-down-despite-its-locks`.
 - K159: stays (read). At half speed, guests that need 1.5 times the link do not get through in a minute. The least factor that suffices is still tried first.
