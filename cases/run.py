@@ -8,11 +8,15 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import fmean
 
 from lib.verdict import RIGHT, SKIPPED, WRONG
 
@@ -42,6 +46,36 @@ class Case:
         if self.is_open and not control:
             return {RIGHT: "open, missed", WRONG: "open"}.get(status, "failed")
         return "passed" if status == RIGHT else "failed"
+
+
+def runnable_threads() -> float:
+    """The machine's mean over a fifth of a second. Its load average lags by a minute."""
+    counts = []
+    for _ in range(10):
+        time.sleep(0.02)
+        counts.append(int(Path("/proc/loadavg").read_text().split()[3].split("/")[0]))
+    return fmean(counts)
+
+
+class Gate:
+    """Holds the next case back while the machine is overloaded, as `make --max-load` does.
+
+    A case's limits presume that its emulated guests get about a core each."""
+
+    def __init__(self, max_load: int | None) -> None:
+        self.max_load, self.queue = max_load, threading.Lock()
+        self.inside: list[Case] = []
+
+    @contextmanager
+    def admit(self, case: Case) -> Iterator[None]:
+        with self.queue:
+            while self.max_load and self.inside and runnable_threads() > self.max_load:
+                pass
+            self.inside.append(case)
+        try:
+            yield
+        finally:
+            self.inside.remove(case)
 
 
 def prepare(cases: list[Case]) -> None:
@@ -74,6 +108,8 @@ def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
+            # Linux shares the CPU by session, and each QEMU has its own.
+            start_new_session=True,
         )
         log.seek(0)
         output = log.read().strip()
@@ -90,6 +126,7 @@ def main() -> int:
     parser.add_argument("binary", type=Path)
     parser.add_argument("names", nargs="*", help="the cases to run; all by default")
     parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) * 3 // 4))
+    parser.add_argument("--max-load", type=int, help="start no case while more threads want a core")
     parser.add_argument("--repeat", type=int, default=1)
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument(
@@ -101,8 +138,14 @@ def main() -> int:
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
     cases = [case for case in cases if options.only in (None, case.kind())]
     prepare(cases)
+    gate = Gate(options.max_load)
+
+    def in_turn(case: Case) -> tuple[str, str]:
+        with gate.admit(case):
+            return run(case, binary, options.control)
+
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda case: run(case, binary, options.control), cases))
+        results = list(pool.map(in_turn, cases))
     # Once more, since the end of a long log may be all that is kept.
     for outcome, report in results:
         if outcome == "failed":
