@@ -133,7 +133,7 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(exact))
         self.assertEqual(verdict(replace(exact, chunks=501)), {"P6"})
         self.assertEqual(verdict(replace(exact, chunks=501, again=1)), {"P6"})
-        self.assertFalse(verdict(replace(exact, chunks=501, again=1, slowest_read=3)))
+        self.assertFalse(verdict(replace(exact, chunks=501, again=1, slowest_answer=1)))
         self.assertFalse(verdict(replace(exact, chunks=501, slowest_answer=1)))
         self.assertEqual(verdict(replace(exact, carried=18 << 20)), {"P6"})
         held = replace(exact, case="held at other offsets")

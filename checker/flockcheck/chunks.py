@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 
 from . import spoil
 from .cluster import Cluster, Node
-from .history import Crossing, Io, now
+from .history import Crossing, now
 
 _MAGIC, _CHUNK = b"FSP1", 1
 _HEADER = struct.Struct("<4s3sB32s32x")
@@ -101,7 +101,6 @@ async def counted(
     has_ended.set()
     await watchers
     last = await _read_meter(cluster, site)
-    reads = (io.end - io.begin for io in cluster.history.all(Io) if io.begin > first.at)
     crossing = Crossing(
         case,
         total,
@@ -112,7 +111,6 @@ async def counted(
         chunks=last.chunks - first.chunks,
         again=last.again - first.again,
         slowest_answer=max(answers),
-        slowest_read=max(reads, default=0),
     )
     cluster.history.add(crossing)
 

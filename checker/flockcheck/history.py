@@ -214,7 +214,6 @@ class Crossing:
     again: int = 0
     # The longest that a node took to give its counters, and that a guest waited for a read.
     slowest_answer: float = 0
-    slowest_read: float = 0
 
 
 @dataclass(slots=True)

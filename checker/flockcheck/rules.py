@@ -41,8 +41,6 @@ _FRAMING_SHARE, _CONTROL_BYTES, _PROBE_BYTES_PER_SECOND = 0.02, 768 << 10, 20 <<
 _CHUNK_BYTES_MAX = 128 << 10
 # After 0.3 s of silence a guest's fetch goes round a node, unclaimed. Nodes are asked every 0.1 s.
 _SILENCE_SECONDS = 0.2
-# A guest that has waited this long for a chunk on its way has it sent again.
-_GUEST_PATIENCE_SECONDS = 2.5
 # Of the whole: the most that any excuse allows beyond the data that the destination lacks.
 _INEXACT_SHARE = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
@@ -229,8 +227,7 @@ def _is_too_much(crossing: Crossing) -> bool:
     if crossing.chunks_needed is None:
         return False
     was_silent = crossing.slowest_answer > _SILENCE_SECONDS
-    has_waited = crossing.slowest_read > _GUEST_PATIENCE_SECONDS
-    again = crossing.again if was_silent or has_waited or crossing.case == "resumed" else 0
+    again = crossing.again if was_silent or crossing.case == "resumed" else 0
     # It takes two that want a chunk for a missed claim to matter.
     unclaimed = _INEXACT_SHARE if was_silent and crossing.case == "wanted thrice" else 0
     chunks = crossing.chunks_needed * (1 + unclaimed) + again

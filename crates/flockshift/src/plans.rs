@@ -9,6 +9,7 @@ use api::{ClientError, Code};
 use flock::{FailoverRequest, JobView, PlanRequest, PlanTrial, SiteMoveRequest, Until, When};
 use format::Name;
 use jiff::Timestamp;
+use jiff::tz::TimeZone;
 
 use crate::args::{self, Typed};
 use crate::jobs::{self, Sites};
@@ -101,8 +102,16 @@ fn resolve(
     time: Option<Typed<Moment>>,
     start: Option<Timestamp>,
 ) -> anyhow::Result<Option<Timestamp>> {
-    let start = start.unwrap_or_else(Timestamp::now);
-    Ok(time.map(|time| time.value.after(start, jiff::tz::TimeZone::system())).transpose()?)
+    let Some(Typed { value, text }) = time else { return Ok(None) };
+    let zone = match (value, TimeZone::try_system(), std::env::var("TZ")) {
+        (Moment::Daily(_), Err(_), Ok(name)) => anyhow::bail!(
+            "{text} is in the time zone that TZ names, but {name:?} is unknown; set TZ to a name \
+             such as Europe/Paris, or write the time with its zone, as in 2027-01-31T22:00Z"
+        ),
+        // A machine that names no zone is in UTC.
+        (_, zone, _) => zone.unwrap_or(TimeZone::UTC),
+    };
+    Ok(Some(value.after(start.unwrap_or_else(Timestamp::now), zone)?))
 }
 
 /// The options that give times, as they were typed.

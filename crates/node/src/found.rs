@@ -53,6 +53,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&token.key, &Credential::first_admin());
 
     let clients = with_site(config, &settings, token.secret, new_key())?;
+    require_writable(config, &settings)?;
     folder.save_roll(&Roll::in_records(&records)?)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     // Only now, or a folder that holds an old catalog would get the new site's label.
@@ -84,6 +85,7 @@ pub async fn init_from_backup(
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
     with_site(config, &settings, Token::generate().secret, backup_key.clone())?;
+    require_writable(config, &settings)?;
     let identity = authority.identify(&node, &folder, &dump)?;
     let (cert_pem, endpoint) = (identity.cert_pem.clone(), Endpoint::new(identity)?);
     data::check(&settings, ca_pem)?;
@@ -112,6 +114,13 @@ fn require_first(settings: &Settings) -> anyhow::Result<()> {
         "a site's first node needs the catalog and link roles; add them to --roles"
     );
     Ok(())
+}
+
+/// The admin credential is written once there is a catalog, which a repeat could not take up.
+fn require_writable(config: &Path, settings: &Settings) -> anyhow::Result<()> {
+    let trial = config.with_file_name(format!(".{}-trial", settings.site));
+    folder::write(&trial, "").with_context(|| format!("cannot write {}", config.display()))?;
+    Ok(std::fs::remove_file(trial)?)
 }
 
 fn ca_file(settings: &Settings) -> String {
