@@ -212,7 +212,7 @@ class Crossing:
     # By the destination's link nodes: all that came, and those asked for again while unconfirmed.
     chunks: int = 0
     again: int = 0
-    # The longest that a node took to give its counters, and that a guest waited for a read.
+    # The longest that a node took to give its counters.
     slowest_answer: float = 0
 
 
