@@ -1,4 +1,3 @@
-# Expected to fail
 """A time of day for `plan run --at` is in the zone that `TZ` names, or is refused. It never counts as UTC instead.
 
 The zone has summer time and gives no dates for it, which `date` accepts. In the control it gives them."""

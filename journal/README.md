@@ -33,11 +33,12 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [What nodes remember](what-nodes-remember.md) | A restore gathers locks and revocations before it serves |
 | [A lease on the roster](roster-lease.md) | No host confirms writes by a roster that a restore may have passed |
 | [No guesses about guests](no-guesses-about-guests.md) | Silence leaves a guest's state unknown |
-| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes are two fifths slower, and flushes a quarter |
+| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes have about half the rate, and small writes four fifths |
 | [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
 | [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
 | [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
 | [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
+| [Cases that starved each other](starved-cases.md) | CI starts no case while every core is taken |
 | [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
 | [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
 | [Remembering pairings](remembering-pairings.md) | Storage nodes keep the names of partners, so a restore learns of those that its backup lacks |
