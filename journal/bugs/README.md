@@ -60,6 +60,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
 - [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
 - [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
+- [Two cases of drains had been given spare nodes](hang-drain-called-off-after-recovery-leaves-site-full.md)
 - [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
 - [A drain held its flock when a waiting VM's new host died](hang-drain-holds-flock-when-waiting-vms-new-host-dies.md)
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
@@ -243,6 +244,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
+- [`stop` times out for a domain that was suspended and then reset](hang-stop-leaves-suspended-and-reset-domain-paused.md)
 - [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
@@ -262,6 +264,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
+- [A wrong `api_address` that can be bound needs a restart](hang-wrong-api-address-that-resolves-needs-restart.md)
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
@@ -334,6 +337,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
 - [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
 - [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
+- [A drain of the only storage node must not leave an unread pack behind](loss-drain-of-only-storage-node-leaves-unread-pack-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An emptied run folder led to a second guest on the same disks](loss-emptied-run-folder-boots-second-guest.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
@@ -560,8 +564,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
+- [With no `boot = true`, a BIOS guest stops at a data disk's unknown stub](promise-bios-guest-with-unnamed-boot-disk-stops-at-stub.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
-- [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
+- [A BIOS guest could not be told which disk to boot](promise-bios-stops-at-unknown-stub.md)
 - [Blocks in a disk that only the destination holds cross again](promise-blocks-that-only-the-destination-holds-cross-again.md)
 - [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
 - [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
@@ -616,6 +621,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
 - [A failed move left all its rounds](promise-failed-bounded-move-passes-quota-at-both-sites.md)
 - [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
+- [A founding that could not write its client configuration could not be repeated](promise-failed-founding-cannot-be-repeated.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
 - [A failed `stop` left a hooked guest off while a reader had its disk open](promise-failed-stop-leaves-guest-off-beside-a-reader.md)
@@ -844,6 +850,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
+- [A restore must need no `--force` once every log is lost](restore-needs-no-force-once-every-log-is-lost.md)
 - [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
 - [The web page's faults, W2 to W9](web-page.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
@@ -899,6 +906,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
+- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
 - [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
@@ -1000,6 +1008,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A partial export had data where it listed holes](wrong-partial-export-has-data-where-it-lists-holes.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
 - [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
+- [A plan takes a zone that it cannot read for UTC](wrong-plan-takes-unknown-zone-for-utc.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
