@@ -56,7 +56,14 @@ pub async fn check(runner: &Runner) -> Result<()> {
     if matters {
         // Boot profiles are only hints, and may have been replaced.
         let files = description.specs().flat_map(|vm| vm.blobs());
-        let roots = Vec::from_iter(description.images().map(|(.., image)| image.root).chain(files));
+        let mut roots = Vec::new();
+        for root in description.images().map(|(.., image)| image.root).chain(files) {
+            // A sealed map was whole once, whatever it has lost since.
+            let tops = Vec::from_iter(root.maps().filter_map(|map| Some(map.top?.page)));
+            if runner.flocks.site.sealed(&tops, 0).await?.contains(&false) {
+                roots.push(root);
+            }
+        }
         let broken = runner.flocks.survey_maps(&roots).await?;
         stays = !roots.iter().any(|root| broken.has_lost(root));
         if stays && !broken.among(roots).is_empty() {
