@@ -51,7 +51,7 @@ pub struct Flocks {
     pub(crate) contacts: Arc<plan::third_sites::Contacts>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
-    pub(crate) lock_max: Duration,
+    pub(crate) lock_max_s: Option<u32>,
     /// See [`protect::idle`].
     pub(crate) has_many_schedules: Arc<AtomicBool>,
 }
@@ -206,7 +206,7 @@ impl Flocks {
             site,
             link,
             hosts,
-            lock_max: lock::LOCK_MAX_DEFAULT,
+            lock_max_s: None,
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),

@@ -56,7 +56,7 @@ pub use error::{Error, Result};
 pub use flocks::{Flocks, start};
 pub use holes::{SalvageRequest, Salvaged, Shortfall};
 pub use lock::clock::Clock as LockClock;
-pub use lock::{LockRequest, Locked, Pledge};
+pub use lock::{LockMax, LockRequest, Locked, Pledge};
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
 pub use partner_deletion::PartnerDeletion;
 pub use plan::audit::PlanIntake;

@@ -1,4 +1,4 @@
-//! Keeps what this node really runs in its catalog record: its roles, addresses, rack and weight.
+//! Keeps what this node really runs in the catalog: its roles, addresses, rack, weight and longest lock.
 
 use std::time::Duration;
 
@@ -15,10 +15,23 @@ pub async fn settings(catalog: Catalog, folder: Folder, settings: Settings) {
         restores.mark_unchanged();
         let next = folder.settings().ok().flatten().map(|saved| saved.address);
         record_settings(&catalog, &folder, &settings, next.as_ref()).await;
+        while settings.has(Role::Link)
+            && record_lock_max(&catalog, &folder, &settings).await.is_err()
+        {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
         if restores.changed().await.is_err() {
             return;
         }
     }
+}
+
+async fn record_lock_max(
+    catalog: &Catalog,
+    folder: &Folder,
+    settings: &Settings,
+) -> anyhow::Result<()> {
+    Ok(flock::LockMax::publish(catalog, &folder.key_id()?.0, settings.lock_max_s).await?)
 }
 
 /// `next` is the address in the node's folder, which a join may have changed since the start.

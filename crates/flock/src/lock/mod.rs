@@ -5,6 +5,7 @@
 
 pub(crate) mod arrivals;
 pub(crate) mod clock;
+mod maximum;
 mod pledge;
 mod policy;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use self::clock::Clock;
+pub use self::maximum::LockMax;
 use self::pledge::End;
 pub use self::pledge::Pledge;
 use self::policy::Policy;
@@ -26,7 +28,6 @@ use crate::flocks::Once;
 use crate::records::{Entry, Flock, Key};
 use crate::{Error, Flocks, Result};
 
-pub const LOCK_MAX_DEFAULT: Duration = Duration::from_secs(366 * 24 * 3600);
 const PERIODS_MAX: usize = 16;
 /// A lock that outlasts its date by less is shown with that date.
 const LATENESS_UNSHOWN: SignedDuration = SignedDuration::from_secs(5);
@@ -177,14 +178,6 @@ impl Pledge {
 }
 
 impl Flocks {
-    /// Sets the longest lock that this handle grants.
-    pub fn with_lock_max(self, seconds: Option<u32>) -> Self {
-        Self {
-            lock_max: seconds.map_or(LOCK_MAX_DEFAULT, |it| Duration::from_secs(it.into())),
-            ..self
-        }
-    }
-
     pub async fn lock(&self, project: &Name, flock: &Name, request: LockRequest) -> Result<Locked> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
         let once = Once::new("lock", key, &request, request.request_id.as_ref())?;
@@ -203,7 +196,7 @@ impl Flocks {
                 (None, Some(seconds)) => Duration::from_secs(seconds),
                 _ => return Err(Error::Invalid("give either `until` or `for_s`".into())),
             };
-            let length_ms = self.grant_ms(length)?;
+            let length_ms = self.grant_ms(&tx, length).await?;
             let until = asked + length;
             let mut flock = Flock::load(&tx, key).await?;
             let id = flock.whole(Some(name))?.label.id.clone();
@@ -221,7 +214,7 @@ impl Flocks {
     }
 
     pub(crate) async fn lock_project(&self, tx: &Txn, project: &Name, length_s: u64) -> Result<()> {
-        let length_ms = self.grant_ms(Duration::from_secs(length_s))?;
+        let length_ms = self.grant_ms(tx, Duration::from_secs(length_s)).await?;
         let known = tx.get::<Pledge>(project).await?.and_then(|it| it.policy);
         if known.is_none() && length_s == 0 {
             return Ok(());
@@ -236,17 +229,5 @@ impl Flocks {
         }
         tx.put(project, &Pledge { policy: Some(policy), ..Pledge::default() });
         Ok(())
-    }
-
-    fn grant_ms(&self, length: Duration) -> Result<u64> {
-        if length > self.lock_max {
-            return Err(Error::Invalid(format!(
-                "site {} locks for at most {} s; ask for less, or raise `lock_max_s` in its link \
-                 nodes' node.toml",
-                self.name,
-                self.lock_max.as_secs()
-            )));
-        }
-        Ok(length.as_millis() as u64)
     }
 }
