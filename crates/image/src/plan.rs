@@ -6,7 +6,7 @@ use std::path::Path;
 use std::pin::pin;
 use std::sync::Arc;
 
-use api::{Client, ClientError};
+use api::{Client, ClientError, Code};
 use flock::{Addition, Committed, Description, Image, ImportPlan, ImportRequest, Vm};
 use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
@@ -48,6 +48,7 @@ pub async fn import(
     });
     progress.notices.lock().extend(notices);
 
+    request.request_id.get_or_insert_with(|| client.request_id());
     let mut beginning = pin!(async {
         Import::begin(&client.clone().with_all_nodes().await?, &file.name, &request).await
     });
@@ -70,6 +71,18 @@ pub async fn import(
     };
     match outcome.await {
         Ok(committed) => Ok(committed),
+        // Another run under this request id has shared the import, and may have committed it.
+        Err(Error::Site(ended)) if ended.code() == Code::NotFound => {
+            match Import::begin(client, &file.name, &request).await {
+                Ok(Begun::Done(committed)) => return Ok(committed),
+                Ok(Begun::Open(again)) => _ = again.abort().await,
+                Err(Error::Site(error)) if error.code() == Code::Unavailable => {
+                    return Err(error.into());
+                }
+                Err(_) => {}
+            }
+            Err(ended.into())
+        }
         Err(error) => {
             // The site drops an import that nobody aborts, so this may fail or be skipped.
             if !matches!(
