@@ -164,6 +164,7 @@ impl Flocks {
                 tx.delete::<Quota>(project);
                 tx.delete::<DiskLimit>(project);
                 tx.delete::<places::Awaited>(project);
+                tx.delete::<places::Next>(project);
             } else {
                 tx.put(project, &quota);
                 tx.put(project, &limit);

@@ -410,8 +410,10 @@ async fn copy(
         None => damage(tx, flock, None).await?,
         damaged => damaged,
     };
-    let lack_of_room = flocks.lack_of_room_for_schedule(tx, &flock.key.project, Usage::JOB).await?;
-    let refusal = refusal.or(lack_of_room);
+    let refusal = match refusal {
+        None => flocks.seek_place(tx, &flock.key).await?,
+        damaged => damaged,
+    };
     if was_tried && refusal.is_some() {
         return Ok(None);
     }
