@@ -53,7 +53,7 @@ a home may not know of a copy of a copy.
 
 I first meant to add a flock's earlier homes to the destination's own circle. That would have refused moves along old pairings too, whenever a far holder was down.
 
-One gap is older, and stays: a source that was cut off in the last moment of a flock's first copy does not count that site as a holder.
+A source [counts a site as a holder](bugs/loss-failover-takes-flock-whose-first-copy-came-unheard.md) from its first offer, since it may never hear that the copy came.
 
 ### What no design gives
 

@@ -10,4 +10,4 @@
 
 **Test.** The case of this name.
 
-**What is left.** A partner that the backup has as unpaired, and that was paired again afterwards, is not covered.
+A partner that the backup has as unpaired, and that was paired again afterwards, took [another fix](loss-restored-site-forgets-promise-to-partner-paired-again.md).

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Taken, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
@@ -24,8 +24,12 @@ use crate::take_back::{self, HandedOver};
 use crate::{GoneSite, Result, acquaintance, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ForgottenSite {}
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ForgottenSite {
+    /// The roster has a later pairing than the backup, which may have ended an earlier one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) was_paired_since: bool,
+}
 
 impl Record for ForgottenSite {
     const TABLE: &str = "forgotten_site";
@@ -170,17 +174,23 @@ impl ForgottenSite {
     /// change to a pairing, which the roster's would otherwise undo.
     pub(crate) async fn take_in(tx: &Txn, home: &Name, seen: &[Name]) -> Result<(), CatalogError> {
         let mut is_news = false;
-        let mut sites = PartnersUnread::take(tx).await?;
+        let recalled = PartnersUnread::take(tx).await?;
         // Any of these that the backup calls gone has been paired since.
-        sites.iter().for_each(|site| tx.delete::<GoneSite>(site));
-        sites.extend(seen.iter().cloned());
-        for site in &sites {
-            if let (None, None, None) = tokio::try_join!(
+        recalled.iter().for_each(|site| tx.delete::<GoneSite>(site));
+        for site in BTreeSet::from_iter(recalled.iter().chain(seen)) {
+            let (None, known, None) = tokio::try_join!(
                 tx.get::<PairedSite>(site),
                 tx.get::<Self>(site),
                 tx.get::<GoneSite>(site)
-            )? {
-                tx.put(site, &Self {});
+            )?
+            else {
+                continue;
+            };
+            let was_paired_since = recalled.contains(site);
+            if was_paired_since || known.is_none() {
+                tx.put(site, &Self { was_paired_since });
+            }
+            if known.is_none() {
                 let (job, hold) = sparing::begin(home, site);
                 tx.put(&job.cut_hold(), &hold);
                 tx.put(&job.id, &job);
@@ -280,17 +290,19 @@ pub fn after_restore(
     me: &Name,
     ever_paired: &[Name],
     new_node: Option<&Name>,
+    taken: &Taken,
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;
-    crate::plan::third_sites::circles::after_restore(dump, me)?;
+    crate::plan::third_sites::circles::after_restore(dump, me, taken.was_restored_since)?;
     Lease::end_all_in(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});
     let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);
     let ever_paired = ever_paired.iter().filter(|site| gone.iter().all(|it| it.0 != site.as_str()));
     for site in ever_paired.clone().filter(|site| known.iter().all(|known| known.1.name != **site))
     {
-        dump.put(site, &ForgottenSite {});
+        let known = dump.get::<ForgottenSite>(site)?;
+        dump.put(site, &known.unwrap_or_default());
     }
     let known = known.iter().map(|(_, site)| &site.name);
     for site in BTreeSet::from_iter(known.chain(ever_paired)) {

@@ -434,7 +434,7 @@ async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
     // A site that goes on may be the home of a flock that a backup has here.
     match is_gone {
         true => tx.delete::<ForgottenSite>(other),
-        false => tx.put(other, &ForgottenSite {}),
+        false => tx.put(other, &ForgottenSite::default()),
     }
     Ok(paired.is_some())
 }

@@ -236,7 +236,7 @@ pub(crate) fn rebuild(
     let adjust = |dump: &mut Dump, floor| {
         crate::abandoned::note(dump, floor)?;
         site::after_restore(dump, floor, &taken)?;
-        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
+        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node, &taken)?;
         collect::after_restore(dump);
         disk::after_restore(dump, age)?;
         host::after_restore(dump)

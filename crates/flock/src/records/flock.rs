@@ -101,6 +101,9 @@ pub struct Flock {
     /// The other sites that are known to have held some of the flock, and so are told its news.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub readers: BTreeSet<Name>,
+    /// Further sites that it has been offered to, from here or an earlier home. One may have got it unheard.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub offered_to: BTreeSet<Name>,
     /// How it ran at its old home, when it was last promoted here.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub before_promotion: Option<Manner>,
@@ -384,6 +387,7 @@ impl Flock {
             priority: Priority::Normal,
             bulletin: None,
             readers: BTreeSet::new(),
+            offered_to: BTreeSet::new(),
             before_promotion: None,
             displaced_from: Displacement::default(),
             leaving: None,

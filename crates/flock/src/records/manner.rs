@@ -163,6 +163,11 @@ impl Flock {
         Some(Self { bulletin: next.or(self.bulletin.clone()), readers, ..self.clone() })
     }
 
+    /// Notes that `site` may hold some of the flock. Returns whether that needs saving.
+    pub fn note_offer(&mut self, site: &Name) -> bool {
+        !self.readers.contains(site) && self.offered_to.insert(site.clone())
+    }
+
     /// Call it after taking in the term that came with the news, since a home heeds no bulletin.
     /// Returns whether the flock needs saving.
     pub fn hear(&mut self, news: &News) -> bool {

@@ -42,7 +42,13 @@ pub async fn letter(
     let (path, task) = (job.flock.path(), &job.task);
     let (flock, schedule, epochs) =
         tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path), partner::address(tx, &task.to));
-    let flock = flock?;
+    let mut flock = flock?;
+    // The link may be cut between the arrival and the report of it.
+    if let Some(flock) = flock.as_mut().filter(|_| task.round > 0 && !task.is_unoffered)
+        && flock.note_offer(&task.to)
+    {
+        flock.save(tx);
+    }
     let plan = match flock {
         Some(_) => schedule?.map(|schedule| schedule.plan),
         None => tx.get(&job.id).await?.map(|LastPlan(plan)| plan),

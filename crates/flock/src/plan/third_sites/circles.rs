@@ -87,8 +87,19 @@ impl Forgotten {
     const KEY: &str = "site";
 }
 
-/// Edits a backup of site `me`. Whatever that told anyone afterwards held all that the backup knows.
-pub fn after_restore(dump: &mut Dump, me: &Name) -> Result<(), CatalogError> {
+/// Edits a backup of site `me`. Whatever that told anyone afterwards held all that the backup knows, unless it
+/// `was_restored_since`, perhaps to a time when it knew less.
+pub fn after_restore(
+    dump: &mut Dump,
+    me: &Name,
+    was_restored_since: bool,
+) -> Result<(), CatalogError> {
+    if was_restored_since {
+        dump.put(Forgotten::KEY, &Forgotten(Circles::default()));
+        for (site, traded) in dump.list::<Traded>()? {
+            dump.put(&site, &Traded { told: Circles::default(), ..traded });
+        }
+    }
     if dump.get::<Forgotten>(Forgotten::KEY)?.is_none() {
         let mut circles = Circles::heard_in(dump.list()?.iter().map(|(_, it)| it));
         let paired = dump.list::<PairedSite>()?.into_iter().map(|(_, it)| it.name);
@@ -118,12 +129,12 @@ async fn pairings(tx: &Txn) -> Result<BTreeMap<Name, (Epoch, u64)>> {
     Ok(current.map(|it| (it.site, (epoch, it.pairing))).collect())
 }
 
-/// The paired sites, and those whose pairing a restore has made this site forget. An unpairing leaves the
-/// same record, but also a [`Traded`].
+/// The paired sites, and those whose pairing a restore has made this site forget. An unpairing leaves a
+/// [`ForgottenSite`] too, but also a [`Traded`].
 async fn partners(tx: &Txn) -> Result<BTreeSet<Name>> {
     let mut sites = BTreeSet::from_iter(pairings(tx).await?.into_keys());
-    for (site, _) in tx.list::<ForgottenSite>("").await? {
-        if tx.get::<Traded>(&site).await?.is_none() {
+    for (site, forgotten) in tx.list::<ForgottenSite>("").await? {
+        if forgotten.was_paired_since || tx.get::<Traded>(&site).await?.is_none() {
             sites.insert(Name::new(site)?);
         }
     }
@@ -250,7 +261,7 @@ impl Known {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Whereabouts {
     home: Name,
-    /// The other sites that have held the flock, besides the two ends.
+    /// The other sites that may have held the flock, besides the two ends.
     holders: BTreeSet<Name>,
     /// As the source has heard them, which covers every way that the flock has come by.
     circles: Circles,
@@ -261,11 +272,17 @@ impl Whereabouts {
     pub async fn of(tx: &Txn, flock: &Flock, to: &Name) -> Result<Option<Self>> {
         let home = flock.standing.term.home.clone();
         let held = flock.snapshots.iter().flat_map(|entry| &entry.shared).chain(&flock.readers);
+        let held = held.chain(&flock.offered_to);
         let holders = BTreeSet::from_iter(held.filter(|it| ![to, &home].contains(it)).cloned());
         if holders.is_empty() {
             return Ok(None);
         }
         Ok(Some(Self { home, holders, circles: heard(tx).await? }))
+    }
+
+    /// Has the destination's record of the flock name the holders in its own cargoes.
+    pub fn note_in(&self, flock: &mut Flock) {
+        self.holders.iter().for_each(|site| _ = flock.note_offer(site));
     }
 
     /// Whether a `standby` that has been `told` this much could take the flock from the destination, which
@@ -286,9 +303,11 @@ impl Whereabouts {
 /// Refuses a move or a copy from site `from` that would break this site's promise.
 pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result<()> {
     let (me, Some(flock)) = (&flocks.name, &cargo.whereabouts) else { return Ok(()) };
-    flocks
-        .transact(|tx| async move { update(&tx, from, |it| it.heard.add(&flock.circles)).await })
-        .await?;
+    let learn = |tx: Txn| async move {
+        ForgottenSite::take_in(&tx, me, &[]).await?;
+        update(&tx, from, |it| it.heard.add(&flock.circles)).await
+    };
+    Box::pin(flocks.transact(learn)).await?;
     let find = |tx: Txn| async move {
         let (circles, mut misled) = (all(&tx, me).await?, Vec::new());
         for site in partners(&tx).await?.into_iter().filter(|site| site != from) {
@@ -305,7 +324,7 @@ pub async fn require_told(flocks: &Flocks, from: &Name, cargo: &Cargo) -> Result
     for site in Box::pin(flocks.transact(find)).await? {
         Box::pin(insist(|| trade(flocks, &site, Route::Any))).await.ok_or_else(|| {
             Error::Conflict(format!(
-                "site {site} has held the flock, and has not heard of the pairings by which it can reach \
+                "site {site} may hold the flock, and has not heard of the pairings by which it can reach \
                  {me}, so a failover there could take it from {me}; bring {site} back and see that \
                  it is paired with {me}, or run `site unpair {me} {site} --force` if it is lost for good, and \
                  try again"
