@@ -1,54 +1,31 @@
-"""Of two imports at once under one request id, each is told that it is done.
+"""Of several imports at once under one request id, each is told that it is done.
 
-The first is paused once it has begun, and goes on when the second has ended. In the control there is no second."""
+They begin a little apart, so that some still upload when one commits. In the control each waits for the last."""
 
 import os
-import signal
-import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from sites_by_hand import Sites, main
-from verdict import SetUpFailed, need
 
-TRIES = 20
+ROUNDS, TWINS = 6, 4
 
 
 def trial(s: Sites, control: bool) -> tuple[bool, str]:
-    def is_open() -> bool:
-        leases = s.records("east", "look.json")["tables"].get("lease", {})
-        return any("imported" not in str(it["purpose"]).lower() for it in leases.values())
-
-    def step(first: subprocess.Popen[str]) -> bool:
-        """Lets it run for a moment, and returns whether it has begun or ended."""
-        first.send_signal(signal.SIGCONT)
-        time.sleep(0.005)
-        first.send_signal(signal.SIGSTOP)
-        return first.poll() is not None or is_open()
+    def load(name: str, delay: float) -> tuple[bool, object]:
+        time.sleep(delay)
+        return s.attempt("import", "f.toml", "east", "--request-id", name, timeout=300)
 
     s.site("east", {"e1": "catalog,link,storage"})
-    for name in (f"f{number}" for number in range(TRIES)):
-        (s.home / "a.raw").write_bytes(os.urandom(32 << 20))
+    errors = []
+    for name in (f"f{number}" for number in range(ROUNDS)):
+        (s.home / "a.raw").write_bytes(os.urandom(8 << 20))
         disks = 'disks = [{ name = "root", image = "a.raw" }]'
         (s.home / "f.toml").write_text(f'name = "{name}"\n[[vm]]\nname = "a"\n{disks}\n')
-        words = ["import", str(s.home / "f.toml"), "east", "--request-id", name]
-        with subprocess.Popen(
-            [s.program, *words],
-            env=s.env,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.STDOUT,
-            text=True,
-        ) as first:
-            try:
-                need(lambda it=first: step(it), 300, "the first to begin", 0)
-                was_caught = is_open()
-                if was_caught and not control:
-                    s.run(*words)
-            finally:
-                first.send_signal(signal.SIGCONT)
-            said = first.communicate(timeout=300)[0]
-        if was_caught:
-            return first.returncode == 0, f"the first says: {said.strip()}"
-    raise SetUpFailed("each import ended before it was paused")
+        with ThreadPoolExecutor(1 if control else TWINS) as pool:
+            answers = pool.map(load, [name] * TWINS, [0.02 * it for it in range(TWINS)])
+            errors += [said for is_done, said in answers if not is_done]
+    return not errors, f"{len(errors)} of {ROUNDS * TWINS} imports failed: {errors[:3]}"
 
 
 main(trial)

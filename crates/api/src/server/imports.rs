@@ -38,7 +38,12 @@ pub fn bulk_routes() -> OpenApiRouter<Api> {
 /// The open import, and the signer of its receipts.
 async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Tally>, Signer), Problem> {
     let load = async {
-        Ok(Arc::new(Tally::open(&api.flocks, api.flocks.import(project, id).await?).await?))
+        let opened = Tally::open(&api.flocks, api.flocks.import(project, id).await?).await;
+        if opened.as_ref().is_err_and(|error| !error.is_transient()) {
+            // It may have ended meanwhile.
+            api.flocks.import(project, id).await?;
+        }
+        Ok(Arc::new(opened?))
     };
     let tally = api.imports.get(format!("{project}/{id}"), load).await?;
     Ok((tally, signer(api, project, id).await?))
@@ -94,6 +99,9 @@ async fn import(
             // After `Unavailable`, the client may be going on with this import at another node.
             if opened.as_ref().is_err_and(|problem| problem.code != Code::Unavailable) {
                 api.flocks.import_abort(&project, &new.id).await?;
+                if let Some(committed) = api.flocks.import_committed(&project, &new.id).await? {
+                    return Ok(ImportBegun::Done(committed).into());
+                }
             }
             opened.map(|_| ImportBegun::Open(new.id))?
         }

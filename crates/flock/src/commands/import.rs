@@ -78,6 +78,15 @@ impl Flocks {
         Ok(matches!(self.begun(project, id).await?, Begun::Open(_)))
     }
 
+    /// What an import came to, for a request that has failed beside another's commit of it.
+    pub async fn import_committed(&self, project: &Name, id: &str) -> Result<Option<Committed>> {
+        match self.begun(project, id).await {
+            Ok(Begun::Done(committed)) => Ok(Some(committed)),
+            Err(error) if error.is_transient() => Err(error),
+            _ => Ok(None),
+        }
+    }
+
     pub async fn open_imports(&self) -> Result<Vec<OpenImport>> {
         let mut leases = self.catalog().list::<Lease>("").await?;
         leases.retain(|(_, lease)| matches!(lease.purpose, Purpose::Import { .. }));
@@ -188,7 +197,12 @@ impl Flocks {
                     if committed.is_err() {
                         crate::tally::end_grace(self, &import.hold).await;
                     }
-                    committed
+                    match committed {
+                        Err(error) if !error.is_transient() => {
+                            self.import_committed(project, id).await?.ok_or(error)
+                        }
+                        committed => committed,
+                    }
                 };
                 self.between_jobs(&self.touch(project, id).await?.flock, commit).await?
             }
