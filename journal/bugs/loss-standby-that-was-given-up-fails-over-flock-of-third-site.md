@@ -10,3 +10,18 @@ Open, with no fix possible. A model found it by reading.
 It takes a false word from the operator, as `--lost` for a running node does.
 
 **Test.** The case of this name, which is expected to fail.
+
+## Review
+
+By a model that did not write the above. It read the code and the promises, and built none of these options.
+
+The argument holds, as a conflict of promises. West receives nothing after the cut, so only these could help:
+
+| Rule | What it breaks |
+|---|---|
+| A failover waits for every paired site | `failover-passes-over-unrelated-silent-site`. It is safe, but any unrelated outage would hold up a recovery, until the operator gave that site up too |
+| West rules north out only while it reaches some other site | The same case, in which both of its partners are silent |
+| North waits some time after `site unpair --force` | Nothing bounds when west fails over, so it would only narrow the gap |
+| North goes on refusing that flock | A lost standby would bind it for ever, or a second flag would be the same word again |
+
+It takes two commands with `--force` that contradict each other: one calls west gone for good, and the other is run there. The manual says never to fail over at a site that was given up.
