@@ -39,7 +39,7 @@ pub fn bulk_routes() -> OpenApiRouter<Api> {
 async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Tally>, Signer), Problem> {
     let load = async {
         let opened = Tally::open(&api.flocks, api.flocks.import(project, id).await?).await;
-        if opened.as_ref().is_err_and(|error| !error.is_transient()) {
+        if let Err(flock::Error::Failed(_)) = opened {
             // It may have ended meanwhile.
             api.flocks.import(project, id).await?;
         }
