@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::census::Gap;
 use crate::records::{Flock, Key};
-use crate::{Flocks, ForgottenSite, Withdrawal};
+use crate::{Flocks, ForgottenSite, Right, Withdrawal};
 
 type Result<T> = std::result::Result<T, CatalogError>;
 
@@ -189,6 +189,15 @@ pub async fn unpair(tx: &Txn, site: &Name, is_given_up: bool) -> Result<()> {
     for mut known in named(tx, site).await? {
         known.is_given_up |= is_given_up;
         tx.put(&known.key(), &known);
+    }
+    Ok(())
+}
+
+/// For the end of a pairing that this catalog lacks, and a newer backup may have.
+pub async fn withdraw_forgotten(tx: &Txn, site: &Name) -> Result<()> {
+    for known in named(tx, site).await?.into_iter().filter(|it| it.authority != UNKNOWN) {
+        let known = Acquaintance::known_by(known.site, known.authority);
+        Right::ForgottenPairing(known).record_withdrawal(tx).await?;
     }
     Ok(())
 }

@@ -7,6 +7,7 @@
 //! Schedules keep changing their own records and their jobs', so no transaction reads more than one of them.
 
 pub mod parting;
+mod report;
 
 use std::time::Duration;
 
@@ -104,6 +105,16 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 
 impl Flocks {
     pub async fn unpair(&self, other: &Name, force: bool) -> Result<Unpaired> {
+        self.unpair_as(other, force, None).await
+    }
+
+    /// As [`Self::unpair`], and keeps the report for a [repeat](Self::unpaired_by) of that request.
+    pub async fn unpair_as(
+        &self,
+        other: &Name,
+        force: bool,
+        request_id: Option<&str>,
+    ) -> Result<Unpaired> {
         if *other == self.name {
             return Err(Error::Invalid(format!("both sites are named {other}; name two sites")));
         }
@@ -111,19 +122,16 @@ impl Flocks {
             true => Default::default(),
             false => Box::pin(self.unpair_there(other)).await?,
         };
-        let mut unpaired = Box::pin(self.end_pairing(other, force)).await?;
+        let mut unpaired = Box::pin(self.end_pairing(other, force, request_id)).await?;
         let waits = unpaired.jobs.iter().map(|id| self.job_wait(None, id, Until::Ended, PATIENCE));
         _ = timeout_at(Instant::now() + PATIENCE, join_all(Vec::from_iter(waits))).await;
         // So that the next `gc` frees them. If this fails, they end a little later.
         _ = Box::pin(needs::settle(self, other)).await;
-        for (all, earlier) in
-            [(&mut unpaired.jobs, cancelled), (&mut unpaired.unprotected, unprotected)]
-        {
-            all.extend(earlier);
-            all.sort();
-            all.dedup();
-        }
-        Ok(unpaired)
+        unpaired.jobs.extend(cancelled);
+        unpaired.unprotected.extend(unprotected);
+        let unpaired = &unpaired;
+        self.transact(|tx| async move { report::keep(&tx, request_id, unpaired.clone()).await })
+            .await
     }
 
     /// Ends the schedules and then the transfers with `other`, and has that site end the pairing.
@@ -280,7 +288,12 @@ impl Flocks {
     }
 
     /// Ends the pairing at this site. If it is cut short, another call does the rest.
-    async fn end_pairing(&self, other: &Name, force: bool) -> Result<Unpaired> {
+    async fn end_pairing(
+        &self,
+        other: &Name,
+        force: bool,
+        request_id: Option<&str>,
+    ) -> Result<Unpaired> {
         let mut jobs = self.jobs_with(other).await?;
         jobs.retain(|(job, _)| !settles_home(job));
         let (me, jobs) = (&self.name, &jobs);
@@ -299,7 +312,7 @@ impl Flocks {
                     unpaired.add(&job, stranded);
                 }
             }
-            Ok(unpaired)
+            report::keep(&tx, request_id, unpaired).await
         };
         let mut unpaired = self.transact(end).await?;
         // The schedules' copies, and whatever had begun since the look. No more can begin now.
@@ -430,6 +443,8 @@ async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
         trust_in(site).record_withdrawal(tx).await?;
         tx.delete::<PairedSite>(other);
         tx.delete::<Partner>(other);
+    } else if tx.get::<ForgottenSite>(other).await?.is_some() {
+        acquaintance::withdraw_forgotten(tx, other).await?;
     }
     // A site that goes on may be the home of a flock that a backup has here.
     match is_gone {

@@ -19,6 +19,8 @@ pub enum Right {
     Grant { network: String, project: String },
     /// The trust in one authority of a paired site.
     Pairing { site: Name, ca_pem: String },
+    /// The same right, where a restored catalog has only the authority's fingerprint.
+    ForgottenPairing(Acquaintance),
 }
 
 /// The last time that a right was withdrawn. Keyed by the right.
@@ -56,6 +58,7 @@ impl Right {
                     Fingerprint::of_data(ca_pem.as_bytes())
                 )
             }
+            Self::ForgottenPairing(known) => format!("{}{}", Withdrawal::PAIRINGS, known.key()),
         }
     }
 
@@ -82,6 +85,7 @@ impl Withdrawal {
     pub(crate) fn acquaintance(&self) -> Option<Acquaintance> {
         match &self.right {
             Right::Pairing { site, ca_pem } => Some(Acquaintance::new(site, ca_pem)),
+            Right::ForgottenPairing(known) => Some(known.clone()),
             Right::Grant { .. } => None,
         }
     }
@@ -120,6 +124,11 @@ impl Withdrawal {
                     dump.delete::<PairedSite>(site);
                 }
             }
+            Right::ForgottenPairing(known) => {
+                if dump.get(&known.site)?.is_some_and(|paired| known.is(&paired)) {
+                    dump.delete::<PairedSite>(&known.site);
+                }
+            }
         }
         Ok(())
     }
@@ -148,6 +157,11 @@ impl Withdrawal {
             Right::Pairing { site, ca_pem } => {
                 if tx.get::<PairedSite>(site).await?.is_some_and(|known| known.ca_pem == *ca_pem) {
                     tx.delete::<PairedSite>(site);
+                }
+            }
+            Right::ForgottenPairing(known) => {
+                if tx.get(&known.site).await?.is_some_and(|paired| known.is(&paired)) {
+                    tx.delete::<PairedSite>(&known.site);
                 }
             }
         }

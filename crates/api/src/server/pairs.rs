@@ -88,21 +88,18 @@ async fn unpair(
     Json(UnpairRequest { force, request_id }): Json<UnpairRequest>,
 ) -> Reply<Unpaired> {
     caller.whole_site(Role::Admin)?;
-    // A repeat ends nothing, and says so.
-    let mut unpaired = Unpaired { site: site.to_string(), ..Unpaired::default() };
+    let (id, mut unpaired) = (request_id.as_deref(), None);
     let end = async {
-        unpaired = Box::pin(api.flocks.unpair(&site, force)).await?;
+        unpaired = Some(Box::pin(api.flocks.unpair_as(&site, force, id)).await?);
         Ok(())
     };
-    once_in_steps(
-        &api,
-        request_id.as_deref(),
-        Subject::pairing(&site),
-        ("unpair", &site, force),
-        end,
-    )
-    .await
-    .map(drop)?;
+    once_in_steps(&api, id, Subject::pairing(&site), ("unpair", &site, force), end)
+        .await
+        .map(drop)?;
+    let unpaired = match unpaired {
+        Some(unpaired) => unpaired,
+        None => api.flocks.unpaired_by(&site, id).await?,
+    };
     api.lasting(Ok(unpaired.into())).await
 }
 

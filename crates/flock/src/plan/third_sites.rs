@@ -9,6 +9,7 @@ mod rivals;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catalog::Txn;
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
@@ -21,7 +22,7 @@ pub use self::circles::run;
 use super::probe::{self, insist};
 use crate::records::{Flock, Schedule};
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, GoneSite, Result, terms};
+use crate::{Error, Flocks, ForgottenSite, GoneSite, Result, terms};
 
 /// For so long a site that need not answer, and did not, is not waited for again.
 const PASS_OVER_TIME: Duration = Duration::from_secs(60);
@@ -51,6 +52,13 @@ fn is_on_record(flock: &Flock, me: &Name, lost: &Name) -> bool {
         || flock.readers.iter().all(|it| [me, lost].contains(&it))
 }
 
+/// Whether the record is a restored backup's, and the `lost` home has sent nothing newer. The flock may have
+/// come here since that backup, and gone on.
+fn is_outdated(flock: &Flock, lost: &Name) -> bool {
+    let mut sent = flock.snapshots.iter().filter(|entry| entry.shared.contains(lost));
+    flock.backed_up.is_some_and(|last| sent.all(|entry| entry.label.order() <= last))
+}
+
 /// Fails if the flock may be at `site`, which is silent.
 pub(super) fn rule_out(
     flocks: &Flocks,
@@ -63,6 +71,7 @@ pub(super) fn rule_out(
     if flock.readers.contains(site)
         || flock.snapshots.iter().any(|entry| entry.shared.contains(site))
         || !is_on_record(flock, me, lost)
+        || is_outdated(flock, lost)
         || !flocks.contacts.heard.lock().contains(lost)
         || circles.has_way(me, lost, site)
     {
@@ -75,9 +84,21 @@ pub(super) fn rule_out(
 }
 
 /// Fails if a site that cannot be asked has held the flock, and so may be failing it over too. None does that
-/// to a flock whose standby is this one.
+/// to a flock whose standby is this one. Also fails for a site that a restore has made this one forget.
 pub(super) async fn require_no_stranger(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<()> {
     let (catalog, me, key) = (flocks.catalog(), &flocks.name, &flock.key);
+    let forgotten = |tx: Txn| async move {
+        ForgottenSite::take_in(&tx, me, &[]).await?;
+        Ok(tx.list::<ForgottenSite>("").await?)
+    };
+    for (site, it) in Box::pin(flocks.transact(forgotten)).await? {
+        if site != lost.as_str() && (it.was_paired_since || is_outdated(flock, lost)) {
+            return Err(Error::Conflict(format!(
+                "site {site} may have got {key} in the time that a restore has made this site forget; \
+                 `site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost too"
+            )));
+        }
+    }
     for site in flock.readers.iter().filter(|site| ![me, lost].contains(site)) {
         let known =
             tokio::try_join!(catalog.get::<PairedSite>(site), catalog.get::<GoneSite>(site))?;

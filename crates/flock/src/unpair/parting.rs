@@ -43,7 +43,9 @@ pub async fn finish(flocks: Flocks, site: Name) -> Result<()> {
         async move { tx.get::<Parting>(&key).await?.map(drop).ok_or(CatalogError::Unavailable) }
     };
     let ended = match flocks.require_unneeded(&site).await {
-        Ok(_) => catalog::provided(is_agreed, Box::pin(flocks.end_pairing(&site, false))).await,
+        Ok(_) => {
+            catalog::provided(is_agreed, Box::pin(flocks.end_pairing(&site, false, None))).await
+        }
         Err(error) => Err(error),
     };
     if !ended.as_ref().is_err_and(Error::is_transient) {

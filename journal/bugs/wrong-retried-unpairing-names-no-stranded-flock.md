@@ -1,0 +1,13 @@
+# A repeated unpairing named no stranded flock
+
+**Found by** a tester (a model) of the operator's tools.
+
+**How it showed.** The reply to `site unpair --force` was lost. The command asked again, and said that the sites had not been paired.
+
+**Cause.** The report was only in the memory of the first request.
+
+**Fix.** The transaction that ends the pairing stores the report under the request's id. Later steps add to it, and a repeat gets all of it.
+
+**Test.** The case of this name.
+
+**Cost.** One record for each site that was ever unpaired. If the link node dies halfway, the schedules that it had just ended are not named.
