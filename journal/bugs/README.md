@@ -42,6 +42,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
 - [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
+- [A busy schedule took every place in `--jobs` from another](hang-busy-schedule-takes-every-job-place-from-another.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
 - [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
@@ -354,6 +355,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
 - [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
 - [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
+- [A failover took a flock whose first copy had come unheard](loss-failover-takes-flock-whose-first-copy-came-unheard.md)
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
 - [A failover trusted a copy that a former home had sent](loss-failover-trusts-copy-that-came-from-former-home.md)
 - [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
@@ -471,6 +473,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
 - [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
+- [A restored site deleted a locked copy that had come and lost a chunk](loss-restore-deletes-locked-copy-that-came-and-lost-a-chunk.md)
 - [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
 - [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
@@ -480,12 +483,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
+- [A second restore overstated what a standby had heard](loss-restore-of-newer-backup-overstates-what-standby-has-heard.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
 - [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site forgot its promise to a partner that was newer than the backup](loss-restored-site-forgets-promise-to-newer-partner.md)
+- [A restored site forgot its promise to a partner that it had paired with again](loss-restored-site-forgets-promise-to-partner-paired-again.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
@@ -720,6 +725,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
+- [A new link node granted a lock over the site's maximum](promise-new-link-node-grants-lock-over-the-maximum.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
 - [Running nodes never found the new machine that had rebuilt their site](promise-nodes-never-find-new-storage-machine-that-rebuilt-their-site.md)
@@ -953,6 +959,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
 - [An import takes an overlay whose raw base is cut short](wrong-import-takes-overlay-whose-raw-base-is-cut-short.md)
+- [An import that its twin had committed was told `not_found`](wrong-import-that-its-twin-committed-is-not-found.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
@@ -1063,6 +1070,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
+- [A plan's second run skipped a flock that 0.8.0 had moved and not started](wrong-second-run-skips-flock-that-last-release-left-down.md)
 - [A second snapshot of an arriving flock was cut late](wrong-second-snapshot-of-arriving-flock-is-cut-late.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
