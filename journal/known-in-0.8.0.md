@@ -96,7 +96,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K94: fixed for browsers by `site browser-ca`; ran leak-browser-trusts-site-for-every-website, with OpenSSL and no browser. `SITE-ca.pem` itself stays unconstrained (journal/enrolled-keys.md).
 - K95: the bridge half is fixed, as the helper needs no capability (scripts/check-bridge.sh, ran). The libvirt half is open: whoever may define a domain is root (read).
 - K96: the flood and the unnamed snapshots are fixed, by `promise-flood-hides-new-credential-and-plan-from-audit` and the tests of `audit/` (run). Invalid tokens are still not logged, and a partner's prunes are still not in the link nodes' logs, both as documented.
-- K97: open by design (read only): these are the documented bounds of locks.
+- K97: a link node with no `lock_max_s` now goes by the site's, by `promise-new-link-node-grants-lock-over-the-maximum` (ran). The rest are the documented bounds of locks (read).
 - K98: partly fixed (ran). A running guest stays connected as the API promises, but cannot reboot, keeps only its own address, and loses that once it is another project's. `--disks-only` cards are the operator's XML, and need no grant.
 - K99: not fixed (read). The manual promises that a declared image may name its own files, and backing files in other folders are usual, so a refusal would break that.
 - K100: changed, but not tested under a flood: QUIC handshakes now take a place in a lobby, and are sent a Retry when it is half full.
@@ -110,7 +110,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K109: a short cut no longer fails the move, since the factor is raised (promise-short-cut-ends-slowing-and-fails-bounded-move, ran). A cut of most of a minute still fails the move of guests that outrun the link, since they may be slowed for only a minute (read).
 - K110: fixed for updates from this release on, by promise-reimport-does-not-mend-partly-replaced-chunk (ran). No fix is possible for slices that 0.8.0 stored, since nothing says what they held.
 - K111: fixed where the copy has a shape that the snapshot once had here, by promise-copy-does-not-mend-reshaped-snapshot (ran). Otherwise nothing can prove that the copy is the same snapshot.
-- K112: fixed earlier, by `wrong-second-run-is-done-with-flock-down` (run).
+- K112: fixed earlier, by `wrong-second-run-is-done-with-flock-down` (run), and after an upgrade by `wrong-second-run-skips-flock-that-last-release-left-down` (ran).
 - K113: no fix possible (read only): 0.7.0's command line sends nothing that tells it from other programs, which must keep working.
 - K114: no fix keeps both (read). D5 says that the flag gets `ENOTSUP`. The specification says that a server which offers write-zeroes must take it, and that later writes then never fail for space, which a store that never overwrites cannot promise. Not offering the command satisfies both on paper, but breaks programs that follow 0.8.0's manual, and makes zeroing a sparse terabyte take 50 minutes (journal/true-reports.md).
 - K115: the wrong clock is fixed (`promise-schedule-passes-snapshot-quota`, run). After a restore a schedule can pass its quota until the first `gc`, since the other ways end protection or delete the only copies of lost work (read only).
@@ -155,7 +155,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K157: both are fixed, as K96 and K91 (read).
 - K158: fixed while the site works, as K86; ran `leak-token-adds-node-to-site-with-locks`. The rest is open, with `leak-backup-rebuilds-site-that-is-down-despite-its-locks`.
 - K159: stays (read). At half speed, guests that need 1.5 times the link do not get through in a minute. The least factor that suffices is still tried first.
-- K160: fixed, as there is no such time limit any more. The checker still has its excuse for it (read).
+- K160: fixed, as there is no such time limit any more. The checker's excuse for it is gone too (read).
 - K161: stays by design, with an upgrade step in the changelog of 0.8.0. Only an unchanged flock goes without, and its copy's age stays true; ran `idle-flocks-age-stays-true` (passes).
 - K162: still true (read). Each set of testers of 0.9.0 found new losses, so more should be expected.
 - K163: mostly closed (read). [The wider record](promise-record/coverage.md) covers locks, salvage, `site recover`, hooks, upgrades, racks, credentials, quotas, sealed backups, keep rules and large writes, some only by a script and not under faults. No record has libvirt, and locks and readiness are still not simulated.
@@ -176,4 +176,4 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - The web page's jobs, shares and search after a failover: fixed, by `wrong-page-disagrees-with-job-list` (read).
 - `export` of an arriving flock's `before-restore-…` snapshot: still refused, with the job to wait for, as docs/moves.md says of any snapshot that has yet to arrive. It then read back whole (ran).
 - `stop` after `virsh suspend` and `virsh reset`: open, with `hang-stop-leaves-suspended-and-reset-domain-paused` (ran).
-- `TZ=CET-1CEST`: open, with `wrong-plan-takes-unknown-zone-for-utc` (ran).
+- `TZ=CET-1CEST`: fixed, by `wrong-plan-takes-unknown-zone-for-utc` (seen to fail before the fix).
