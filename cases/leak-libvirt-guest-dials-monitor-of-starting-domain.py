@@ -35,10 +35,10 @@ def check() -> tuple[bool, str]:
         (monitor,) = need(lambda: set(RUN.glob("launches/*/q/qmp")) - {own}, 120, "b", 0.002)
         if CONTROL:
             second.result()
-        dialled, posed = pool.submit(answer_at, monitor), ""
+        dialled, posed = pool.submit(until, lambda: answer_at(monitor), 2, 0), ""
         while not second.done():
             posed += answer_at(monitor.parents[1] / "mon.sock")
-        if heard := dialled.result() + posed:
+        if heard := (dialled.result() or "") + posed:
             return False, f"the intruder heard {heard[:60]!r}"
         need(second.result, 0, "b's launch")
         return True, "b started, and the intruder heard nothing"

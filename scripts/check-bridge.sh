@@ -2,8 +2,8 @@
 # Runs a guest on a real bridge, moves it to a site with another bridge and back, and pings it.
 #   check-bridge.sh BINARY
 #
-# The nodes run as a user with one capability, as under the packaged service. Root is needed to prepare
-# the host as docs/networks.md says, which happens in namespaces that no other process can see.
+# The nodes run as a user with CAP_NET_ADMIN and CAP_KILL, as under the packaged service. Root is needed to
+# prepare the host as docs/networks.md says, which happens in namespaces that no other process can see.
 set -euo pipefail
 PATH=$PATH:/usr/sbin:/sbin
 binary=$(realpath "$1")
