@@ -6,7 +6,7 @@ Found by a tester, a model, under the QEMU hook and QEMU 10.
 
 **Fix.** The agent switches them off once its stream has ended, unless another move has begun.
 
-**What is left.** They stay on if the agent dies during the move, until another move of that guest ends.
+They also stayed on [if the agent died during the move](promise-agents-death-in-live-move-breaks-virsh-save.md).
 
 **Test.** The case of this name.
 

@@ -49,4 +49,5 @@ Now those rounds go on while they shrink, and a move whose worst case does not f
 
 **What is left.** With ten more busy loops on its two cores, on that machine, the link once carried less than the guest wrote, and the case gave up.
 
-**The case's limit.** Two independent checks found a limit on progress alone looser than the 400 s that it replaced. So the move also has only 400 of the guest's loops, as the first had proposed. In a full run of CI it took 240 s.
+**The case's limit.** Two independent checks found a limit on progress alone looser than the 400 s that it replaced. A limit of 400 of the guest's loops was looser too, so the case has its 400 s again.
+In two full runs of CI it took 197 and 240 s. At a load of 380 the move took 306 s, with the link at 1.5 of its 1.9 MiB/s, and the turns that wait for a better moment took under 20 s of that.

@@ -3,12 +3,14 @@
 //! A guest that moves outlives its launch, or is there before it, and not every QEMU dials again in
 //! time. So the connections stay, and what lies behind them changes while the guest is paused.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
+use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -24,6 +26,7 @@ use crate::{DiskSpec, VmSpec};
 pub struct Doorway {
     pub flash: Arc<Flash>,
     behind: watch::Sender<Behind>,
+    opened: Arc<Mutex<BTreeSet<String>>>,
     _open: DropGuard,
 }
 
@@ -46,18 +49,24 @@ impl Doorway {
         let open = stop.child_token();
         let (behind, caller) = watch::channel(behind);
         let flash = Arc::new(Flash::new(vm.firmware_vars.clone()));
+        let (opened, flash_openings) = (Arc::<Mutex<_>>::default(), Arc::default());
         let caller =
-            Caller { behind: caller, flash: flash.clone(), flash_openings: Arc::default() };
+            Caller { behind: caller, flash: flash.clone(), opened: opened.clone(), flash_openings };
         for listener in sockets {
             let (caller, domain) = (caller.clone(), Domain::of(flock, &vm.name));
             let caller = move |stream: &_| domain.admits(stream).then(|| caller.clone());
             tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
         }
-        Arc::new(Self { flash, behind, _open: open.drop_guard() })
+        Arc::new(Self { flash, behind, opened, _open: open.drop_guard() })
     }
 
     pub fn lead_to(&self, behind: Behind) {
         self.behind.send_replace(behind);
+    }
+
+    /// Whether this agent has been dialled for that disk.
+    pub fn was_opened(&self, disk: &str) -> bool {
+        self.opened.lock().contains(disk)
     }
 }
 
@@ -65,6 +74,7 @@ impl Doorway {
 struct Caller {
     behind: watch::Receiver<Behind>,
     flash: Arc<Flash>,
+    opened: Arc<Mutex<BTreeSet<String>>>,
     flash_openings: Arc<AtomicU64>,
 }
 
@@ -92,6 +102,7 @@ impl nbd::Exports for Caller {
     fn open(&self, name: &str) -> Result<Passage, String> {
         let found = self.sizes().into_iter().find(|(disk, _)| disk == name);
         let (name, size) = found.ok_or_else(|| format!("this VM has no disk {name} now"))?;
+        self.opened.lock().insert(name.clone());
         let is_flash = self.flash.disk.as_deref() == Some(&name);
         let flash_opening = is_flash.then(|| self.flash_openings.fetch_add(1, Relaxed) + 1);
         Ok(Passage { name, size, caller: self.clone(), flash_opening })

@@ -275,7 +275,7 @@ async fn steer(
         let nudge = nudge.filter(|_| !is_held.load(SeqCst));
         match nudge {
             Some(command) if Instant::now() >= not_before => {
-                if command == "cont" && hooked.is_some() {
+                if command == "cont" && hooked.is_some() && !latch::is_needed(&mut qmp).await? {
                     latch::remove(&mut qmp).await?;
                 }
                 qmp.execute(command).await?;

@@ -58,6 +58,13 @@ impl Guest {
     }
 }
 
+/// Whether a disk error has stopped a guest whose memory is leaving. Its latch is open, and has yet to close.
+pub(super) async fn is_needed(qmp: &mut Qmp) -> io::Result<bool> {
+    let migration = qmp.execute("query-migrate").await?;
+    Ok(matches!(migration["status"].as_str(), Some("setup" | "active"))
+        && qmp.execute("query-status").await?["status"] == "io-error")
+}
+
 /// Does nothing if there is no latch.
 pub(super) async fn remove(qmp: &mut Qmp) -> io::Result<()> {
     let delete = json!({"command-line": format!("drive_del {HANDLE}")});

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::{join, join_all};
 use link::Parcel;
 use rpc::{Method, Router};
@@ -128,8 +129,8 @@ async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostErro
         if flash.is_stalled() {
             return Err(held.fault("it is stalled on a disk error; try again once it runs"));
         }
-        let hardware =
-            timeout(ANSWER_WAIT, guest.describe()).await.map_err(|_| held.fault(SILENT))?;
+        let describe = vm.reconnect(&guest).and_then(|()| guest.describe());
+        let hardware = timeout(ANSWER_WAIT, describe).await.map_err(|_| held.fault(SILENT))?;
         let hardware = hardware.map_err(|cause| held.fault(cause))?;
         Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), flash, hardware, turn))
     };

@@ -7,7 +7,7 @@ use std::time::Duration;
 use format::Root;
 use futures::future::OptionFuture;
 use tempfile::TempPath;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::machine::Event;
 use super::{Disks, Vm};
@@ -20,6 +20,9 @@ use crate::paths::{self, Mark};
 use crate::process::Process;
 use crate::qemu::{Guest, Machine, Phase, cell, lost, note_origin};
 use crate::{HostError, Mode, bind_for_group, hook};
+
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
+const REDIALS_MAX: usize = 50;
 
 /// What QEMU needs, apart from the disks.
 #[derive(Default)]
@@ -63,6 +66,21 @@ impl Vm {
         self.doorway.lock().as_ref().map(|it| it.flash.clone()).ok_or_else(|| self.gone())
     }
 
+    /// Connects a hooked guest to the disks that it has not used since this agent began.
+    pub async fn reconnect(&self, guest: &Guest) -> std::io::Result<()> {
+        let doorway = self.doorway.lock().clone().filter(|_| guest.is_hooked);
+        let Some((doorway, disks)) = doorway.zip(self.disks()) else { return Ok(()) };
+        for _ in 0..REDIALS_MAX {
+            let names = disks.iter().map(|(name, _)| name);
+            let unopened = Vec::from_iter(names.filter(|name| !doorway.was_opened(name)));
+            if unopened.is_empty() || !guest.redial(&unopened).await? {
+                break;
+            }
+            sleep(REDIAL_PAUSE).await;
+        }
+        Ok(())
+    }
+
     /// Takes on the QEMU that a move or an earlier agent has left here.
     pub(super) async fn find_guest(&self) {
         if !self.is_steered {
@@ -73,7 +91,12 @@ impl Vm {
             console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
         }
         let guest = match self.host.transits.take_guest(&id) {
-            None => Guest::adopt(&self.dir).await.map(Arc::new),
+            None => Guest::adopt(&self.dir).await.map(Arc::new).inspect(|guest| {
+                // An earlier agent may have died while it was sending the guest.
+                let (guest, leaving) = (guest.clone(), self.leaving.clone());
+                let tidy = async move { guest.tidy(&leaving).await };
+                tokio::spawn(self.ended.clone().run_until_cancelled_owned(tidy));
+            }),
             paused => paused,
         };
         // Its folder may have been removed or copied, and a second QEMU would share its disks.
