@@ -50,3 +50,7 @@ whose storage nodes did not answer on the two emulated processors. The script ha
 
 Three more runs, at loads of 100 to 250, did not reach it either. Two had a release build. In one the machine ended without a word at `virsh destroy`, perhaps by a panic of its kernel. In the other, and with a debug build, the first move
 failed because the emulated machine answered too slowly. None showed an extra boot. One way to get it is by design, and unproven here: a move whose destination misses one letter just after the shutdown boots the guest again at its source, and tries anew.
+
+On an idle machine, a release build of 0.9.0 passed every step up to the closing `demo`, with five boots. The demo's move then failed with "west did not answer in time", on two emulated processors
+that also ran the installed node. The same demo passes natively. That error means that for 25 s no offer of the job was answered in time.
+The demo's own logs were not kept, so what held west up is not known. A destination that answers other letters, and is only too slow for the offer, would be called unreachable in the same words.
