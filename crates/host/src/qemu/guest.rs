@@ -245,7 +245,7 @@ async fn steer(
             ("running", Wish::Pause) if *phases.borrow() == Phase::Waiting => {
                 (Phase::Waiting, Some("stop"))
             }
-            ("paused" | "postmigrate", Wish::PowerOff) if has_begun => {
+            ("paused" | "postmigrate" | "prelaunch", Wish::PowerOff) if has_begun => {
                 (Phase::Stalled, Some("cont"))
             }
             (status, _) if has_begun && !["running", "suspended"].contains(&status) => {
