@@ -1,4 +1,3 @@
-# Expected to fail
 """`stop` lets a domain that was suspended run so that it can shut down, also if it has been reset since.
 
 The control leaves out `virsh reset`."""

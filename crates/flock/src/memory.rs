@@ -13,8 +13,6 @@ use self::pace::{Cause, Pace, Step};
 use crate::transfer::forecast::Pass;
 use crate::{Error, Flocks, Result};
 
-pub const NO_ROOM: &str =
-    "the hosts have too little memory that is not promised to other VMs; add a host, or stop some";
 /// The transactions and calls of a pause. Its trips over the link are in a round's time already.
 const HAND_OVER_TIME: Duration = Duration::from_millis(100);
 /// Nobody has asked for a bound, and a failure would cost the guests a second pause.

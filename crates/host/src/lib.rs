@@ -43,7 +43,7 @@ pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
 pub use hook::HookError;
 pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
-pub use placement::Room;
+pub use placement::{NoRoom, Room};
 pub use qemu::Hardware;
 pub use record::{
     Assignment, DiskLimit, Mode, after_restore, assign, assignments, flocks_on, may_linger, revise,

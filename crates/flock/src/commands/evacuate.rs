@@ -270,7 +270,7 @@ async fn choose_hosts(
     let specs = Vec::from_iter(vms.iter().map(|vm| vm.spec.clone()));
     let able = hosts.prefer_able(&specs, &Default::default(), *mode).await.unwrap_or_default();
     let chosen = hosts.choose_with_room(&specs, &able, Some(leaving), hardware).await?;
-    chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))
+    chosen.map_err(|cause| Error::Conflict(cause.to_string()))
 }
 
 /// Returns once the other hosts have the guests, paused.

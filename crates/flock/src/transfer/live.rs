@@ -174,7 +174,7 @@ pub async fn prepare(
             .placing(&path)
             .choose_with_room(&specs, &flock.hosts, None, hardware)
             .await?;
-        let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
+        let hosts = hosts.map_err(|cause| here(&cause.to_string()))?;
         for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
             let hardware = hardware.get(&spec.name).cloned();
             let disks = vm.disks.iter().map(|image| image.root);

@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::ledger::{Ledger, Seat, Table, Vm};
 use self::room::Shortage;
-pub use self::room::{AskRoom, Room};
+pub use self::room::{AskRoom, NoRoom, Room};
 use self::rule::{Candidate, place};
 use crate::client::{SHORT_PATIENCE, by_host};
 use crate::record::{HostFacts, Load, Speed};
@@ -218,19 +218,24 @@ impl Placing<'_> {
     }
 
     /// As [`choose`](Self::choose), for guests that come with their memory and so need all of it at
-    /// once. `None` if that would promise more memory than some host has.
+    /// once. Refused if that would promise more memory than some host has.
     pub async fn choose_with_room(
         &self,
         vms: &[VmSpec],
         earlier: &BTreeMap<Name, Name>,
         leaving: Option<&Name>,
         hardware: &BTreeMap<Name, Hardware>,
-    ) -> Result<Option<BTreeMap<Name, Name>>, HostError> {
+    ) -> Result<Result<Placed, NoRoom>, HostError> {
         let facts = self.hosts.view().await.facts.borrow().clone();
         let has_hook =
             |host: &Candidate| facts.get(host.name.as_str()).is_some_and(|it| !it.lacks_qemu_hook);
         let choose = |mut hosts: Vec<Candidate>, placers| {
-            hosts.retain(|host| Some(&host.name) != leaving && host.room.shortage.is_none());
+            hosts.retain(|host| Some(&host.name) != leaving);
+            let shortage = hosts.first().ok_or(NoRoom::Hosts)?.room.shortage;
+            hosts.retain(|host| host.room.shortage.is_none());
+            if hosts.is_empty() && shortage == Some(Shortage::Descriptors) {
+                return Err(NoRoom::Descriptors);
+            }
             // If none has, the one that is chosen says so.
             if hardware.values().any(|it| it.is_hooked) && hosts.iter().any(has_hook) {
                 hosts.retain(has_hook);
@@ -244,9 +249,9 @@ impl Placing<'_> {
             };
             let plan =
                 |earlier: &_| place(vms, earlier, &hosts, placers, |_, _| true).filter(has_room);
-            plan(earlier).or_else(|| plan(&BTreeMap::new())).ok_or(())
+            plan(earlier).or_else(|| plan(&BTreeMap::new())).ok_or(NoRoom::Memory)
         };
-        Ok(self.decide(vms, choose).await?.ok())
+        self.decide(vms, choose).await
     }
 
     /// One choice at a time, so that each sees those before it.

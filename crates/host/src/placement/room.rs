@@ -24,6 +24,22 @@ pub struct Room {
     pub shortage: Option<Shortage>,
 }
 
+/// Why no host can take guests that come with their memory.
+#[derive(Debug, thiserror::Error)]
+pub enum NoRoom {
+    #[error(
+        "every host that could take the guests is down or out of service; start one, end its \
+         maintenance, or add one"
+    )]
+    Hosts,
+    #[error("the hosts are short of file descriptors; raise their limit, or add a host")]
+    Descriptors,
+    #[error(
+        "the hosts have too little memory that is not promised to other VMs; add a host, or stop some"
+    )]
+    Memory,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct AskRoom;
 
