@@ -29,7 +29,7 @@ pub struct Room {
 pub enum NoRoom {
     #[error(
         "every host that could take the guests is down or out of service; start one, end its \
-         maintenance, or add one"
+         maintenance, or add a host"
     )]
     Hosts,
     #[error("the hosts are short of file descriptors; raise their limit, or add a host")]
