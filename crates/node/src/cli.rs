@@ -178,7 +178,8 @@ pub struct Recover {
 impl Recover {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let lost = self.lost.into_iter().collect();
-        let done = crate::recover(&Folder::new(self.dir), &self.data, &lost).await?;
+        let folder = Folder::new(self.dir);
+        let done = crate::recover(&folder, &self.data, &lost).await?;
         let Recovery { lost_nothing, from, revision, to_start, has_new_roles, token } = &done;
         let mut text = match lost_nothing {
             true => "Most voters are left, so they go on and nothing is lost.".to_owned(),
@@ -205,6 +206,7 @@ impl Recover {
             text += &format!("\nThe site's admins may be revoked or lost. A new token is {token}");
         }
         report(json, json!(done), text);
+        folder.forget_recovery();
         Ok(())
     }
 }

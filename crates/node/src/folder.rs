@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Settings;
 use crate::admission::{Doorman, References, Roll};
+use crate::recover::Unreported;
 use crate::revoke::Refused;
 
 const LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -36,6 +37,7 @@ const LOCKS: &str = "locks.json";
 const WITHDRAWALS: &str = "withdrawals.json";
 const PLACE: &str = "place.json";
 const ADDRESSES: &str = "last-addresses.json";
+const RECOVERY: &str = "unreported-recovery.json";
 
 /// Its clones take turns to update a file.
 #[derive(Debug, Clone)]
@@ -137,6 +139,19 @@ impl Folder {
     /// The file by which a lone voter knows an old disk.
     pub(crate) fn catalog_mark(&self) -> PathBuf {
         self.0.join(MARK)
+    }
+
+    pub(crate) fn unreported_recovery(&self) -> anyhow::Result<Option<Unreported>> {
+        self.json_or_default(RECOVERY)
+    }
+
+    pub(crate) fn save_unreported_recovery(&self, recovery: &Unreported) -> anyhow::Result<()> {
+        self.save_json(RECOVERY, recovery)
+    }
+
+    /// If this fails, the next `site recover` only says the same again.
+    pub fn forget_recovery(&self) {
+        let _if_any = fs::remove_file(self.0.join(RECOVERY));
     }
 
     /// The node's rack and weight, as its last join gave them.

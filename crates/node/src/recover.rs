@@ -5,10 +5,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use catalog::{Catalog, Dump, Node, Plan, Role, Survey};
+use api::{Credential, Token};
+use catalog::{Catalog, Dump, Epoch, Node, Plan, Restored, Role, Survey};
 use format::Name;
 use rpc::Endpoint;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::admission::rebuilding::{self, Condition};
@@ -38,7 +39,31 @@ pub struct Recovery {
     pub token: Option<String>,
 }
 
+/// What the operator has yet to be told of a new epoch. It is in the node's folder from before that
+/// epoch's log is, since the log looks to a repeat like one that has lost nothing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unreported {
+    epoch: u64,
+    from: Name,
+    revision: u64,
+    token: Option<String>,
+}
+
+impl Unreported {
+    fn is_of(&self, records: &Dump) -> anyhow::Result<bool> {
+        Ok(Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref()).0 == self.epoch)
+    }
+
+    fn token_in(self, records: &Dump) -> anyhow::Result<Option<String>> {
+        let Some(Token { key, secret }) = self.token.map(Token::from_secret) else {
+            return Ok(None);
+        };
+        Ok(records.get::<Credential>(&key)?.filter(|it| !it.revoked).map(|_| secret))
+    }
+}
+
 /// The folder's node may be running or stopped. If it has lost that folder, `data` are its data folders.
+/// Once the result has been shown, call [`Folder::forget_recovery`]. Until then a repeat gives it again.
 pub async fn recover(
     folder: &Folder,
     data: &[PathBuf],
@@ -83,22 +108,27 @@ pub async fn recover(
     rekeyed.map_or(Ok(()), |node| restore::enrol(folder, &mut records, node))?;
     let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
     let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
+    let earlier = match folder.unreported_recovery()? {
+        Some(earlier) if earlier.is_of(&records)? => Some(earlier),
+        _ => None,
+    };
+    let lost_nothing = plan == Plan::Elect && earlier.is_none();
     // Only a log with every confirmed change is sure to have every node.
-    if let Some(name) = lost.iter().find(|name| plan == Plan::Elect && !is_known(name)) {
+    if let Some(name) = lost.iter().find(|name| lost_nothing && !is_known(name)) {
         bail!("the site has no node {name}; it has {}", listed(nodes.iter().map(|it| &it.name)));
     }
 
     let mut to_start = BTreeSet::from_iter(survey.silent(lost));
     to_start.extend(stopped.as_ref().map(|_| settings.name.clone()));
-    let (survey, token) = match plan {
+    let unreported = match plan {
         Plan::Elect if stopped.is_some() => {
             survey.require_every_commit(lost)?;
-            survey.give_up(lost).await.map(|()| (survey, None))?
+            survey.give_up(lost).await.map(|()| earlier)?
         }
-        Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| (survey, None))?,
+        Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| earlier)?,
         Plan::NewEpoch => {
-            begin_epoch(folder, &settings, &endpoint, &logs, (survey, records, listing), lost)
-                .await?
+            let found = (&survey, records, listing);
+            Some(begin_epoch(folder, &settings, &endpoint, &logs, found, lost).await?)
         }
     };
     let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
@@ -110,8 +140,11 @@ pub async fn recover(
         let me = endpoint.identity();
         folder.save(&settings.with_link_role()?, &me.cert_pem, &me.ca_pem, &folder.seeds()?)?;
     }
-    let (from, revision) = survey.best().ok_or(catalog::SurveyError::NoLog)?;
-    let (lost_nothing, to_start) = (plan == Plan::Elect, Vec::from_iter(to_start));
+    let ((from, revision), token) = match unreported {
+        Some(Unreported { from, revision, token, .. }) => ((from, revision), token),
+        None => (survey.best().ok_or(catalog::SurveyError::NoLog)?, None),
+    };
+    let to_start = Vec::from_iter(to_start);
     Ok(Recovery { lost_nothing, from, revision, to_start, has_new_roles, token })
 }
 
@@ -164,20 +197,20 @@ async fn begin_epoch(
     settings: &Settings,
     endpoint: &Endpoint,
     logs: &Logs,
-    (before, mut records, listing): (Survey, Dump, Listing),
+    (before, mut records, listing): (&Survey, Dump, Listing),
     lost: &BTreeSet<Name>,
-) -> anyhow::Result<(Survey, Option<String>)> {
+) -> anyhow::Result<Unreported> {
     let Some(node) = records.get::<Node>(&settings.name)?.filter(|_| settings.can_vote()) else {
         bail!(
             "this node cannot vote in the catalog that is left; run `site recover` on {}",
             listed(before.best().map(|(name, _)| name))
         )
     };
-    let taken = restore::take_epoch(folder, settings, endpoint, (&before, &records), lost).await?;
+    let taken = restore::take_epoch(folder, settings, endpoint, (before, &records), lost).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(lost).await?;
     survey.plan(lost, false)?;
-    if !survey.agrees_with(&before) {
+    if !survey.agrees_with(before) {
         records = survey.records().await?;
         if listing == Listing::Absent {
             restore::enrol(folder, &mut records, node)?;
@@ -189,7 +222,16 @@ async fn begin_epoch(
     let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
     let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
     let age = survey.require_every_commit(lost).map_or(disk::Age::MayLag, |()| disk::Age::Latest);
-    let done = restore::rebuild(folder, &memories, settings, logs, (records, age), listing, taken)?;
+    let (from, revision) = survey.best().ok_or(catalog::SurveyError::NoLog)?;
+    let owed = folder.unreported_recovery()?.map_or(Ok(None), |it| it.token_in(&records))?;
+    let Epoch(epoch) = taken.epoch;
+    let (done, make) =
+        restore::rebuild(folder, &memories, settings, (records, age), listing, taken)?;
+    let unreported = Unreported { epoch, from, revision, token: done.token.or(owed) };
+    folder.save_unreported_recovery(&unreported)?;
+    // The log goes last. Without it a repeat begins another epoch, but with it and the old seeds the node
+    // would wait for the lost voters.
     folder.save_seeds(&[settings.peer()])?;
-    Ok((survey, done.token))
+    logs.replace_own(make)?;
+    Ok(unreported)
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
 use catalog::keys::KnownKey;
-use catalog::{Dump, Node, Role, Survey, Taken, Takeover};
+use catalog::{Dump, Node, Role, StartError, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
 use jiff::Timestamp;
@@ -131,7 +131,8 @@ pub(crate) async fn pass_over_logs(
     let (key, entry) = audit_entry("site restore", &lost, losses.force);
     dump.put(&key, &entry);
     let records = (dump, disk::Age::MayLag);
-    let done = rebuild(folder, &memories, settings, &logs, records, listing, taken)?;
+    let (done, make) = rebuild(folder, &memories, settings, records, listing, taken)?;
+    logs.replace_own(make)?;
     Ok(Restoration { dropped, unread: survey.silent(&lost), ..done })
 }
 
@@ -209,16 +210,15 @@ pub(crate) async fn take_epoch(
     Ok(taken)
 }
 
-/// Creates the catalog in the node's data folder.
+/// Returns what creates the catalog, for [`Logs::replace_own`].
 pub(crate) fn rebuild(
     folder: &Folder,
     memories: &[Memory],
     settings: &Settings,
-    logs: &Logs,
     (mut dump, age): (Dump, disk::Age),
     listing: Listing,
     taken: Taken,
-) -> anyhow::Result<Restoration> {
+) -> anyhow::Result<(Restoration, impl FnOnce(&Path) -> Result<(), StartError>)> {
     let records = dump.records();
     let mut ever_paired =
         BTreeSet::from_iter(memories.iter().flat_map(|it| it.ever_paired.clone()));
@@ -233,7 +233,8 @@ pub(crate) fn rebuild(
     folder.save_roll(&roll)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
-    let adjust = |dump: &mut Dump, floor| {
+    let epoch = taken.epoch;
+    let adjust = move |dump: &mut Dump, floor| {
         crate::abandoned::note(dump, floor)?;
         site::after_restore(dump, floor, &taken)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node, &taken)?;
@@ -241,8 +242,9 @@ pub(crate) fn rebuild(
         disk::after_restore(dump, age)?;
         host::after_restore(dump)
     };
-    logs.replace_own(|dir| catalog::restore(dir, settings.peer(), dump, taken.epoch, adjust))?;
-    Ok(Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() })
+    let done =
+        Restoration { records, credentials, grants, paired_sites, token, ..Restoration::default() };
+    Ok((done, move |dir: &Path| catalog::restore(dir, settings.peer(), dump, epoch, adjust)))
 }
 
 fn paired_sites(dump: &Dump) -> anyhow::Result<Vec<Name>> {
