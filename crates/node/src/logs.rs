@@ -52,6 +52,14 @@ impl Logs {
         let (voters, others) = (self.voters.clone(), self.others.clone());
         let stopped = self.is_stopped.then_some((&self.keeper, &*self.own_dir));
         let survey = Survey::take(&self.endpoint, voters, others, stopped).await?;
+        let others = survey.other_protocols();
+        if let Some((name, other)) = others.first_key_value() {
+            bail!(
+                "node {name} is running, but {other}. Install one release on every node, restart \
+                 {}, and repeat this command",
+                listed(others.keys())
+            );
+        }
         // A new machine may have the name of a lost one.
         let runs = |name: &&Name| **name != self.keeper.me.name && survey.has_answered(name);
         if let Some(name) = lost.iter().find(runs) {

@@ -19,6 +19,14 @@ const PREFIX: &str = "flockshift/0.";
 )]
 pub struct OtherProtocol(pub u16);
 
+impl OtherProtocol {
+    /// Why a dial failed is passed on only in words.
+    pub fn named_in(error: &impl ToString) -> Option<Self> {
+        let cause = error.to_string();
+        (0..2 * PROTOCOL).map(Self).find(|it| cause.contains(&it.to_string()))
+    }
+}
+
 fn name(version: u16) -> Vec<u8> {
     format!("{PREFIX}{version}").into_bytes()
 }

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
-use rpc::{Endpoint, Peer, Router};
+use rpc::{Endpoint, OtherProtocol, Peer, Router, RpcError};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -188,6 +188,8 @@ pub struct Survey {
     accounts: BTreeMap<Id, (Peer, Account)>,
     /// Every node that was asked.
     names: BTreeMap<Id, Name>,
+    /// The nodes that run another release, and so cannot answer.
+    other_protocols: BTreeMap<Name, OtherProtocol>,
     /// This machine's node if it is stopped, with the records of its log.
     stopped: Option<(Keeper, Option<Dump>)>,
 }
@@ -201,8 +203,9 @@ impl Survey {
         others: Vec<Peer>,
         stopped: Option<(&Keeper, &Path)>,
     ) -> Result<Self, StartError> {
-        let (accounts, names) = Default::default();
-        let mut survey = Self { endpoint: endpoint.clone(), accounts, names, stopped: None };
+        let (accounts, names, other_protocols) = Default::default();
+        let mut survey =
+            Self { endpoint: endpoint.clone(), accounts, names, other_protocols, stopped: None };
         let mut heard_of = [voters.clone(), others].concat();
         if let Some((keeper, dir)) = stopped {
             let (mut account, records) = read_folder(keeper)?;
@@ -225,15 +228,22 @@ impl Survey {
                 }
             }
             match replies.next().await {
-                Some((id, Some(account), peer)) => {
+                Some((id, Ok(account), peer)) => {
                     heard_of.extend(account.members.iter().chain(&account.remembered).cloned());
                     heard_of.extend(account.addresses.iter().cloned());
                     survey.accounts.insert(id, (peer, account));
                 }
-                Some((_, None, _)) => {}
+                Some((_, Err(error), peer)) => {
+                    let other = OtherProtocol::named_in(&error);
+                    survey.other_protocols.extend(other.map(|other| (peer.name, other)));
+                }
                 None => return Ok(survey),
             }
         }
+    }
+
+    pub fn other_protocols(&self) -> &BTreeMap<Name, OtherProtocol> {
+        &self.other_protocols
     }
 
     pub fn has_asked(&self, node: &Name) -> bool {
@@ -354,12 +364,12 @@ impl Survey {
 }
 
 /// Gives a node that has just started a moment to open its file.
-async fn inquire(endpoint: &Endpoint, peer: &Peer) -> Option<Account> {
+async fn inquire(endpoint: &Endpoint, peer: &Peer) -> Result<Account, RpcError> {
     let began = Instant::now();
     loop {
-        let account = endpoint.call(peer, &Inquire, ASK_TIMEOUT).await.ok()?;
+        let account = endpoint.call(peer, &Inquire, ASK_TIMEOUT).await?;
         if account.report.is_some() || began.elapsed() > ASK_TIMEOUT {
-            return Some(account);
+            return Ok(account);
         }
         sleep(ASK_TIMEOUT / 30).await;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use catalog::Role;
 use format::Name;
 use futures::future::select_ok;
-use rpc::{Call, OtherProtocol, PROTOCOL, Router};
+use rpc::{Call, OtherProtocol, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -64,9 +64,7 @@ pub(super) async fn can_evacuate(flocks: &Flocks, site: &Name) -> bool {
 
 /// Asks once whether the site runs another release, and so cannot say how it is.
 pub(super) async fn other_protocol(flocks: &Flocks, site: &Name) -> Option<OtherProtocol> {
-    // The link passes on why a dial failed only in words.
-    let cause = flocks.link.call(site, &CanEvacuate, PATIENCE).await.err()?.to_string();
-    (0..2 * PROTOCOL).map(OtherProtocol).find(|it| cause.contains(&it.to_string()))
+    OtherProtocol::named_in(&flocks.link.call(site, &CanEvacuate, PATIENCE).await.err()?)
 }
 
 #[cfg(test)]
