@@ -171,11 +171,12 @@ fn name_is_taken(name: &format::Name) -> Problem {
 async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Result<bool, Problem> {
     let name = &node.name;
     let (known, enrolment) = tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
-    if Revoked::includes(&tx, key).await? {
+    let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
+    // A restore would revoke the key of a node that is leaving.
+    if Revoked::includes(&tx, key).await? || (is_same && known.is_none()) {
         return Err(Code::KeyRevoked.because(KEY_REVOKED));
     }
     let is_unlisted = known.is_none() && enrolment.is_none();
-    let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
     if !is_same {
         flock::ForgottenSite::note_new_machine(&tx, name).await?;
     }
@@ -192,7 +193,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         if is_same && node == known {
             return Ok(false);
         }
-    } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
+    } else if let Some(old) = enrolment {
         revoke::end(&tx, name, &old);
     }
     if !keys::is_enrolled(&tx, name, key).await? {

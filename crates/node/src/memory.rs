@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use api::{Code, Credential, Problem};
-use catalog::{Catalog, CatalogError, Dump, Enrolment, Node, Txn, keepers};
+use catalog::{Catalog, CatalogError, Dump, Txn, keepers};
 use flock::{Pledge, Withdrawal};
 use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
 use link::PairedSite;
-use rpc::{Endpoint, KeyId, Peer, Router};
+use rpc::{Endpoint, Peer, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
@@ -117,19 +117,17 @@ impl Memory {
         let mut memory =
             Self::in_tables((log.list()?, log.list()?, log.list()?, log.list()?, log.list()?));
         memory.roll = Roll::in_records(log)?;
-        // These were removed, and their keys were about to be revoked.
-        for (name, enrolment) in log.list::<Enrolment>()? {
-            if log.get::<Node>(&name)?.is_none() {
-                let keys = BTreeSet::from_iter(KeyId::of_pem(&enrolment.public_pem));
-                memory.refused.extend(Refused { here: keys.clone(), anywhere: keys });
-            }
-        }
+        memory.refused.extend(Refused::leaving(&log.list()?, &log.list()?));
         Ok(memory)
     }
 
     async fn in_catalog(tx: Txn) -> Result<Self, CatalogError> {
-        tokio::try_join!(tx.list(""), tx.list(""), tx.list(""), tx.list(""), tx.list(""))
-            .map(Self::in_tables)
+        let tables =
+            tokio::try_join!(tx.list(""), tx.list(""), tx.list(""), tx.list(""), tx.list(""));
+        let mut memory = Self::in_tables(tables?);
+        let (nodes, enrolments) = tokio::try_join!(tx.list(""), tx.list(""))?;
+        memory.refused.extend(Refused::leaving(&nodes, &enrolments));
+        Ok(memory)
     }
 
     fn in_tables((keys, credentials, withdrawals, locks, sites): Tables) -> Self {

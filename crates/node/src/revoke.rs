@@ -27,23 +27,36 @@ pub(crate) fn end(tx: &Txn, name: &Name, enrolment: &Enrolment) {
 pub(crate) struct Refused {
     pub here: BTreeSet<KeyId>,
     pub anywhere: BTreeSet<KeyId>,
+    /// Of removed nodes that may still have to vote or to answer. Only a restore refuses these.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leaving: BTreeSet<KeyId>,
 }
 
 impl Refused {
     pub fn of<'a>(records: impl Iterator<Item = (&'a String, &'a Revoked)> + Clone) -> Self {
         let key = |(key, _): (&String, _)| KeyId(key.clone());
         let here = records.clone().filter(|(_, revoked)| revoked.by_this_site).map(key).collect();
-        Self { here, anywhere: records.map(key).collect() }
+        Self { here, anywhere: records.map(key).collect(), leaving: BTreeSet::new() }
+    }
+
+    /// The nodes that were removed, and whose keys have yet to be revoked.
+    pub fn leaving(nodes: &[(String, Node)], enrolments: &[(String, Enrolment)]) -> Self {
+        let staying = BTreeSet::from_iter(nodes.iter().map(|(name, _)| name));
+        let removed = enrolments.iter().filter(|(name, _)| !staying.contains(name));
+        Self { leaving: removed.filter_map(|(_, it)| it.key()).collect(), ..Self::default() }
     }
 
     pub fn extend(&mut self, more: Self) {
         self.here.extend(more.here);
         self.anywhere.extend(more.anywhere);
+        self.leaving = &(&self.leaving | &more.leaving) - &self.here;
     }
 
-    /// The records that say so, by their keys.
+    /// The records that say so in a restored catalog, by their keys.
     pub fn records(&self) -> impl Iterator<Item = (&str, Revoked)> {
-        self.anywhere.iter().map(|key| (&*key.0, Revoked { by_this_site: self.here.contains(key) }))
+        let is_own = |key| self.here.contains(key) || self.leaving.contains(key);
+        let all = self.anywhere.union(&self.leaving);
+        all.map(move |key| (&*key.0, Revoked { by_this_site: is_own(key) }))
     }
 }
 
@@ -83,7 +96,7 @@ pub(crate) async fn revoke_removed(catalog: Catalog) {
 }
 
 /// Gives [`revoke_removed`] time for the nodes that were just removed. A voter may be needed for longer,
-/// and this node would not live to answer its own removal.
+/// and this node would not live to answer its own removal: those are [leaving](Refused::leaving).
 pub(crate) async fn await_departed(catalog: &Catalog) -> Result<(), CatalogError> {
     let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
     let mut staying = BTreeSet::from_iter(nodes.iter().map(|(name, _)| name.as_str()));
