@@ -15,7 +15,7 @@ use crate::protect::readiness::{self, Demand, Hindrance, Unready};
 use crate::records::{Cargo, Flock, Key};
 use crate::transfer::room;
 use crate::transfer::wire::{decode, encode};
-use crate::{EstimateRequest, Flocks, Quota, Result, Usage, vms};
+use crate::{Error, EstimateRequest, Flocks, Quota, Result, Usage, vms};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// A plan does not wait longer for a destination that may be down.
@@ -122,7 +122,8 @@ async fn weigh(
     }));
     let fit = async |bytes| room::require(flocks, bytes).await.is_ok();
     let has_room = fit(all.iter().map(|it| it.stored_bytes).fold(0, u64::saturating_add)).await
-        || (in_turn && fit(Box::pin(distinct_bytes(flocks, from, &all)).await?).await);
+        || (in_turn
+            && fit(Box::pin(distinct_bytes(flocks, from, &Vec::from_iter(&all))).await?).await);
     let mut demands = Vec::new();
     for (it @ Applicant { cargo, .. }, flock) in all.iter().zip(&held) {
         let (is_move, mode) = (it.mode.is_some(), it.mode.unwrap_or(Mode::DisksOnly));
@@ -138,14 +139,39 @@ async fn weigh(
     let mut unready = readiness::shortages(flocks, &demands).await?;
     let refused = BTreeSet::from_iter(unready.iter().map(|it| it.flock.clone()));
     let rest = all.iter().zip(&held).filter(|(it, _)| !refused.contains(&it.flock.path()));
-    let (transfers, rest): (Vec<_>, Vec<_>) =
-        rest.map(|(it, flock)| ((&it.flock.project, it.stored_bytes), flock)).unzip();
-    let refusals = turnover::foresee(flocks, &transfers).await?.into_iter().zip(rest);
+    let (rest, held): (Vec<_>, Vec<_>) = rest.unzip();
+    let refusals = Box::pin(over_turnover(flocks, from, &rest, in_turn)).await?;
+    let refusals = refusals.into_iter().zip(held);
     unready.extend(refusals.filter_map(|(cause, flock)| Some(Hindrance::Quota.of(flock, cause?))));
     Ok(unready)
 }
 
-async fn distinct_bytes(flocks: &Flocks, from: &Name, all: &[Applicant]) -> Result<u64> {
+/// See [`turnover::foresee`]. Flocks that go in turn add no more than their project's distinct data.
+async fn over_turnover(
+    flocks: &Flocks,
+    from: &Name,
+    all: &[&Applicant],
+    in_turn: bool,
+) -> Result<Vec<Option<Error>>> {
+    let mut transfers = Vec::from_iter(all.iter().map(|it| (&it.flock.project, it.stored_bytes)));
+    let refusals = turnover::foresee(flocks, &transfers).await?;
+    let refused = all.iter().zip(&refusals).filter(|(_, cause)| cause.is_some());
+    let projects = BTreeSet::from_iter(refused.map(|(it, _)| &it.flock.project));
+    if !in_turn || projects.is_empty() {
+        return Ok(refusals);
+    }
+    for project in projects {
+        let own = Vec::from_iter(all.iter().copied().filter(|it| it.flock.project == *project));
+        let mut left = distinct_bytes(flocks, from, &own).await?;
+        for (_, bytes) in transfers.iter_mut().filter(|it| it.0 == project) {
+            *bytes = left.min(*bytes);
+            left -= *bytes;
+        }
+    }
+    turnover::foresee(flocks, &transfers).await
+}
+
+async fn distinct_bytes(flocks: &Flocks, from: &Name, all: &[&Applicant]) -> Result<u64> {
     let mut wanted = Vec::new();
     for Applicant { flock, cargo, .. } in all {
         let unpack = |tx| async move { cargo.unpack(&tx, flock, None).await };
