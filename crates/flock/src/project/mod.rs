@@ -3,6 +3,7 @@
 //! A quota refuses only what would raise a figure past it, and only where work begins. Whatever has
 //! been admitted, or saves data, goes through even if it leaves the project over its quota.
 
+pub(crate) mod giving_way;
 pub(crate) mod ledger;
 mod places;
 mod settings;
@@ -162,6 +163,7 @@ impl Flocks {
                 // Drops the postings.
                 ledger::settle(&tx, project).await?;
                 tx.delete::<Quota>(project);
+                tx.delete::<giving_way::Offered>(project);
                 tx.delete::<DiskLimit>(project);
                 tx.delete::<places::Awaited>(project);
                 tx.delete::<places::Next>(project);

@@ -116,6 +116,7 @@ impl Flock {
 impl Job {
     pub fn usage(&self) -> Usage {
         match (&self.task, &self.outcome) {
+            (Task::Send(task), _) if task.has_given_way => Usage::NONE,
             (Task::Send(_) | Task::Receive(Incoming { part: None, .. }), None) => Usage::JOB,
             _ => Usage::NONE,
         }

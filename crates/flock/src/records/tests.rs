@@ -96,6 +96,7 @@ fn the_first_releases_records_open() {
         round_heard: 1,
         is_unoffered: false,
         is_planned: false,
+        has_given_way: false,
         ending: Some(failure.clone()),
     };
     let incoming = Incoming {

@@ -35,6 +35,9 @@ pub struct Outgoing {
     /// A plan has begun it, so it waits while other jobs fill its project's quota at the destination.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_planned: bool,
+    /// It has [given up](crate::project::giving_way) its place in that quota here, and makes no offer without one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_given_way: bool,
     /// How the job will end once the flock is running here again.
     pub ending: Option<Outcome>,
 }
@@ -51,6 +54,7 @@ impl Outgoing {
             round_heard: 0,
             is_unoffered: false,
             is_planned: false,
+            has_given_way: false,
             ending: None,
         }
     }

@@ -12,6 +12,7 @@ use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{incoming, live, prepare, recheck, room};
 use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
+use crate::project::giving_way;
 use crate::protect::scheduler;
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Outcome, Placed, Progress, Reached,
@@ -226,8 +227,10 @@ async fn open(
         )))),
         Some(cargo) => {
             let refusal = obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?;
-            if refusal.is_some() && asked.is_planned {
-                flocks.put_off_if_busy(tx, &letter.flock.project).await?;
+            if asked.is_planned {
+                let (project, from) = (&letter.flock.project, &letter.from);
+                Box::pin(giving_way::meet_offer(flocks, tx, project, from, refusal.is_some()))
+                    .await?;
             }
             refusal.map(Outcome::Failed)
         }

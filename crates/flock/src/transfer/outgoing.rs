@@ -14,11 +14,12 @@ use super::timing::{FINISH_PATIENCE, between};
 use super::wire::Report;
 use super::{begin, live, needs};
 use crate::commands::stop::end_if_folded;
+use crate::project::giving_way;
 use crate::records::{
     Cargo, Flock, Job, Move, Outcome, Outgoing, Placed, Reached, Run, Severed, Step,
 };
 use crate::runner::Runner;
-use crate::{Result, memory, take_back, vms};
+use crate::{Error, Result, memory, take_back, vms};
 
 /// How far last changes may overrun `--max-pause`. Going back costs the guests a second stop.
 const OVERRUN_MAX: Duration = Duration::from_secs(2);
@@ -84,11 +85,25 @@ async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
             exchange.part().await?;
             leave(runner).await
         }
-        _ if !task.detached && task.round_heard == 0 && task.ending.is_none() => {
-            exchange.offer().await
+        _ if task.round_heard == 0 && task.ending.is_none() => {
+            Box::pin(offer(exchange, task)).await
         }
         _ => exchange.talk().await.map(drop),
     }
+}
+
+async fn offer(exchange: &Exchange<'_>, task: &Outgoing) -> Result<()> {
+    if task.has_given_way {
+        giving_way::come_back(exchange.runner).await?;
+    }
+    let offered = match task.detached {
+        true => exchange.talk().await.map(drop),
+        false => exchange.offer().await,
+    };
+    if task.is_planned && matches!(offered, Err(Error::Unavailable(_))) {
+        giving_way::give_way(exchange.runner).await?;
+    }
+    offered
 }
 
 /// Returns only if it fails.
