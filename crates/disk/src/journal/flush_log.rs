@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 
 use super::file::{SegmentFile, sync_parent};
+use super::replay::unspent;
 use super::ring::{Cursor, PAGE_BYTES, PAGE_SECTORS, SECTOR_BYTES, sectors_for};
 use super::room::spare_bytes;
 use super::summary::{SEGMENTS_MAX, SUMMARY_BYTES, Summary};
@@ -165,6 +166,24 @@ pub(super) fn spent_path(path: &Path) -> PathBuf {
     path.with_added_extension("spent")
 }
 
+/// An empty file that exists while the log may hold the only copy of a flush, so that a start misses
+/// a log that was deleted. A pattern for the log and its companions does not match it.
+fn marker_path(path: &Path) -> PathBuf {
+    path.with_extension("logged")
+}
+
+pub(super) fn is_marked(path: &Path) -> bool {
+    marker_path(path).exists()
+}
+
+pub(super) fn unmark(path: &Path) -> io::Result<()> {
+    if is_marked(path) {
+        fs::remove_file(marker_path(path))?;
+        sync_parent(path)?;
+    }
+    Ok(())
+}
+
 struct Ring {
     file: File,
     cursor: Cursor,
@@ -181,8 +200,8 @@ struct LastRecord {
 impl Ring {
     /// A power cut leaves a whole ring or none.
     fn create(path: &Path) -> io::Result<Self> {
-        if path.try_exists()? {
-            return Err(io::Error::other("the last one is damaged, and is kept for its segments"));
+        if path.try_exists()? || is_marked(path) || unspent(path).is_some_and(|it| !it.is_empty()) {
+            return Err(io::Error::other("the last one is damaged or gone, and segments need it"));
         }
         if spent_path(path).try_exists()? {
             fs::remove_file(spent_path(path))?;
@@ -205,6 +224,9 @@ impl Ring {
         ring.summarize(RING_SECTORS)?;
         ring.file.sync_all()?;
         fs::rename(draft, path)?;
+        sync_parent(path)?;
+        // Only now, or a power cut could leave it with no log.
+        File::create(marker_path(path))?.sync_all()?;
         sync_parent(path)?;
         Ok(ring)
     }
@@ -288,4 +310,19 @@ fn aligned(bytes: usize, fill: impl FnOnce(&mut Vec<u8>)) -> (Vec<u8>, usize) {
     buffer.resize(skipped, 0);
     fill(&mut buffer);
     (buffer, skipped)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::journal::replay::note_spent;
+
+    #[test]
+    fn no_new_log_takes_the_place_of_one_that_is_missed() {
+        let home = tempfile::tempdir().unwrap();
+        let path = home.path().join("journal.flushes");
+        note_spent(&path, [1].into_iter()).unwrap();
+        assert!(Ring::create(&path).is_err());
+        assert_eq!(unspent(&path), Some([1].into()));
+    }
 }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{SegmentFile, sync_parent};
-use super::flush_log::{RING_BYTES, spent_path};
+use super::flush_log::{RING_BYTES, is_marked, spent_path};
 use super::ring::{PAGE_BYTES, Record, scan};
 use super::summary::{SUMMARY_BYTES, Summary};
 use super::wire::Doubt;
@@ -18,8 +18,9 @@ use super::wire::Doubt;
 /// It can be done again, and gives the same doubts unless an error has passed.
 pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
     let unspent = unspent(log);
-    // A log that was kept for some segments, and is gone, is as good as damaged throughout.
-    let gone = || unspent.iter().flatten().next().map(|_| (vec![0; RING_BYTES], None));
+    // A log that was in use or kept for some segments, and is gone, is as good as damaged throughout.
+    let is_due = is_marked(log) || unspent.as_ref().is_some_and(|it| !it.is_empty());
+    let gone = || is_due.then(|| (vec![0; RING_BYTES], None));
     let Some((bytes, fault)) = read(log).or_else(gone) else { return HashMap::new() };
     let (ring, summary) = bytes.split_at(RING_BYTES);
     let mut contents = scan(ring, Summary::decode(summary));

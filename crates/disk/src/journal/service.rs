@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, sync_parent};
-use super::flush_log::{FlushLog, draft_path};
+use super::flush_log::{FlushLog, draft_path, is_marked, unmark};
 use super::janitor;
 use super::replay::{note_spent, replay, unspent};
 use super::room::{STEP_BYTES, has_inode, segment_bytes_max, spare_bytes};
@@ -253,11 +253,12 @@ impl Shelf {
         *self.is_closed.write() = true;
         let (files, log) = (self.list(), log_path(&self.dir));
         files.values().for_each(|file| file.fence());
-        if !self.doubts.lock().is_empty() || !log.try_exists()? {
+        if !self.doubts.lock().is_empty() || !(log.try_exists()? || is_marked(&log)) {
             return Ok(());
         }
         files.values().filter(|file| file.unsynced().is_some()).try_for_each(|file| file.sync())?;
-        Ok(note_spent(&log, std::iter::empty())?)
+        note_spent(&log, std::iter::empty())?;
+        Ok(unmark(&log)?)
     }
 
     /// Sees whether the error behind a doubt has passed.
@@ -282,7 +283,9 @@ impl Shelf {
             unspent(&log).is_none_or(|it| it.is_empty())
                 || note_spent(&log, std::iter::empty()).is_ok()
         };
-        if doubts.is_empty() && is_released() {
+        // If it is gone already, the next may take its place as soon as it is released.
+        let is_there = log.exists();
+        if doubts.is_empty() && is_released() && unmark(&log).is_ok() && is_there {
             _ = fs::remove_file(&log);
         }
     }

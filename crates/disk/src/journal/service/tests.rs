@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use super::*;
 use crate::entry::Entry;
 use crate::journal::file::Label;
-use crate::journal::flush_log::RING_BYTES;
+use crate::journal::flush_log::{RING_BYTES, spent_path};
 use crate::journal::nodes::encode;
 use crate::journal::ring::PAGE_BYTES;
 
@@ -112,5 +112,21 @@ async fn a_log_is_missed_only_if_it_is_deleted_while_it_is_kept() {
             false => drop(node.start(0..0)),
         }
         assert_eq!(Shelf::open(&node.dir).unwrap().doubts.lock().contains_key(&BUSY), is_deleted);
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_is_deleted_is_missed_unless_its_node_was_closed() {
+    for (is_closed, doubted) in [(false, 2), (true, 0)] {
+        let node = Stopped::new(is_closed).await;
+        let log = log_path(&node.dir);
+        fs::remove_file(&log).unwrap();
+        _ = fs::remove_file(spent_path(&log));
+        for _ in 0..2 {
+            assert_eq!(Shelf::open(&node.dir).unwrap().doubts.lock().len(), doubted);
+        }
+        fs::write(&log, &node.log).unwrap();
+        assert_eq!(node.start(0..0), (vec![], true));
+        assert!(Shelf::open(&node.dir).unwrap().doubts.lock().is_empty());
     }
 }
