@@ -13,6 +13,6 @@ The manual admitted three such inputs, and a tester, a model, found the packed o
 
 **Cost.** A disk that was shrunk through a partition needs `format = "raw"`, which exports now write. Touching an image fails its import.
 
-**Left.** A cut file with no partition table, and writes to a block device.
+**Left.** A cut file with neither a partition table nor [a known file system](wrong-import-takes-raw-image-that-its-file-system-does-not-fit.md), and writes to a block device.
 
 **Test.** The case of this name, and the last two of `crates/image/tests/images.rs`.

@@ -261,3 +261,22 @@ async fn an_image_that_is_written_meanwhile_is_refused() {
         assert!(read.unwrap_err().to_string().contains("written to during"), "{name}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raw_image_that_ends_before_its_file_system_is_refused() {
+    let bench = Bench::new(
+        r#"PATH=$PATH:/usr/sbin; truncate -s 128M {ext2,ext4,btrfs,xfs,ntfs}.raw
+        mke2fs -q -t ext2 -b 1024 ext2.raw; mke2fs -q -t ext4 -b 4096 ext4.raw; mkfs.btrfs -q btrfs.raw
+        put() { printf "$3" | dd of=$1.raw bs=1 seek=$2 conv=notrunc; }
+        put xfs 0 'XFSB\0\0\x10\0\0\0\0\0\0\0\x80\0'
+        put ntfs 3 'NTFS    \0\x02'; put ntfs 40 '\xff\xff\x03'
+        put d 1080 '\x53\xef'"#,
+    );
+    let opens = async |name: &str| image::open(bench.folder.path(), name, None).await.is_ok();
+    for name in ["ext2", "ext4", "btrfs", "xfs", "ntfs"].map(|kind| format!("{kind}.raw")) {
+        assert!(opens(&name).await, "{name}");
+        bench.shell(&format!("truncate -s -4096 {name}"));
+        bench.is_refused(&name, "cut short").await;
+    }
+    assert!(opens("d.raw").await, "a mark alone is no file system");
+}

@@ -154,7 +154,7 @@ impl Layer {
             let missing = blocking(move || super::partitions::missing_end(&files[0])).await;
             let Some(end) = missing.map_err(Error::reading(&path))? else { return Ok(()) };
             return Err(Error::Invalid(format!(
-                "{path} seems cut short, since its partitions need {end} bytes. Copy it again; if the \
+                "{path} seems cut short, since what is on it needs {end} bytes. Copy it again; if the \
                  disk was shrunk on purpose, flatten its overlay with `qemu-img convert -O qcow2`"
             )));
         }

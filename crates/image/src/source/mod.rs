@@ -262,7 +262,7 @@ fn require_raw(
     }
     let Some(end) = partitions::missing_end(file).map_err(unread())? else { return Ok(()) };
     Err(Error::Invalid(format!(
-        "{} seems cut short: it has {} bytes, and its partitions need {end}. Copy it again; if the \
+        "{} seems cut short: it has {} bytes, and what is on it needs {end}. Copy it again; if the \
          disk was shrunk on purpose, {}",
         path.display(),
         file.size(),

@@ -1,4 +1,4 @@
-//! What a disk's partition table gives away: that its end is missing, or that it needs large sectors.
+//! What a disk's first sectors give away: that its end is missing, or that it needs large sectors.
 
 use std::io;
 use std::ops::Range;
@@ -7,20 +7,18 @@ use super::Source;
 
 const SMALL: u64 = 512;
 const LARGE: u64 = 4096;
-/// Holds a GPT's usual 128 entries, whichever size the sectors have.
-const HEAD_BYTES: u64 = 32 << 10;
+/// Holds a GPT's usual 128 entries, whichever size the sectors have, and the superblock of Btrfs.
+const HEAD_BYTES: u64 = 68 << 10;
 const GPT: &[u8] = b"EFI PART";
 const MBR_KIND_GPT: u8 = 0xee;
 const BOOT_SECTOR: (usize, &[u8]) = (510, b"\x55\xaa");
+const EXT: (usize, &[u8]) = (1080, b"\x53\xef");
+const XFS: (usize, &[u8]) = (0, b"XFSB");
+const NTFS: (usize, &[u8]) = (3, b"NTFS    ");
+const BTRFS: (usize, &[u8]) = (0x10040, b"_BHRfS_M");
 /// How FAT and NTFS, ext4, XFS, LUKS, LVM and swap begin.
-const VOLUMES: [(usize, &[u8]); 6] = [
-    BOOT_SECTOR,
-    (1080, b"\x53\xef"),
-    (0, b"XFSB"),
-    (0, b"LUKS\xba\xbe"),
-    (512, b"LABELONE"),
-    (4086, b"SWAPSPACE2"),
-];
+const VOLUMES: [(usize, &[u8]); 6] =
+    [BOOT_SECTOR, EXT, XFS, (0, b"LUKS\xba\xbe"), (512, b"LABELONE"), (4086, b"SWAPSPACE2")];
 
 pub(super) fn has(bytes: &[u8], (at, mark): (usize, &[u8])) -> bool {
     bytes.get(at..).is_some_and(|rest| rest.starts_with(mark))
@@ -54,11 +52,33 @@ fn end_of_gpt_partitions(head: &[u8]) -> Option<u64> {
     Some(last.max()?.saturating_add(1).saturating_mul(sector))
 }
 
-/// Where the last partition ends, if that is beyond the disk. It may block.
+/// The length that a file system gives itself. Its mark counts only beside other fields that fit,
+/// since any data may have a short one by chance.
+fn end_of_file_system(head: &[u8]) -> Option<u64> {
+    let field = |at: usize, bytes: usize| head.get(at..at + bytes).map(number);
+    if has(head, EXT) && field(1048, 4)? <= 6 && field(1100, 4)? <= 1 {
+        let is_64_bit = field(1120, 4)? & 0x80 != 0;
+        let blocks = field(1028, 4)? | if is_64_bit { field(1360, 4)? << 32 } else { 0 };
+        blocks.checked_mul(1024 << field(1048, 4)?)
+    } else if has(head, XFS) && field(4, 4)?.is_power_of_two() {
+        field(8, 8)?.swap_bytes().checked_mul(field(4, 4)?.swap_bytes() >> 32)
+    } else if has(head, NTFS) {
+        field(40, 8)?.checked_mul(field(11, 2)?)
+    } else if has(head, BTRFS) {
+        // That of this device, which may be one of several.
+        field(0x100d1, 8)
+    } else {
+        None
+    }
+}
+
+/// Where the last partition ends, or a file system that has the whole disk, if that is beyond the disk.
+/// It may block.
 pub(super) fn missing_end(disk: &dyn Source) -> io::Result<Option<u64>> {
     let head = disk.peek(0, HEAD_BYTES)?;
     let by_mbr = || of_mbr(&head).iter().map(|sectors| sectors.end * SMALL).max();
-    Ok(end_of_gpt_partitions(&head).or_else(by_mbr).filter(|end| *end > disk.size()))
+    let end = end_of_gpt_partitions(&head).or_else(by_mbr).or_else(|| end_of_file_system(&head));
+    Ok(end.filter(|end| *end > disk.size()))
 }
 
 /// Whether the disk was partitioned for sectors of 4,096 bytes, and so would show a guest with
