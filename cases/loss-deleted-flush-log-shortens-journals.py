@@ -4,10 +4,10 @@ writes, and is whole once the log is back.
 Needs root. In the control the log stays."""
 
 import os
-from contextlib import closing
+from contextlib import closing, suppress
 
 from cluster import uris
-from nbd import Disk
+from nbd import Disk, NbdError
 from storage_site import StorageSites, main
 from verdict import enter_namespace, need, until
 
@@ -41,10 +41,10 @@ def trial(s: StorageSites, control: bool) -> tuple[bool, str]:
     def stale_blocks() -> list[int] | None:
         """None while the disk is not served."""
         done, reply = s.attempt("launch", "east:f", "--disks-only")
-        if not done:
-            return None
-        with closing(Disk(*uris(reply).values())) as back:
-            return [at for at in truth if back.read(at * BLOCK, BLOCK) != truth[at]]
+        if done:
+            with suppress(NbdError, OSError), closing(Disk(*uris(reply).values(), 20)) as back:
+                return [at for at in truth if back.read(at * BLOCK, BLOCK) != truth[at]]
+        return None
 
     def is_served() -> bool:
         seen.append(stale_blocks())
