@@ -14,5 +14,4 @@ The later the probe, the more was lost. A last reply of the old process could al
 
 **Cost.** One probe for each new connection.
 
-**Not explained.** `link_bytes::killed_receivers_resend_nothing_confirmed` once sent 1.33 times its minimum. No source restarts there, and 36 pinned runs passed.
-A guess: up to 160 MiB may have crossed and wait for slow storage, and all of that is unconfirmed when the receiver is killed.
+`killed_receivers_resend_nothing_confirmed` failed for [another cause](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md).

@@ -1,5 +1,6 @@
 //! What crosses the link, by the emulator's own count, with every node its own process.
 
+use std::cell::Cell;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -135,9 +136,24 @@ async fn killed_senders_resend_nothing_confirmed() -> Result<()> {
     interrupted_copy(3, async |lab| restart_link_nodes(lab, Side::East).await).await
 }
 
+/// While the machine's disk stalls, all that crosses is unconfirmed, and may cross again. So one of the
+/// kills may wait for a stall to pass. A receiver that is always slow to confirm fails by the other two.
 #[tokio::test(flavor = "multi_thread")]
 async fn killed_receivers_resend_nothing_confirmed() -> Result<()> {
-    interrupted_copy(4, async |lab| restart_link_nodes(lab, Side::West).await).await
+    let has_waited = Cell::new(false);
+    interrupted_copy(4, async |lab| {
+        let keeps_up = async || {
+            let unstored = r#"held_bytes{class="bulk",stage="unstored"}"#;
+            ensure!(counted(lab, Side::West, unstored).await? < 2 * MB);
+            Ok(())
+        };
+        if !has_waited.get() && keeps_up().await.is_err() {
+            has_waited.set(true);
+            until("west to store what has come", PATIENCE, keeps_up).await?;
+        }
+        restart_link_nodes(lab, Side::West).await
+    })
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]
