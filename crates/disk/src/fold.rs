@@ -16,10 +16,10 @@ use tree::{ChunkSink, UpdateError, holes};
 
 use crate::DiskError;
 use crate::batches::Batches;
-use crate::cache::Reader;
+use crate::cache::{Reader, Route};
 use crate::compact::Compaction;
 use crate::draft::{Draft, stopped};
-use crate::runs::{Effort, PATCHES_MAX, Run, spans_to_sample};
+use crate::runs::{Effort, PATCHES_MAX, Run, clear_of_older, spans_to_sample};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const SPAN: u64 = SPAN_BLOCKS as u64;
@@ -100,6 +100,8 @@ impl Fold<'_> {
         let (root, new) = if patches.len() > PATCHES_MAX {
             attempt(self.reader, pushed).await?
         } else {
+            let is_arriving = self.reader.route != Route::Site;
+            let pushed = if is_arriving { clear_of_older(&patches, &pushed) } else { pushed };
             match attempt(self.nearby, pushed).await {
                 Err(_) if !self.sink.has_lost_chunks() => attempt(self.reader, Vec::new()).await?,
                 done => done?,

@@ -108,6 +108,20 @@ impl Run {
     }
 }
 
+/// Those of the `pushed` patches that share no leaf with an older one that stays. Reading a leaf takes
+/// every patch that touches it, and an arriving disk must read its own writes without those that have not come.
+pub(crate) fn clear_of_older(patches: &[PatchRef], pushed: &[usize]) -> Vec<usize> {
+    let (mut staying, mut clear) = (RangeSet::new(), Vec::new());
+    for (index, patch) in patches.iter().enumerate() {
+        if pushed.binary_search(&index).is_ok() && !staying.overlaps(&patch.spans()) {
+            clear.push(index);
+        } else {
+            staying.insert(patch.spans());
+        }
+    }
+    clear
+}
+
 /// A few spans beneath patches that are ripe or not by how long their leaves are.
 pub(crate) fn spans_to_sample(patches: &[PatchRef]) -> Vec<u64> {
     let doubtful = RIPE_BLOCKS..SPAN_BLOCKS as u64 / EXTENTS_PER_RIPE_BLOCK;
