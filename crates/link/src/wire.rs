@@ -117,6 +117,8 @@ pub struct InStream {
     pub scope: Option<u32>,
     /// Whether the link is the limit, so that the reply should borrow what it can.
     pub borrows: bool,
+    /// Whether it may borrow from the disk's basis and lenders.
+    pub borrows_held: bool,
     /// Whether a cap or a queue on the link holds the transfer back, which the gate may not show.
     pub is_scarce: bool,
     /// The source leaves off the last items rather than send much more than this.
@@ -181,6 +183,8 @@ pub struct Borrowed {
     pub chunk: Fingerprint,
     pub first: u8,
     pub blocks: u8,
+    /// Whether it is of the disk's basis or a lender. If not, it may still be on its way.
+    pub is_held: bool,
 }
 
 impl Piece {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::{BLOCK_BYTES, CHUNK_BYTES_MAX, Chunk, Fingerprint};
@@ -12,7 +13,7 @@ use crate::wire::Borrowed;
 
 const CHUNK_BLOCKS_MAX: usize = CHUNK_BYTES_MAX / BLOCK_BYTES;
 /// After a failure the source may name a chunk that is now in this very piece, or in one that waits
-/// for it. Pieces that are known to repeat a chunk borrow nothing, but a claim's keeper can forget.
+/// for it. Pieces that either site knows to repeat a chunk borrow nothing, but both can forget.
 const WAIT_MAX: Duration = Duration::from_secs(20);
 
 impl LinkNode {
@@ -46,6 +47,15 @@ impl LinkNode {
             };
             let found = self.site.hasty().find(&Vec::from_iter(runs.keys().copied())).await;
             found.into_iter().flatten().flatten().for_each(|chunk| copy(chunk, &mut runs));
+            // To fetch one of these would cost a whole chunk for a block, and pass the cap.
+            let held = runs.iter().filter(|(_, runs)| runs.iter().any(|run| run.is_held));
+            let held = Vec::from_iter(held.map(|(id, _)| *id));
+            if !held.is_empty() {
+                let found = self.site.find(&held).await;
+                found.into_iter().flatten().flatten().for_each(|chunk| copy(chunk, &mut runs));
+                let gone = held.iter().filter_map(|id| runs.remove(id)).count();
+                job.lacks_held.fetch_or(gone > 0, Relaxed);
+            }
             // The rest are still on their way.
             let rest = Vec::from_iter(runs.keys().copied());
             let rest = tokio::time::timeout(WAIT_MAX, self.demand(job, &rest)).await;

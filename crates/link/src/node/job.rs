@@ -43,6 +43,8 @@ pub struct Job {
     pub number: u64,
     /// Whether it is known to be the flock's first transfer, which may trade bytes for speed.
     pub is_first: AtomicBool,
+    /// Whether a piece has borrowed from a basis or lender what the site no longer has. Nothing pins those.
+    pub lacks_held: AtomicBool,
     pub stats: Mutex<Stats>,
     /// By class, the tasks that have yet to learn what their ranges lack.
     pub surveys: [AtomicU64; 3],
@@ -117,6 +119,7 @@ impl LinkNode {
             pairing,
             number: rand::random::<u64>() >> 12,
             is_first: AtomicBool::new(false),
+            lacks_held: AtomicBool::new(false),
             stats: Mutex::default(),
             surveys: Default::default(),
             staging_heard: Mutex::default(),

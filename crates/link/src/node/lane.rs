@@ -203,6 +203,7 @@ fn in_stream(
         scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),
         is_scarce: outlook.is_scarce,
         borrows: outlook.is_link_the_limit && flight.again.is_empty(),
+        borrows_held: !errand.job.lacks_held.load(Relaxed),
         budget_bytes: (outlook.link_bytes * 3 / 2) as u32,
         subject: subject.clone(),
         held: held.collect(),

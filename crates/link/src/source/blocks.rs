@@ -67,12 +67,14 @@ struct Block {
     position: usize,
     place: Place,
     hash: u64,
-    earlier: Option<Place>,
+    earlier: Option<Borrowed>,
 }
 
 impl Block {
-    fn note(&mut self, earlier: Option<Place>) {
-        self.earlier = self.earlier.or(earlier.filter(|(id, _)| *id != self.place.0));
+    fn note(&mut self, earlier: Option<Place>, is_held: bool) {
+        let earlier = earlier.filter(|(id, _)| *id != self.place.0);
+        let run = |(chunk, first)| Borrowed { chunk, first, blocks: 1, is_held };
+        self.earlier = self.earlier.or(earlier.map(run));
     }
 }
 
@@ -145,25 +147,29 @@ impl Blocks {
         let searches = join_all(Vec::from_iter(sought.iter().map(|sought| moved.search(sought))));
         _ = tokio::time::timeout(SEARCH_TIME_MAX, searches).await;
         for sought in &sought {
-            blocks.iter_mut().zip(moved.known(sought)).for_each(|(block, known)| block.note(known));
+            blocks
+                .iter_mut()
+                .zip(moved.known(sought))
+                .for_each(|(block, known)| block.note(known, true));
         }
         let found = blocks.iter().filter(|block| block.earlier.is_some()).count();
         moved.note_yield(disk.root, self.scope, blocks.len() as u64, found as u64);
     }
 
-    /// Finds those that have crossed before.
+    /// Finds those that have crossed before. A piece that repeats a chunk takes none: the chunks that
+    /// brought them may be crossing again too, in this piece or in one that waits for it.
     pub async fn find_sent(&mut self) {
         let Blocks { crew, parts, .. } = self;
-        let find = async |(keeper, blocks): &mut (Peer, Vec<Block>)| {
+        let find = async |(keeper, blocks): &(Peer, Vec<Block>)| {
             let find = Find(blocks.iter().map(|block| block.hash).collect());
-            for (block, earlier) in
-                blocks.iter_mut().zip(crew.call_unless_silent(keeper, &find).await?)
-            {
-                block.note(earlier);
-            }
-            Some(())
+            crew.call_unless_silent(keeper, &find).await.unwrap_or_default()
         };
-        join_all(Vec::from_iter(parts.iter_mut().map(find))).await;
+        let answers = join_all(Vec::from_iter(parts.iter().map(find))).await;
+        let each = parts.iter_mut().zip(answers);
+        let found = Vec::from_iter(each.flat_map(|((_, blocks), it)| blocks.iter_mut().zip(it)));
+        if !found.iter().any(|(block, earlier)| *earlier == Some(block.place)) {
+            found.into_iter().for_each(|(block, earlier)| block.note(earlier, false));
+        }
     }
 
     /// Puts the blocks that each input can borrow in front of its basis, and says where they are.
@@ -188,9 +194,9 @@ impl Blocks {
 }
 
 /// `found` has the numbers of some of the input's blocks, each with its earlier place.
-fn lend(input: &mut Input, mut found: Vec<(u8, Place)>) -> Vec<Borrowed> {
+fn lend(input: &mut Input, mut found: Vec<(u8, Borrowed)>) -> Vec<Borrowed> {
     let (Input::Coded(chunk, basis), false) = (input, found.is_empty()) else { return Vec::new() };
-    found.sort_unstable();
+    found.sort_unstable_by_key(|(number, _)| *number);
     let block =
         |(number, _): &(u8, _)| &chunk.bytes()[usize::from(*number) * BLOCK_BYTES..][..BLOCK_BYTES];
     let bytes = Vec::from_iter(found.iter().map(block)).concat();
@@ -202,9 +208,9 @@ fn lend(input: &mut Input, mut found: Vec<(u8, Place)>) -> Vec<Borrowed> {
         }
         None => Basis::Hashes(block_hashes(&bytes).into()),
     });
-    let runs = found.chunk_by(|(_, a), (_, b)| (a.0, a.1.wrapping_add(1)) == *b);
-    runs.map(|run| Borrowed { chunk: run[0].1.0, first: run[0].1.1, blocks: run.len() as u8 })
-        .collect()
+    let runs =
+        found.chunk_by(|(_, a), (_, b)| Borrowed { first: a.first.wrapping_add(1), ..*a } == *b);
+    runs.map(|run| Borrowed { blocks: run.len() as u8, ..run[0].1 }).collect()
 }
 
 /// Whether a chunk's basis has one of its blocks already.

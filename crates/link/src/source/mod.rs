@@ -188,7 +188,7 @@ impl Source {
         )
         .await;
         let borrow = blocks.as_mut().map(async |blocks| {
-            if let Some(subject) = subject {
+            if let Some(subject) = subject.filter(|_| ask.borrows_held) {
                 blocks.find_moved(&self.moved, subject, items, &inputs).await;
             }
             if ask.borrows {
