@@ -11,9 +11,9 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K6: fixed where a holder links the two sites; loss-promotion-leaves-unpaired-home-writing (ran; fails without the fix). With no such site, no message can reach the old home, and the job asks for a pairing.
 - K7: no fix keeps the other promises; open with `loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing` (run).
 - K8: fixed; `a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer` (ran). It covers the asked site only, and the race was not run on real sites.
-- K9: fixed, loss-probe-through-piped-relay-passes-for-the-guest and loss-probe-through-filtered-relay-passes-for-the-guest (ran). A relay that goes by files or shared memory, or by two programs and not its standard input, is still missed, since NBD has no name for a client.
+- K9: fixed, loss-probe-through-piped-relay-passes-for-the-guest and loss-probe-through-filtered-relay-passes-for-the-guest (ran). A relay that goes by files or shared memory, or by two programs and not its standard input, is still missed, since NBD has no name for a client: open, with `loss-probe-through-relay-by-files-passes-for-the-guest` (read).
 - K10: no fix possible (read). The hook is the only witness of a guest with no connection. A connected client still blocks the stop.
-- K11: open, no case (read). Following such a child needs a cgroup or a PID namespace for hooks, and work handed to a daemon is out of any reach.
+- K11: open, with `promise-hidden-child-outlives-killed-keeper-of-stop-hook` (read). Following such a child needs a cgroup or a PID namespace for hooks, and work handed to a daemon is out of any reach.
 - K12: no fix possible (read only): if every record of a commit goes back, nothing is left to notice by.
 - K13: open by design (read only). Two voters would stop the site when either fails; giving both the catalog role chooses that.
 - K14: fixed by the flush log's summary. Ran `loss-damage-in-unused-flush-log-costs-every-journal` (passes), which covers the unused part; the live part I only read of (journal/flush-log-summary.md). Left: damage to both summary and ring after a crash, or a log of 0.8.0.
@@ -41,7 +41,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K36, K37: fixed; wrong-restore-before-repeats-answer-for-other-time and wrong-restore-before-holds-later-writes (ran).
 - K38: does not occur in my trial (ran twice): four flocks that a survey passed over, written to as they arrived, were all named. That had no restore; in the one run with a restore the flock was named before it could be launched. `examine` in mend.rs counts roots that were folded over. By reading, `look_into` still drops a doubt whose disk folds before it looks; not shown.
 - K39: open, with `promise-bios-guest-with-unnamed-boot-disk-stops-at-stub` (ran). An unknown stub cannot be told from a boot loader, and `boot = true` settles it. Hooks are still not told of `boot = true` (read).
-- K40: fixed, by `wrong-import-takes-disk-that-its-partitions-do-not-fit` and `an_image_that_is_written_meanwhile_is_refused` (run). A cut file with no partition table cannot be told from a whole one. Writes to a block device or an NBD server are still not seen.
+- K40: fixed, by `wrong-import-takes-disk-that-its-partitions-do-not-fit` and `an_image_that_is_written_meanwhile_is_refused` (run). A cut file with no partition table or known file system cannot be told from a whole one. Writes to a block device or an NBD server are still not seen.
 - K41: fixed; ran wrong-recovered-site-says-node-cannot-reach-storage (4 of 4 failed before, 4 of 4 pass). It shows the fault after an outage of the catalog, not through `site recover` itself.
 - K42: first half fixed for `site recover`; ran `wrong-recovered-site-calls-lost-chunks-out-of-reach`. It rests on the operator's word, since no proof is possible (see its journal entry). After a restore of a backup it still takes `gc`, on purpose.
 - K43: first half fixed, by wrong-status-never-lists-arriving-copy-that-cannot-be-whole (ran). The second half is by design, as before.
@@ -70,7 +70,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K68: open, unchanged, with no case (read). Both bounds are documented. Ending them takes a second map over the root, which journal/folds-without-the-link.md weighs. The variant with holes is fixed, by hang-arriving-disk-with-holes-takes-no-writes-with-link-cut (ran).
 - K69: not examined beyond its journal entries (read). A refused `stop` or `launch` no longer ends the copy; a valid `launch` that finds nothing to start still does, and the copy says that it failed.
 - K70: partly fixed. A cut link no longer stops a restored flock if a third site reaches both ends (`hang-restored-flock-waits-for-site-that-another-reaches`, run). A partner that nobody reaches may have the flock, so that wait must stay. The refusals of a plain `promote` after a lost partner were not attempted (read only); `--force` is the way out.
-- K71: still so, with no case (read). libvirt has no read policy that pauses for one error only, and reporting every error would show a guest its agent's restarts. docs/libvirt.md gives `rerror_policy='report'`, which the packaged hooks cannot set.
+- K71: open, with `hang-libvirt-guest-cannot-get-past-a-hole` (ran). libvirt has no read policy that pauses for one error only. That a VM whose kernel has a hole cannot start has no possible fix. Guests that 0.7.0 started were not tried.
 - K72: still so, and is what `after` promises (read). `show` says what the VM waits for, and stopping the VM that it comes after ends the wait.
 - K73: fixed in the simulation (`finds_its_share_behind_a_queue_that_was_there_first`: 12 to 15% of the link; ran). Not run on real packets.
 - K74: open, not attempted. The likely cause of the wait for a paused node is an election, when that node leads the catalog (journal/guest-io.md). The pause with no fault is unexplained. It is a bound on time, and loses nothing.
@@ -124,7 +124,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K123: open, with no case; not attempted. The tombstone is what tells a restored standby of a deletion, so it has no safe time to go.
 - K124: fixed. The table and the text both give `flockshift/0.9` (read).
 - K125, K126: open, with no case. Descriptors are a possible cause, and `hang-many-written-disks-use-up-storage-descriptors` fixed that, but 1,000 flocks were not run again. With 200 on seed 4, all boots after the restart ended with every flushed write, in both of two runs. A hundredth of the writes took 9 and 12 s, at a load of about 300.
-- K127: cause not found. scripts/system/run.sh has still not reached its end: three runs at loads of 100 to 250 failed in the emulated machine before the reboot, with no extra boot. journal/runbooks.md has an unproven candidate.
+- K127: cause not found. A run of scripts/system/run.sh on an idle machine had five boots for five (read, in its log). journal/runbooks.md has an unproven candidate.
 - K128: open, with no case (read, in the log of a run on an idle machine). Every step of the script passed, the changed one too, up to the closing `demo`. Its move failed with "west did not answer in time", on two emulated cores. The same demo passes outside that machine.
 - K129: does not occur in 2,000 commands (ran). That proves little, since 11,509 did not show it before the fix. The runtime is no longer shut down, which removes the call that the kernel's log pointed to (read).
 - K130: open, and of the benchmark's making as far as is known. Both of two runs of `restart evacuate` with 200 flocks failed, at a load of about 300. The first had the old message, but its binary had another name, so by the code the host took it for a relay. In the second a client was still connected. The benchmark's guests write on through a move with no stop hook, and writes took up to 25 s, which would explain that. The earlier fix, to a half-written ticket, was not tested.
@@ -175,5 +175,5 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - A connection that broke just after the link healed: fixed, by `a_call_on_quic_outlasts_a_cut_that_tcp_is_quicker_to_get_over` (read).
 - The web page's jobs, shares and search after a failover: fixed, by `wrong-page-disagrees-with-job-list` (read).
 - `export` of an arriving flock's `before-restore-…` snapshot: still refused, with the job to wait for, as docs/moves.md says of any snapshot that has yet to arrive. It then read back whole (ran).
-- `stop` after `virsh suspend` and `virsh reset`: open, with `hang-stop-leaves-suspended-and-reset-domain-paused` (ran).
+- `stop` after `virsh suspend` and `virsh reset`: fixed, by `hang-stop-leaves-suspended-and-reset-domain-paused` (seen to fail before the fix).
 - `TZ=CET-1CEST`: fixed, by `wrong-plan-takes-unknown-zone-for-utc` (seen to fail before the fix).
