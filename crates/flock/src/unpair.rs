@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
+use self::parting::Agreed;
 use crate::handover::Departure;
 use crate::partner::Partner;
 use crate::records::{
@@ -140,6 +141,9 @@ impl Flocks {
         let mut cancelled = unended(&self.require_unneeded(other).await?);
         match self.ask(other, &Unpair::Try, CALL_TIMEOUT).await {
             Err(Error::Unreachable(cause)) => {
+                if self.catalog().get::<Agreed>(other).await?.is_some() {
+                    return Ok((cancelled, Vec::new()));
+                }
                 return Err(Error::Conflict(format!(
                     "{cause}, or add --force if it is gone for good"
                 )));
@@ -171,8 +175,12 @@ impl Flocks {
             let ended = async {
                 require_none(&transfers)?;
                 self.ask(other, &Unpair::Agree, CALL_TIMEOUT).await?;
+                self.catalog().put(other, &Agreed {}).await?;
                 // Ending the pairing may cut the answer off. If the call is lost, it ends all the same.
                 let answer = self.link.call(other, &Unpair::End, CALL_TIMEOUT).await;
+                if matches!(&answer, Ok(Err(error)) if !error.is_transient()) {
+                    self.catalog().delete::<Agreed>(other).await?;
+                }
                 answer.unwrap_or(Ok(()))
             };
             match ended.await {
@@ -438,6 +446,7 @@ async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
     let is_gone = tx.get::<GoneSite>(other).await?.is_some();
     acquaintance::unpair(tx, other, is_gone).await?;
     Subject::pairing(other).note_change(tx, None);
+    tx.delete::<Agreed>(other);
     let paired = tx.get::<PairedSite>(other).await?;
     if let Some(site) = &paired {
         trust_in(site).record_withdrawal(tx).await?;

@@ -84,14 +84,22 @@ pub(super) fn rule_out(
 }
 
 /// Fails if a site that cannot be asked has held the flock, and so may be failing it over too. None does that
-/// to a flock whose standby is this one. Also fails for a site that a restore has made this one forget.
+/// to a flock whose standby is this one. Also fails for a site that a restore, here or at a partner,
+/// may have hidden.
 pub(super) async fn require_no_stranger(flocks: &Flocks, flock: &Flock, lost: &Name) -> Result<()> {
     let (catalog, me, key) = (flocks.catalog(), &flocks.name, &flock.key);
     let forgotten = |tx: Txn| async move {
         ForgottenSite::take_in(&tx, me, &[]).await?;
-        Ok(tx.list::<ForgottenSite>("").await?)
+        Ok((tx.list::<ForgottenSite>("").await?, circles::beyond_restored(&tx, me, lost).await?))
     };
-    for (site, it) in Box::pin(flocks.transact(forgotten)).await? {
+    let (forgotten, beyond) = Box::pin(flocks.transact(forgotten)).await?;
+    if let Some((partner, site)) = beyond {
+        return Err(Error::Conflict(format!(
+            "site {partner} has been restored, and may have forgotten passing {key} on to site {site}; \
+             `site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost too"
+        )));
+    }
+    for (site, it) in forgotten {
         if site != lost.as_str() && (it.was_paired_since || is_outdated(flock, lost)) {
             return Err(Error::Conflict(format!(
                 "site {site} may have got {key} in the time that a restore has made this site forget; \
@@ -133,7 +141,7 @@ pub(super) async fn consult(flocks: &Flocks, flock: &Flock, lost: &Name) -> Resu
             if letter.send(flocks, &site).await?.term.is_none() {
                 terms::follow(flocks, &site, key, lineage).await?;
             }
-            Ok::<_, Error>(is_rival)
+            circles::refresh(flocks, &site).await.map(|()| is_rival)
         };
         let was_silent = flocks.link.is_cut(&site)
             || missed.lock().get(&site).is_some_and(|at| at.elapsed() < PASS_OVER_TIME);

@@ -30,8 +30,17 @@ pub async fn agree(flocks: &Flocks, site: &Name) -> Result<()> {
     Ok(flocks.catalog().put(site, &Parting { site: site.clone() }).await?)
 }
 
+/// At the site that asks: the other, by whose name it is keyed, has agreed. It may take no more calls.
+#[derive(Serialize, Deserialize)]
+pub struct Agreed {}
+
+impl Record for Agreed {
+    const TABLE: &str = "parting_agreed";
+}
+
 /// For a new pairing.
 pub fn call_off(tx: &Txn, site: &Name) {
+    tx.delete::<Agreed>(site);
     tx.delete::<Parting>(site);
 }
 

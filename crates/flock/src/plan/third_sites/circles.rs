@@ -16,10 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::acquaintance::{self, Acquaintance};
 use crate::detour::{Portable, Route};
-use crate::partner::own_epoch;
+use crate::partner::{Partner, own_epoch};
 use crate::plan::probe::insist;
 use crate::records::{Cargo, Flock};
-use crate::{Error, Flocks, ForgottenSite, Result};
+use crate::{Error, Flocks, ForgottenSite, GoneSite, Result};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(20);
@@ -227,6 +227,40 @@ async fn trade(flocks: &Flocks, site: &Name, route: Route) -> Result<()> {
         it.asked_in = pairings.get(site).copied();
     };
     flocks.transact(|tx| async move { update(&tx, site, note).await }).await
+}
+
+async fn was_restored(tx: &Txn, site: &Name) -> Result<bool> {
+    Ok(tx.get::<Partner>(site).await?.is_some_and(|it| it.epoch != Epoch::default()))
+}
+
+/// Brings [`beyond_restored`] up to date for a site that has just answered a letter.
+pub async fn refresh(flocks: &Flocks, site: &Name) -> Result<()> {
+    match flocks.transact(|tx| async move { was_restored(&tx, site).await }).await? {
+        true => Box::pin(trade(flocks, site, Route::Direct)).await,
+        false => Ok(()),
+    }
+}
+
+/// A partner that has been restored, and a site to which it may have forgotten passing on a flock of `lost`.
+/// That site is neither paired with `me` nor given up.
+pub async fn beyond_restored(tx: &Txn, me: &Name, lost: &Name) -> Result<Option<(Name, Name)>> {
+    let paired = Vec::from_iter(tx.list::<PairedSite>("").await?.into_iter().map(|it| it.1.name));
+    for partner in paired.iter().filter(|site| *site != lost) {
+        if was_restored(tx, partner).await?
+            && let circles = heard(tx).await?
+            && circles.leading_to(partner, me).contains(lost)
+        {
+            for site in circles.0.get(partner).into_iter().flatten() {
+                if ![me, lost].contains(&site)
+                    && !paired.contains(site)
+                    && tx.get::<GoneSite>(site).await?.is_none()
+                {
+                    return Ok(Some((partner.clone(), site.clone())));
+                }
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// What a failover goes by.
