@@ -310,6 +310,10 @@ impl Flocks {
             if force {
                 tx.put(other, &GoneSite {});
             }
+            // A request with an id notes itself, and its repeat would take this for a later one's change.
+            if request_id.is_none() {
+                Subject::pairing(other).note_change(&tx, None);
+            }
             let was_paired = forget(&tx, other).await?;
             let mut unpaired =
                 Unpaired { site: other.to_string(), was_paired, ..Unpaired::default() };
@@ -445,7 +449,6 @@ async fn cut_off(
 async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
     let is_gone = tx.get::<GoneSite>(other).await?.is_some();
     acquaintance::unpair(tx, other, is_gone).await?;
-    Subject::pairing(other).note_change(tx, None);
     tx.delete::<Agreed>(other);
     let paired = tx.get::<PairedSite>(other).await?;
     if let Some(site) = &paired {
