@@ -1,10 +1,15 @@
-# A dry run names clones that fit, beside a flock that does not
+# A dry run named clones that fit, beside a flock that did not
 
-**Open.** The manual had it as a limit, and a model wrote the case. Five flocks shared 12 MiB, and a sixth had 20 MiB of its own, for a site of 32 MiB.
-The dry run named three clones and the sixth. The evacuation failed only the sixth.
+**Found by** a model, which wrote the case for a limit that the manual had.
 
-**Cause.** [Shared data counts once](wrong-dry-run-refuses-clones-that-fit.md) only if all the flocks then fit. Otherwise `weigh` in `plan/intake.rs` counts it for each. No fix was tried.
+**How it showed.** Five flocks shared 12 MiB, and a sixth had 20 MiB of its own, for a site of 32 MiB. The dry run named three clones and the sixth. The evacuation failed only the sixth.
 
-**Effect.** The dry run rightly says that it is not ready, and errs only towards naming too many.
+**Cause.** [Shared data counted once](wrong-dry-run-refuses-clones-that-fit.md) only if all the flocks then fitted. Otherwise `weigh` in `plan/intake.rs` counted it for each.
 
-**Test.** The case of this name. Its control passes.
+**Fix.** `room_needed` finds by halving the longest run of flocks whose distinct data fits, leaves out the next, and goes on.
+
+**Rejected.** Each flock's bytes beyond those before it take one estimate after another for every flock, and call a clone free though the flock that it shares with was refused.
+
+**Test.** The case of this name.
+
+**Cost.** A dry run that is short of room makes more estimates, for up to 30 s. Flocks that it has not reached by then count in full, so it can still name too many.
