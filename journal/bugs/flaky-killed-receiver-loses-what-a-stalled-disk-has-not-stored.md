@@ -12,6 +12,11 @@ The run itself left no record, so this is the only cause that reproduced its fig
 | The nodes are paused for 2 s before each kill | | 1.13 |
 | The stores' syncs hang from 20% of the copy until that kill | 9.2 MB | 1.39 |
 
-**Fix.** The test was wrong to count those bytes as confirmed. One of its three kills now waits while more than 2 MB are unstored. Its limit is the same.
+Busy processors do the same with no disk at all. In 12 copies on a tmpfs at a load of 120, 0.3 to 4.4 MB were unstored at a kill, and 1.9 to 4.0 MB crossed beyond the minimum, most where most was unstored.
+
+**Fix.** The test was wrong to count those bytes as confirmed. It now reads how much is unstored before each kill, and allows that where it is over 1 MB. On a calm machine its limit is therefore the same.
+So that a receiver which never confirms cannot pass, less than 7 MB must be unstored at half way or at the last kill.
+
+**A first version** kept the limit, and let one kill wait while over 2 MB were unstored. It failed 1 run of 10 beside a build, with 1.29.
 
 **Rejected, unbuilt.** Bounding the unstored bytes to half a second of the link. A site whose stores take longer would be slowed for good, to save a few seconds of the link when a node dies during a stall.
