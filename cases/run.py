@@ -60,16 +60,21 @@ def runnable_threads() -> float:
 class Gate:
     """Holds the next case back while the machine is overloaded, as `make --max-load` does.
 
-    A case's limits presume that its emulated guests get about a core each."""
+    A case's limits presume that its emulated guests get about a core each. A third of the jobs
+    always run, or a machine that others keep busy would take the cases one by one."""
 
-    def __init__(self, max_load: int | None) -> None:
-        self.max_load, self.queue = max_load, threading.Lock()
+    def __init__(self, max_load: int | None, jobs: int) -> None:
+        self.max_load, self.least, self.queue = max_load, jobs // 3, threading.Lock()
         self.inside: list[Case] = []
 
     @contextmanager
     def admit(self, case: Case) -> Iterator[None]:
         with self.queue:
-            while self.max_load and self.inside and runnable_threads() > self.max_load:
+            while (
+                self.max_load
+                and len(self.inside) > self.least
+                and runnable_threads() > self.max_load
+            ):
                 pass
             self.inside.append(case)
         try:
@@ -138,7 +143,7 @@ def main() -> int:
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
     cases = [case for case in cases if options.only in (None, case.kind())]
     prepare(cases)
-    gate = Gate(options.max_load)
+    gate = Gate(options.max_load, options.jobs)
 
     def in_turn(case: Case) -> tuple[str, str]:
         with gate.admit(case):

@@ -17,17 +17,20 @@ Neither trace showed a stall in the product. The only way to speed the first is 
 
 - Seven gave up in their set-up. Those were CI's two, `loss-uefi-variables-in-live-move`, `loss-uefi-variables-when-drain-meets-live-move`,
   `loss-host-cut-off-with-its-journal-confirms-after-restore`, `loss-passing-read-error-deletes-every-copy` and `promise-forced-move-asks-twice-and-overruns-within`.
-- Four missed a time: `hang-live-move-after-short-link-cut`, `hang-source-link-node-cut-from-own-site`, `promise-failover-waits-for-unrelated-silent-site`
-  and `promise-shutdown-burst-overruns-pause`. These four were not examined.
+- Three missed a time: `hang-live-move-after-short-link-cut`, `hang-source-link-node-cut-from-own-site` and `promise-failover-waits-for-unrelated-silent-site`.
+  Each was then run three times on two crowded cores, and none was stuck. The last failed its set-up once.
+- In `promise-shutdown-burst-overruns-pause` the move gave up, saying that the last changes would take 1,208 s, after one burst of 25 s from an idle guest.
+  That forecast is the product's fault, and is among the known issues. It lost nothing, and three more starved runs passed.
 
-None lost data or gave a wrong answer.
+The libvirt case gave up at another step than in CI, so CI's own failure of it was not repeated.
 
 | Option | Verdict |
 |---|---|
 | Longer waits in the cases | It changes the tests' limits, and would hide a real stall |
 | Fewer cases at once | Most cases only wait, so CI would take twice as long, and ten guests could still coincide |
 | A session for each case | Taken. Linux shares the processor by session and each QEMU has its own, so all cases' nodes had one share between them. Beside 12 busy loops on two cores, the UEFI guest was half booted after 31 s in the loops' session, and booted in 23 s in its own. It does nothing inside a control group with a processor controller |
-| Start no case while more threads want a core than there are cores | Taken, as `--max-load`, for the long and open cases too |
+| Start no case while more threads want a core than there are cores | Taken, as `--max-load`, for the long and open cases too. A third of the jobs always run |
 
 **Cost.** No case's limits, steps or data changed. But the cases, the tests and the checker now have less accidental load beside them, and that load has shown real races.
 `cases/run.py` without `--max-load`, and with many `--jobs`, still gives it.
+A model that did not write the change judged that no case is weaker, that it answers the two failures fairly, and that CI as a whole is easier: it would have hidden the wrong forecast above.
