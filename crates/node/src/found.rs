@@ -118,6 +118,8 @@ fn require_first(settings: &Settings) -> anyhow::Result<()> {
 
 /// The admin credential is written once there is a catalog, which a repeat could not take up.
 fn require_writable(config: &Path, settings: &Settings) -> anyhow::Result<()> {
+    let is_folder = config.to_string_lossy().ends_with('/');
+    ensure!(!is_folder, "{} is a folder; name a file for the configuration", config.display());
     let trial = config.with_file_name(format!(".{}-trial", settings.site));
     folder::write(&trial, "").with_context(|| format!("cannot write {}", config.display()))?;
     Ok(std::fs::remove_file(trial)?)
