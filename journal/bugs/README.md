@@ -21,6 +21,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
+- [A killed receiver loses what a stalled disk has not stored](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md)
 - [A node that a backup lacks hands its chunks to the restored site](flaky-newer-node-hands-over-to-restored-site.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
@@ -118,15 +119,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [An interrupted unpairing could not be finished](hang-interrupted-unpairing-cannot-be-finished.md)
 - [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
 - [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
 - [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
 - [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
+- [A launch waited without end for a monitor that never dialled](hang-launch-waits-for-monitor-that-never-dials.md)
 - [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
+- [A libvirt guest cannot get past a salvaged hole](hang-libvirt-guest-cannot-get-past-a-hole.md)
 - [A libvirt guest got no disks once the run folder was emptied](hang-libvirt-guest-gets-no-disks-once-run-folder-is-emptied.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
 - [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
@@ -172,8 +176,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A partner that was overruled fences a restored flock](hang-overruled-partner-fences-restored-flock.md)
+- [A guest's own write could not be read beside a patch that had not come](hang-own-writes-beside-unarrived-patch-are-unreadable.md)
 - [With its source down, an arriving disk could not read its own writes](hang-own-writes-unreadable-while-source-is-down.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [Plans in both directions waited for each other's places in `--jobs`](hang-plans-in-both-directions-wait-for-each-others-job-places.md)
 - [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
 - [A promotion's job waited for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
 - [A promotion that was taken back made later ones wait for a lost site](hang-promotion-waits-for-one-that-was-taken-back.md)
@@ -196,9 +202,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
+- [A recovery that was cut off at its last step left a site that never served](hang-repeat-of-interrupted-recovery-never-serves.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
 - [A resize froze a guest that was writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
 - [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
+- [A resize holds the whole guest while storage is stopped](hang-resize-holds-guest-while-storage-is-stopped.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
 - [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
 - [Restoring a backup from before the site grew fills every node](hang-restore-after-growth-fills-every-node.md)
@@ -245,7 +253,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
-- [`stop` times out for a domain that was suspended and then reset](hang-stop-leaves-suspended-and-reset-domain-paused.md)
+- [`stop` timed out for a domain that was suspended and then reset](hang-stop-leaves-suspended-and-reset-domain-paused.md)
 - [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
@@ -278,6 +286,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
 - [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
 - [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
+- [A guest reboots on a revoked network while its agent is down](leak-guest-reboots-on-revoked-network-while-agent-is-down.md)
 - [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
 - [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
 - [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
@@ -333,6 +342,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A damaged source freed what a third site was fetching](loss-damaged-source-frees-what-third-site-is-fetching.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
+- [A deleted flush log shortened journals unnoticed](loss-deleted-flush-log-shortens-journals.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A drain ended while its node restarted](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
 - [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
@@ -359,6 +369,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
 - [A failover trusted a copy that a former home had sent](loss-failover-trusts-copy-that-came-from-former-home.md)
 - [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
+- [A failover trusted a restored site that had passed the flock on](loss-failover-trusts-restored-site-that-passed-flock-on.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
@@ -438,6 +449,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
 - [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
+- [A probe through a relay that goes by files passes for the guest](loss-probe-through-relay-by-files-passes-for-the-guest.md)
 - [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
@@ -491,6 +503,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site forgot its promise to a partner that was newer than the backup](loss-restored-site-forgets-promise-to-newer-partner.md)
 - [A restored site forgot its promise to a partner that it had paired with again](loss-restored-site-forgets-promise-to-partner-paired-again.md)
+- [A restored site forgot its promise to a partner that it had unpaired and paired again](loss-restored-site-forgets-promise-to-partner-that-it-paired-with-again.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
@@ -501,6 +514,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A restored standby failed over without asking a site that it had unpaired](loss-restored-standby-fails-over-without-asking-former-partner.md)
+- [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
+- [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
+- [A restored standby never heard that a flock had gone further](loss-restored-standby-never-hears-that-flock-went-further.md)
 - [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
@@ -567,6 +584,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
 - [The QEMU hook destroyed a domain that was being restored](promise-agent-destroys-domain-being-restored.md)
 - [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
+- [An agent's death in a live move broke `virsh save`](promise-agents-death-in-live-move-breaks-virsh-save.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [With no `boot = true`, a BIOS guest stops at a data disk's unknown stub](promise-bios-guest-with-unnamed-boot-disk-stops-at-stub.md)
@@ -590,6 +608,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
 - [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
 - [A copy did not mend a damaged snapshot whose map had another shape](promise-copy-does-not-mend-reshaped-snapshot.md)
+- [A copy fetched its deleted basis, past the link's cap](promise-copy-fetches-deleted-basis-past-the-cap.md)
+- [A copy fetched a deleted lender, past the link's cap](promise-copy-fetches-deleted-lender-past-the-cap.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
 - [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
@@ -602,6 +622,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A source that has lost a chunk must still free what it sent](promise-damaged-source-collects-after-salvage.md)
 - [A dead host's hold stopped collection](promise-dead-hosts-idle-hold-blocks-collection.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
+- [A passing disk error failed a libvirt guest's live move](promise-disk-error-fails-live-move-of-libvirt-guest.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain blamed the guests for a slow catalog](promise-drain-blames-guest-for-slow-catalog.md)
 - [A drain blamed idle guests for a slow host](promise-drain-blames-idle-guest-for-slow-host.md)
@@ -649,6 +670,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--force --timeout` asked no guest whose host its runner could not reach](promise-forced-stop-on-cut-off-runner-asks-no-guest.md)
 - [A forced stop waited for a libvirt that was down](promise-forced-stop-waits-for-absent-libvirt.md)
 - [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
+- [A founding with a new folder as its configuration could not be repeated](promise-founding-with-folder-as-config-cannot-be-repeated.md)
 - [A snapshot with `freeze` skipped a guest whose sockets had gone](promise-freeze-snapshot-skips-guest-without-monitor.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
 - [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
@@ -663,10 +685,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
+- [A guest waited for a piece that borrowed from itself](promise-guest-waits-for-piece-that-borrows-from-itself.md)
 - [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
 - [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
+- [A stop hook's hidden child outlives a killed `flockshift-hook`](promise-hidden-child-outlives-killed-keeper-of-stop-hook.md)
 - [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
 - [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
 - [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
@@ -697,6 +721,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move failed beside a VM that was owed a launch](promise-live-move-always-fails-beside-vm-that-is-owed-a-launch.md)
 - [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
+- [A libvirt guest's live move failed after its agent's restart](promise-live-move-of-libvirt-guest-fails-after-agent-restart.md)
 - [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [`move --live --when complete` paused guests on an old forecast, and failed](promise-live-move-pauses-on-stale-disk-forecast.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
@@ -754,6 +779,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
 - [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
+- [A recovery took nodes of the last release for absent](promise-recovery-takes-nodes-of-last-release-for-absent.md)
 - [A refused commit of an import acts later](promise-refused-commit-of-import-acts-later.md)
 - [A refused copy of an arriving flock left its snapshot](promise-refused-copy-of-arriving-flock-leaves-snapshot.md)
 - [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
@@ -779,6 +805,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore --before` refused `--vm`](promise-restore-before-refuses-one-vm.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
+- [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
+- [A restore revives a pairing that the other site ended](promise-restore-revives-pairing-that-partner-ended.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [Several `restore --vm` at once left spare snapshots](promise-restore-vm-leaves-spare-snapshots-that-fill-quota.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
@@ -792,6 +820,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
 - [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
+- [Two restores revived a pairing that had been ended between them](promise-restores-revive-pairing-that-was-ended-between-them.md)
 - [Two restores revived a revoked credential](promise-restores-revive-revoked-credential.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
@@ -902,6 +931,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
 - [`disk add` succeeded for a guest that could not be given the disk](wrong-disk-add-succeeds-for-guest-without-monitor.md)
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
+- [A drain blamed memory when its only other host was down](wrong-drain-blames-memory-for-host-that-is-down.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
 - [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
@@ -911,8 +941,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
+- [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
-- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
+- [A dry run named clones that fit, beside a flock that did not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
 - [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
@@ -959,6 +990,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
 - [An import takes an overlay whose raw base is cut short](wrong-import-takes-overlay-whose-raw-base-is-cut-short.md)
+- [An import took a raw image that ends before its file system](wrong-import-takes-raw-image-that-its-file-system-does-not-fit.md)
 - [An import that its twin had committed was told `not_found`](wrong-import-that-its-twin-committed-is-not-found.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
@@ -1040,6 +1072,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)
+- [The repeat of a failed recovery said that nothing was lost](wrong-repeat-of-failed-recovery-says-nothing-is-lost.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A repeated export says that its snapshot has changed](wrong-repeated-export-says-that-snapshot-has-changed.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
@@ -1062,6 +1095,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
+- [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)
 - [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
