@@ -26,7 +26,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K21: no fix possible (read only): a backup that opens without the operator's key is plain. `site init` says to keep a copy.
 - K22: second half fixed for a full disk (ran `loss-full-disk-forgets-unreadable-chunk`, passes), not for a file system that takes no change at all. First half (a lost file under gaps/) is open, documented in docs/internals/storage.md, and has no case; only read.
 - K23: fixed, loss-forced-stop-asks-no-guest-while-agent-restarts and promise-forced-stop-on-cut-off-runner-asks-no-guest (ran). A host that stays down for the whole timeout cannot ask its guests.
-- K24: open, with no case; not attempted. A clock that is wrong from a node's start, with dates in order, cannot be told from a pause (read).
+- K24: open, with `loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot` (ran). A site's own records are the same as for a snapshot taken later, so they allow no fix.
 - K25: `rm` still deletes it, as asked, but the home sends it again at once; promise-copy-deleted-at-standby-is-not-sent-again (ran). With the home lost, `rm` has no guard.
 - K26: the unlisted folder is synced with `syncfs`; the two existing cases pass, and no power cut was tried. Renames no longer replace a file wherever the file system can prevent it; that race has no test. On a share with neither hard links nor `RENAME_NOREPLACE` it remains, and the only cure found, taking the name with an empty file, leaves a false image after a crash (read).
 - K27: shrunk, promise-latch-can-be-deleted-through-monitor passes (ran). The rest has no fix: promise-latch-can-be-taken-apart-through-monitor (ran).
@@ -67,16 +67,16 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K65: fixed earlier, hang-flock-runs-nowhere-if-hosts-fill-during-its-move (ran), unless a host fills within seconds of the hand-over.
 - K66 and K105: no fix possible, since the source cannot tell a lost letter from a lost answer; promise-cut-after-hand-over-overruns-pause stays open (read). Waits for a fence before the hand-over are bounded, for drains too.
 - K67: no fix possible (read). A block's other bytes are unknown, so a snapshot or a read that finished would be wrong. The write stays in the journal, and `restore` or `salvage` is the way out.
-- K68: open, unchanged, with no case (read). Both bounds are documented. Ending them takes a second map over the root, which journal/folds-without-the-link.md weighs. The variant with holes is fixed, by hang-arriving-disk-with-holes-takes-no-writes-with-link-cut (ran).
+- K68: open, with `hang-writes-wait-for-top-page-of-arriving-disk` (ran); not attempted. The bound of 65,536 sectors has no case (read). The variant with holes is fixed, by `hang-arriving-disk-with-holes-takes-no-writes-with-link-cut` (ran).
 - K69: not examined beyond its journal entries (read). A refused `stop` or `launch` no longer ends the copy; a valid `launch` that finds nothing to start still does, and the copy says that it failed.
 - K70: partly fixed. A cut link no longer stops a restored flock if a third site reaches both ends (`hang-restored-flock-waits-for-site-that-another-reaches`, run). A partner that nobody reaches may have the flock, so that wait must stay. The refusals of a plain `promote` after a lost partner were not attempted (read only); `--force` is the way out.
 - K71: open, with `hang-libvirt-guest-cannot-get-past-a-hole` (ran). libvirt has no read policy that pauses for one error only. That a VM whose kernel has a hole cannot start has no possible fix. Guests that 0.7.0 started were not tried.
 - K72: still so, and is what `after` promises (read). `show` says what the VM waits for, and stopping the VM that it comes after ends the wait.
 - K73: fixed in the simulation (`finds_its_share_behind_a_queue_that_was_there_first`: 12 to 15% of the link; ran). Not run on real packets.
-- K74: open, not attempted. The likely cause of the wait for a paused node is an election, when that node leads the catalog (journal/guest-io.md). The pause with no fault is unexplained. It is a bound on time, and loses nothing.
+- K74: open, with `promise-write-waits-for-election-when-leader-is-paused` (ran); not attempted. The wait with no fault is unexplained, and has no case.
 - K75: fixed earlier, hang-deaf-guest-holds-up-other-moves (ran).
 - K76: still possible by its journal entry, and not reproduced (read). The service restarts the agent, and guests wait for it.
-- K77: open, not attempted. The manual says that a voter which cannot read its file is now silent while its other roles work. A failed fsync or a damaged index still needs a restart. The third part was not checked.
+- K77: open, with `hang-one-failed-sync-stops-store-until-restart` (ran); not attempted. The damaged index and the stuck `site recover` have no case (read). A restart, or ending that command, gets out of them.
 - K78: another process name was fixed earlier (read). Behind a relay it still shows: open, hang-relayed-qemu-cannot-write-last-sector-of-odd-disk (ran).
 - K79: a site that fills after a move began is fixed: the move is cut short and `status` says so. Ran `hang-repair-fills-site-that-is-too-small`, `hang-called-off-drain-leaves-site-full` and `a_move_is_cut_short_when_its_receiver_runs_out_of_room`. A drain must wait for an unreadable only copy, or it would delete it; `node remove --force` is the way out (only read).
 - K80: waiting while a bad sector may hide an entry's only copy is right, since going on would drop a flushed write. Ran `hang-bad-sectors-in-different-places-lock-a-journal` (passes). A copy with an unreadable header is tried again at each request and gives nothing meanwhile: open, only read.
@@ -112,7 +112,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K111: fixed where the copy has a shape that the snapshot once had here, by promise-copy-does-not-mend-reshaped-snapshot (ran). Otherwise nothing can prove that the copy is the same snapshot.
 - K112: fixed earlier, by `wrong-second-run-is-done-with-flock-down` (run), and after an upgrade by `wrong-second-run-skips-flock-that-last-release-left-down` (ran).
 - K113: no fix possible (read only): 0.7.0's command line sends nothing that tells it from other programs, which must keep working.
-- K114: no fix keeps both (read). D5 says that the flag gets `ENOTSUP`. The specification says that a server which offers write-zeroes must take it, and that later writes then never fail for space, which a store that never overwrites cannot promise. Not offering the command satisfies both on paper, but breaks programs that follow 0.8.0's manual, and makes zeroing a sparse terabyte take 50 minutes (journal/true-reports.md).
+- K114: open, with `promise-write-zeroes-with-no-hole-is-refused` (ran). No fix keeps both the protocol and the manual (read). D5 says that the flag gets `ENOTSUP`. The specification says that a server which offers write-zeroes must take it, and that later writes then never fail for space, which a store that never overwrites cannot promise. Not offering the command satisfies both on paper, but breaks programs that follow 0.8.0's manual, and makes zeroing a sparse terabyte take 50 minutes (journal/true-reports.md).
 - K115: the wrong clock is fixed (`promise-schedule-passes-snapshot-quota`, run). After a restore a schedule can pass its quota until the first `gc`, since the other ways end protection or delete the only copies of lost work (read only).
 - K116: docs/failures.md now says that one promise rests on a timeout. journal/roster-lease.md shows that a host which is cut off can be stopped only by time or by refusing the restore. Only read.
 - K117: drains and rebalancing now leave reserved room; ran `promise-drain-takes-room-reserved-for-arriving-flock`. Guests' writes and repair may still take it, on purpose: the manual promises that no guest's write is refused for a reservation.
