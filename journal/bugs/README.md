@@ -57,6 +57,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
 - [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
 - [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
+- [A disk that 0.8.0 filled has no room for any fold](hang-disk-that-last-release-filled-has-no-room-for-any-fold.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
@@ -171,6 +172,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
 - [A third site's old news fenced a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
+- [One failed sync stops a store until its node restarts](hang-one-failed-sync-stops-store-until-restart.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
 - [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
@@ -273,6 +275,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
+- [Writes wait for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md)
 - [A wrong `api_address` that can be bound needs a restart](hang-wrong-api-address-that-resolves-needs-restart.md)
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
@@ -331,6 +334,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host must keep its guests when its run folder changes](loss-changed-run-folder-strands-guests.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
+- [A clock that is wrong from a node's start replaces a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md)
 - [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
@@ -522,6 +526,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
+- [A salvage makes holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
@@ -883,6 +888,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
+- [A write waits for an election when the catalog's leader is paused](promise-write-waits-for-election-when-leader-is-paused.md)
+- [Write-zeroes with `NO_HOLE` is refused](promise-write-zeroes-with-no-hole-is-refused.md)
 - [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
 - [A restore must need no `--force` once every log is lost](restore-needs-no-force-once-every-log-is-lost.md)

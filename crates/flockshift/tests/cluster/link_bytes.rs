@@ -1,6 +1,5 @@
 //! What crosses the link, by the emulator's own count, with every node its own process.
 
-use std::cell::RefCell;
 use std::slice::from_ref;
 use std::time::Duration;
 
@@ -110,15 +109,6 @@ async fn two_moves_at_once_send_their_shared_base_once() -> Result<()> {
 /// Runs `interrupt` at 10%, 50% and 90% of one copy. Only what was in flight may cross again.
 /// `interrupt` returns how many bytes it made the emulator's count forget.
 async fn interrupted_copy(seed: u64, interrupt: impl AsyncFn(&Lab) -> Result<u64>) -> Result<()> {
-    interrupted_copy_losing(seed, interrupt, || 3 * MB).await
-}
-
-/// `in_flight` says, once the copy has ended, how many bytes that was in all.
-async fn interrupted_copy_losing(
-    seed: u64,
-    interrupt: impl AsyncFn(&Lab) -> Result<u64>,
-    in_flight: impl Fn() -> u64,
-) -> Result<()> {
     let lab = up("30mbit").await?;
     let flock = World::new(seed, 48 * MB).flock(0, 2, 1);
     let (minimum, before) = (import(&lab, &flock).await?, lab.link_bytes().await?);
@@ -130,7 +120,7 @@ async fn interrupted_copy_losing(
     }
     finish(&lab, &job).await?;
     let carried = lab.link_bytes().await? + forgotten - before;
-    ensure!(carried < minimum * 110 / 100 + in_flight(), "{carried} bytes crossed for {minimum}");
+    ensure!(carried < minimum * 110 / 100 + 3 * MB, "{carried} bytes crossed for {minimum}");
     check_at_west(&lab, &flock).await
 }
 
@@ -145,24 +135,9 @@ async fn killed_senders_resend_nothing_confirmed() -> Result<()> {
     interrupted_copy(3, async |lab| restart_link_nodes(lab, Side::East).await).await
 }
 
-/// A busy machine has more than the usual 1 MB asked for and not yet stored. That is unconfirmed too.
 #[tokio::test(flavor = "multi_thread")]
 async fn killed_receivers_resend_nothing_confirmed() -> Result<()> {
-    let unstored = RefCell::new(Vec::new());
-    let kill = async |lab: &Lab| {
-        let bytes =
-            counted(lab, Side::West, r#"held_bytes{class="bulk",stage="unstored"}"#).await?;
-        unstored.borrow_mut().push(bytes);
-        restart_link_nodes(lab, Side::West).await
-    };
-    let unconfirmed = || unstored.borrow().iter().map(|bytes| MB.max(*bytes)).sum();
-    interrupted_copy_losing(4, kill, unconfirmed).await?;
-    let unstored = unstored.take();
-    ensure!(
-        unstored[1..].iter().any(|bytes| *bytes < 7 * MB),
-        "west is slow to store: {unstored:?}"
-    );
-    Ok(())
+    interrupted_copy(4, async |lab| restart_link_nodes(lab, Side::West).await).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
