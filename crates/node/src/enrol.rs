@@ -103,7 +103,7 @@ pub(crate) async fn admit(
             Some(known) => until_next_start(node.clone(), known),
             None => node.clone(),
         };
-        record(tx, node, &public_pem, &key).await
+        record(&catalog, tx, node, &public_pem, &key).await
     };
     let changed = catalog.transact(join).await?;
     if node.has(Role::Storage) && !keepers::hand_out(&catalog).await? {
@@ -168,12 +168,21 @@ fn name_is_taken(name: &format::Name) -> Problem {
 }
 
 /// Returns false if the catalog has the node as it is.
-async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Result<bool, Problem> {
+async fn record(
+    catalog: &Catalog,
+    tx: Txn,
+    mut node: Node,
+    public_pem: &str,
+    key: &KeyId,
+) -> Result<bool, Problem> {
     let name = &node.name;
     let (known, enrolment) = tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
     let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
-    // A restore would revoke the key of a node that is leaving.
-    if Revoked::includes(&tx, key).await? || (is_same && known.is_none()) {
+    // A restore would revoke the key of a node that is leaving. One that still votes needs its key.
+    let is_leaving = is_same
+        && known.is_none()
+        && catalog.ask_voters().await?.iter().all(|voter| voter.name != *name);
+    if is_leaving || Revoked::includes(&tx, key).await? {
         return Err(Code::KeyRevoked.because(KEY_REVOKED));
     }
     let is_unlisted = known.is_none() && enrolment.is_none();
@@ -193,7 +202,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         if is_same && node == known {
             return Ok(false);
         }
-    } else if let Some(old) = enrolment {
+    } else if let Some(old) = enrolment.filter(|_| !is_same) {
         revoke::end(&tx, name, &old);
     }
     if !keys::is_enrolled(&tx, name, key).await? {

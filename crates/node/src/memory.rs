@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use api::{Code, Credential, Problem};
-use catalog::{Catalog, CatalogError, Dump, Txn, keepers};
+use catalog::{Catalog, CatalogError, Dump, Enrolment, Node, Txn, keepers};
 use flock::{Pledge, Withdrawal};
 use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -55,7 +55,15 @@ rpc::method!(Learn, "node.learn.v1" -> bool);
 /// Succeeds once every restore will find what the catalog has now.
 pub(crate) async fn spread(catalog: Catalog) -> Result<(), Problem> {
     revoke::await_departed(&catalog).await?;
-    let memory = catalog.transact(Memory::in_catalog).await?;
+    // In this order, so that a key that is revoked meanwhile is in one or the other.
+    let (nodes, mut enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
+    let mut memory = catalog.transact(Memory::in_catalog).await?;
+    if !Refused::leaving(&nodes, &enrolments).leaving.is_empty() {
+        // A removed voter may yet join again under its key.
+        let voters = catalog.ask_voters().await?;
+        enrolments.retain(|(name, _)| voters.iter().all(|voter| voter.name.as_str() != name));
+        memory.refused.extend(Refused::leaving(&nodes, &enrolments));
+    }
     let (request, endpoint) = (&Learn(serde_json::json!(memory).to_string()), catalog.endpoint());
     let store =
         |node| async move { endpoint.call(&node, request, LEARN_TIMEOUT).await == Ok(true) };
@@ -122,12 +130,8 @@ impl Memory {
     }
 
     async fn in_catalog(tx: Txn) -> Result<Self, CatalogError> {
-        let tables =
-            tokio::try_join!(tx.list(""), tx.list(""), tx.list(""), tx.list(""), tx.list(""));
-        let mut memory = Self::in_tables(tables?);
-        let (nodes, enrolments) = tokio::try_join!(tx.list(""), tx.list(""))?;
-        memory.refused.extend(Refused::leaving(&nodes, &enrolments));
-        Ok(memory)
+        tokio::try_join!(tx.list(""), tx.list(""), tx.list(""), tx.list(""), tx.list(""))
+            .map(Self::in_tables)
     }
 
     fn in_tables((keys, credentials, withdrawals, locks, sites): Tables) -> Self {

@@ -27,7 +27,7 @@ pub(crate) fn end(tx: &Txn, name: &Name, enrolment: &Enrolment) {
 pub(crate) struct Refused {
     pub here: BTreeSet<KeyId>,
     pub anywhere: BTreeSet<KeyId>,
-    /// Of removed nodes that may still have to vote or to answer. Only a restore refuses these.
+    /// Of removed nodes that may still have to answer. Only a restore refuses these.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub leaving: BTreeSet<KeyId>,
 }
@@ -96,7 +96,7 @@ pub(crate) async fn revoke_removed(catalog: Catalog) {
 }
 
 /// Gives [`revoke_removed`] time for the nodes that were just removed. A voter may be needed for longer,
-/// and this node would not live to answer its own removal: those are [leaving](Refused::leaving).
+/// and this node would not live to answer its own removal, so it is only [leaving](Refused::leaving).
 pub(crate) async fn await_departed(catalog: &Catalog) -> Result<(), CatalogError> {
     let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
     let mut staying = BTreeSet::from_iter(nodes.iter().map(|(name, _)| name.as_str()));
