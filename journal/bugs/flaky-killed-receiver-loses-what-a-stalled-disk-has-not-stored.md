@@ -14,9 +14,9 @@ The run itself left no record, so this is the only cause that reproduced its fig
 
 Busy processors do the same with no disk at all. In 12 copies on a tmpfs at a load of 120, 0.3 to 4.4 MB were unstored at a kill, and 1.9 to 4.0 MB crossed beyond the minimum, most where most was unstored.
 
-**Fix.** The test was wrong to count those bytes as confirmed. It now reads how much is unstored before each kill, and allows that where it is over 1 MB. On a calm machine its limit is therefore the same.
-So that a receiver which never confirms cannot pass, less than 7 MB must be unstored at half way or at the last kill.
+**Not fixed.** The test keeps its limit, and can fail on a starved machine. With 18 clusters on 4 cores, 4 of 18 runs passed that limit. Two replacements were undone, since a model that had not written them judged each easier:
 
-**A first version** kept the limit, and let one kill wait while over 2 MB were unstored. It failed 1 run of 10 beside a build, with 1.29.
+- One kill waited while over 2 MB were unstored. That failed 1 run of 10 beside a build, with 1.29.
+- Each kill was allowed what the product's gauge called unstored, where that was over 1 MB. That failed 1 starved run of 30, with 1.28, for no known cause.
 
 **Rejected, unbuilt.** Bounding the unstored bytes to half a second of the link. A site whose stores take longer would be slowed for good, to save a few seconds of the link when a node dies during a stall.
