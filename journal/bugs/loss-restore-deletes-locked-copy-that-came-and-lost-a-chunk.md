@@ -10,4 +10,4 @@
 
 **Test.** The case of this name.
 
-**What is left.** A collection cycle that misses a chunk renews no seals, and expires the old ones. If one runs between the loss and the restore, or the top page is what was lost, the site's data is that of a copy which never ended, and it is dropped as before. This was read, and not run.
+A collection cycle between the loss and the restore needed [another fix](loss-restore-deletes-locked-copy-that-lost-a-chunk-before-a-collection.md).

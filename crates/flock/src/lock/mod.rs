@@ -86,6 +86,23 @@ impl Locks {
         self.date(policy?.end_ms(entry.came_ms)?)
     }
 
+    /// Gives these snapshots locks of their own that end with their project's, so that every node
+    /// remembers them by name. Their dates are in the past, lest a wrong clock lengthen them.
+    pub fn name_each(&mut self, tx: &Txn, flock: &Key, entries: &[&Entry]) {
+        let before = self.own.clone();
+        for entry in entries {
+            let end_ms = self.policy.as_ref().and_then(|it| it.end_ms(entry.came_ms));
+            let known_ms = self.own.snapshots.get(&entry.label.id).map_or(0, |it| it.at_ms);
+            if let Some(at_ms) = end_ms.filter(|end| *end > known_ms.max(self.clock.now_ms)) {
+                let (date, since_ms) = (Timestamp::UNIX_EPOCH, Some(self.clock.start_ms()));
+                self.own.extend(&entry.label.id, End { at_ms, date, since_ms });
+            }
+        }
+        if self.own != before {
+            self.own.save(tx, &flock.path());
+        }
+    }
+
     /// `None` once the lock clock has passed it.
     fn date(&self, end_ms: u64) -> Option<Timestamp> {
         (end_ms > self.clock.now_ms).then(|| self.clock.date(end_ms))

@@ -1,4 +1,5 @@
-//! Telling collection when damage cannot be deleted.
+//! Damage that cannot be deleted. Collection is told of it, and so are the nodes' folders, since a
+//! restored site could not tell such a snapshot from a copy that never came.
 
 use std::time::Instant;
 
@@ -42,11 +43,13 @@ impl Flocks {
         for (path, damage) in &self.catalog().list::<Damage>("").await? {
             let is_locked = |tx: Txn| async move {
                 let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(false) };
-                let locks = Locks::of(&tx, &flock.key).await?;
-                let mut damaged = flock.committed().filter(|it| damage.lists(Some(&it.label.name)));
-                Ok(damaged.any(|entry| locks.until(entry).is_some()))
+                let mut locks = Locks::of(&tx, &flock.key).await?;
+                let damaged = flock.committed().filter(|it| damage.lists(Some(&it.label.name)));
+                let locked = Vec::from_iter(damaged.filter(|it| locks.until(it).is_some()));
+                locks.name_each(&tx, &flock.key, &locked);
+                Ok(!locked.is_empty())
             };
-            exists = exists || self.transact(is_locked).await?;
+            exists |= self.transact(is_locked).await?;
         }
         self.transact(|tx| async move { Ok(LockedDamage::set(&tx, exists).await?) }).await
     }
