@@ -1,4 +1,5 @@
-# Takes 2 minutes
+# Expected to fail: see the README's known issues.
+# Takes 5 minutes
 """Under a QEMU hook whose QEMU cannot reach the agent, `launch` fails and names the socket. It works once
 the hook is mended. In the control the hook is sound from the start."""
 

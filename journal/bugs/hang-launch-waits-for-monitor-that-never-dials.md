@@ -1,13 +1,10 @@
-# A launch waited without end for a monitor that never dialled
+# A launch waits without end for a monitor that never dials
 
-Listed among the known issues, and reproduced by a model with a QEMU hook that gave QEMU the wrong path. `launch` had not ended after 300 s.
+**Open.** Listed among the known issues, and reproduced by a model with a QEMU hook that gave QEMU the wrong path. `launch` had not ended after 300 s.
 
-**Cause.** The hook had a time limit, but the wait for its QEMU's first answer had none.
+**Cause.** The hook has a time limit, but the wait for its QEMU's first answer has none.
 
-**Fix.** That wait has a minute. The QEMU, which has never run, is then killed, and the launch fails and names both sockets. A move's destination waits in the same place.
+**A fix that was undone** gave that wait a minute, and then killed the QEMU. It also [killed one that only waited for its disk](promise-hooked-qemu-that-waits-for-its-disk-is-killed.md).
+That takes an ordinary fault, where this takes a broken hook. The agent cannot tell the two silences apart, nor either from a large guest's memory being set aside.
 
-**What is left.** An agent that restarts within that minute waits without end, since it cannot tell that QEMU from a stalled one whose guest has memory to lose.
-
-**Test.** The case of this name.
-
-**Cost.** A hook of the operator's that returns more than a minute before its QEMU is up now fails the launch.
+**Test.** The case of this name, expected to fail.

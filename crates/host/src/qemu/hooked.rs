@@ -27,8 +27,6 @@ use crate::process::Process;
 const KILL_TIME_MAX: Duration = Duration::from_secs(30);
 /// How long a start waits for a guest of the same VM that is on its way out.
 const LEAVING_TIME_MAX: Duration = Duration::from_secs(10);
-/// For the monitor of a QEMU that the hook has started. One that dials does so every second.
-const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Kept in the guest's folder, so that any later agent can end the guest.
@@ -124,27 +122,13 @@ impl Guest {
         let spec = &VmSpec { generation, ..spec.clone() };
         let hook = hook.with_disks(spec, |disk| paths::uri(dir.disk_socket(), disk));
         hook.run(Kind::Start, hook::START_TIME_MAX, dir).await.map_err(io::Error::other)?;
-        let guest = Self::adopt(dir).await.ok_or_else(|| {
+        Self::adopt(dir).await.ok_or_else(|| {
             io::Error::other(format!(
                 "{} left no QEMU whose monitor this user can open at {}",
                 program.display(),
                 dir.qmp_socket().display()
             ))
-        })?;
-        let answers = guest.execute("query-status", json!({}));
-        if tokio::time::timeout(ANSWER_TIME_MAX, answers).await.is_ok() {
-            return Ok(guest);
-        }
-        // It has never run, so it has nothing to lose.
-        super::kill(dir).await;
-        Err(io::Error::other(format!(
-            "{} left a QEMU whose monitor neither answered at {} nor dialled {} within {} s; the \
-             hypervisor's log of the VM may say why",
-            program.display(),
-            dir.qmp_socket().display(),
-            dir.agent_socket().display(),
-            ANSWER_TIME_MAX.as_secs()
-        )))
+        })
     }
 
     /// Has QEMU dial again for each of `disks` that it has. Returns whether it has any.
