@@ -121,13 +121,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [An interrupted unpairing could not be finished](hang-interrupted-unpairing-cannot-be-finished.md)
+- [Joining a removed voter again stopped the catalog](hang-join-of-removed-voter-stops-the-catalog.md)
 - [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
 - [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
 - [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
 - [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
-- [A launch waited without end for a monitor that never dialled](hang-launch-waits-for-monitor-that-never-dials.md)
+- [A launch waits without end for a monitor that never dials](hang-launch-waits-for-monitor-that-never-dials.md)
 - [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
@@ -490,6 +491,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
 - [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
 - [A restored site deleted a locked copy that had come and lost a chunk](loss-restore-deletes-locked-copy-that-came-and-lost-a-chunk.md)
+- [A restored site deleted a locked copy that had lost a chunk before a collection](loss-restore-deletes-locked-copy-that-lost-a-chunk-before-a-collection.md)
 - [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
 - [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)
 - [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
@@ -699,6 +701,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
 - [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
 - [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
+- [A hook's QEMU that waited for its disk was killed](promise-hooked-qemu-that-waits-for-its-disk-is-killed.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
@@ -811,6 +814,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
+- [A restore lets in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md)
 - [A restore revives a pairing that the other site ended](promise-restore-revives-pairing-that-partner-ended.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [Several `restore --vm` at once left spare snapshots](promise-restore-vm-leaves-spare-snapshots-that-fill-quota.md)
