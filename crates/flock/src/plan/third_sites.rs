@@ -9,7 +9,7 @@ mod rivals;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Epoch, Txn};
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use self::circles::Known;
 pub use self::circles::run;
 use super::probe::{self, insist};
+use crate::partner::own_epoch;
 use crate::records::{Flock, Schedule};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Error, Flocks, ForgottenSite, GoneSite, Result, terms};
@@ -90,17 +91,21 @@ pub(super) async fn require_no_stranger(flocks: &Flocks, flock: &Flock, lost: &N
     let (catalog, me, key) = (flocks.catalog(), &flocks.name, &flock.key);
     let forgotten = |tx: Txn| async move {
         ForgottenSite::take_in(&tx, me, &[]).await?;
-        Ok((tx.list::<ForgottenSite>("").await?, circles::beyond_restored(&tx, me, lost).await?))
+        let beyond = circles::beyond_restored(&tx, me, lost).await?;
+        Ok((tx.list::<ForgottenSite>("").await?, beyond, own_epoch(&tx).await?))
     };
-    let (forgotten, beyond) = Box::pin(flocks.transact(forgotten)).await?;
+    let (forgotten, beyond, epoch) = Box::pin(flocks.transact(forgotten)).await?;
     if let Some((partner, site)) = beyond {
         return Err(Error::Conflict(format!(
             "site {partner} has been restored, and may have forgotten passing {key} on to site {site}; \
              `site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost too"
         )));
     }
+    // A flock that the backup lacks may have passed through here too, and another site's copy may predate that.
+    let is_second_hand = flock.snapshots.iter().all(|entry| !entry.shared.contains(lost));
+    let may_have_passed = is_outdated(flock, lost) || (epoch != Epoch::default() && is_second_hand);
     for (site, it) in forgotten {
-        if site != lost.as_str() && (it.was_paired_since || is_outdated(flock, lost)) {
+        if site != lost.as_str() && (it.was_paired_since || may_have_passed) {
             return Err(Error::Conflict(format!(
                 "site {site} may have got {key} in the time that a restore has made this site forget; \
                  `site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost too"
