@@ -1,3 +1,4 @@
+# Expected to fail
 """An evacuation fails just the flocks that its dry run named, also if clones fit only because they share their data.
 
 One more flock fits alone, but not beside them. The control leaves that one out."""

@@ -1,15 +1,13 @@
-# A dry run named clones that fit, beside a flock that did not
+# A dry run names clones that fit, beside a flock that does not
 
-**Found by** a model, which wrote the case for a limit that the manual had.
+**Open.** The manual had it as a limit, and a model wrote the case. Five flocks shared 12 MiB, and a sixth had 20 MiB of its own, for a site of 32 MiB.
+The dry run named three clones and the sixth. The evacuation failed only the sixth.
 
-**How it showed.** Five flocks shared 12 MiB, and a sixth had 20 MiB of its own, for a site of 32 MiB. The dry run named three clones and the sixth. The evacuation failed only the sixth.
+**Cause.** [Shared data counts once](wrong-dry-run-refuses-clones-that-fit.md) only if all the flocks then fit. Otherwise `weigh` in `plan/intake.rs` counts it for each.
 
-**Cause.** [Shared data counted once](wrong-dry-run-refuses-clones-that-fit.md) only if all the flocks then fitted. Otherwise `weigh` in `plan/intake.rs` counted it for each.
+**A fix that was undone** searched for the flocks that fit together, in the plan's order. This case then passed, but `wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out` failed in 9 runs of 9:
+the run admitted other flocks than the search had, so one failed that the dry run had passed. That is the worse error.
 
-**Fix.** `room_needed` finds by halving the longest run of flocks whose distinct data fits, leaves out the next, and goes on.
+**Effect.** The dry run rightly says that it is not ready, and errs only towards naming too many.
 
-**Rejected.** Each flock's bytes beyond those before it take one estimate after another for every flock, and call a clone free though the flock that it shares with was refused.
-
-**Test.** The case of this name.
-
-**Cost.** A dry run that is short of room makes more estimates, for up to 30 s. Flocks that it has not reached by then count in full, so it can still name too many.
+**Test.** The case of this name. Its control passes.

@@ -2,7 +2,7 @@
 //! only itself.
 
 use std::collections::{BTreeSet, HashMap};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use format::Name;
 use host::Mode;
@@ -18,8 +18,6 @@ use crate::transfer::wire::{decode, encode};
 use crate::{Error, EstimateRequest, Flocks, Quota, Result, Usage, vms};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
-/// After this long a search for the flocks that fit counts what the rest share once for each.
-const SEARCH_TIME_MAX: Duration = Duration::from_secs(30);
 /// A plan does not wait longer for a destination that may be down.
 const GLANCE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -122,9 +120,12 @@ async fn weigh(
         let unknown = || Flock::new(it.flock.clone(), it.lineage.clone(), Standing::founded(from));
         flock.filter(|flock| flock.lineage == it.lineage).unwrap_or_else(unknown)
     }));
-    let needs = Box::pin(room_needed(flocks, from, &all, in_turn)).await?;
+    let fit = async |bytes| room::require(flocks, bytes).await.is_ok();
+    let has_room = fit(all.iter().map(|it| it.stored_bytes).fold(0, u64::saturating_add)).await
+        || (in_turn
+            && fit(Box::pin(distinct_bytes(flocks, from, &Vec::from_iter(&all))).await?).await);
     let mut demands = Vec::new();
-    for ((it @ Applicant { cargo, .. }, flock), stored_bytes) in all.iter().zip(&held).zip(needs) {
+    for (it @ Applicant { cargo, .. }, flock) in all.iter().zip(&held) {
         let (is_move, mode) = (it.mode.is_some(), it.mode.unwrap_or(Mode::DisksOnly));
         let mut specs = Vec::from_iter(cargo.description.specs().cloned());
         specs.retain(|vm| is_move && !it.stays_stopped && !cargo.off.contains(&vm.name));
@@ -132,6 +133,7 @@ async fn weigh(
         let read = |tx| async move { vms::as_run(&tx, flock, mode, specs.iter()).await };
         // A plan's jobs wait for each other's places.
         let gain = Usage { jobs: 0, ..flock.gain_from(cargo, is_move) };
+        let stored_bytes = if has_room { 0 } else { it.stored_bytes };
         demands.push(Demand { flock, gain, stored_bytes, mode, vms: flocks.transact(read).await });
     }
     let mut unready = readiness::shortages(flocks, &demands).await?;
@@ -142,48 +144,6 @@ async fn weigh(
     let refusals = refusals.into_iter().zip(held);
     unready.extend(refusals.filter_map(|(cause, flock)| Some(Hindrance::Quota.of(flock, cause?))));
     Ok(unready)
-}
-
-/// What to hold against the site's room for each. Flocks that go in turn, and fit together, need no more
-/// than their distinct data.
-async fn room_needed(
-    flocks: &Flocks,
-    from: &Name,
-    all: &[Applicant],
-    in_turn: bool,
-) -> Result<Vec<u64>> {
-    let fit = async |bytes| room::require(flocks, bytes).await.is_ok();
-    let mut needs = Vec::from_iter(all.iter().map(|it| it.stored_bytes));
-    if fit(needs.iter().copied().fold(0, u64::saturating_add)).await {
-        return Ok(vec![0; all.len()]);
-    }
-    if !in_turn {
-        return Ok(needs);
-    }
-    // The first `fitting` of the `rest` fit in `left`, and the first `too_many` do not.
-    let (mut rest, began) = (Vec::from_iter(0..all.len()), Instant::now());
-    let (mut fitting, mut too_many, mut left) = (0, all.len() + 1, 0);
-    while fitting < rest.len() && began.elapsed() < SEARCH_TIME_MAX {
-        let count = if too_many > rest.len() { rest.len() } else { fitting.midpoint(too_many) };
-        let tried = Vec::from_iter(rest[..count].iter().map(|&index| &all[index]));
-        let bytes = distinct_bytes(flocks, from, &tried).await?;
-        match fit(bytes).await {
-            true => (fitting, left) = (count, bytes),
-            false => too_many = count,
-        }
-        if too_many == fitting + 1 && fitting < rest.len() {
-            rest.remove(fitting);
-            too_many = rest.len() + 1;
-        }
-    }
-    if fitting == all.len() {
-        return Ok(vec![0; all.len()]);
-    }
-    for &index in &rest[..fitting] {
-        needs[index] = left.min(needs[index]);
-        left -= needs[index];
-    }
-    Ok(needs)
 }
 
 /// See [`turnover::foresee`]. Flocks that go in turn add no more than their project's distinct data.
