@@ -33,7 +33,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [What nodes remember](what-nodes-remember.md) | A restore gathers locks and revocations before it serves |
 | [A lease on the roster](roster-lease.md) | No host confirms writes by a roster that a restore may have passed |
 | [No guesses about guests](no-guesses-about-guests.md) | Silence leaves a guest's state unknown |
-| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes have about half the rate, and small writes four fifths |
+| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes have about half the rate, and small writes 71 to 80% |
 | [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
 | [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
 | [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
