@@ -21,7 +21,7 @@ cd "$(dirname "$0")" || exit 2
       echo "two-sites/run.py --loads $load --seconds 150 --no-known $trials --seed $((++seed)) --dir $out/two$seed"
     done
   done
-} | grep -E "${ONLY:-.}" | xargs -d '\n' -n 1 -P "${JOBS:-4}" timeout 1500 sh -c
+} | tac | grep -E "${ONLY:-.}" | xargs -d '\n' -n 1 -P "${JOBS:-4}" timeout 1500 sh -c
 status=$?
 ./coverage.py "$out" > "$out/coverage.md"; echo "$out/coverage.md"
 exit $((status != 0))

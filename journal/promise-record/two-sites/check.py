@@ -193,7 +193,8 @@ class Judge:
                 if e["snap"] in locks[site]: rule("Q19 Q20 Q22", not is_locked(e["snap"]), e, "a locked snapshot was deleted")
             elif kind == "went_back" and site in last:
                 fit = [n for n, at in last[site]["snapshots"].items() if stamp(at) < stamp(e["before"]) and not n.startswith(SAVES)]
-                rule("I18", e["snap"] in fit and all(n.startswith("auto") for n in fit[fit.index(e["snap"]) + 1:]), e, f"--before should take the last of {fit[-3:]}")
+                # Since 0.9.0 it passes over a snapshot that was still being made at that time.
+                rule("I18", e["snap"] in fit and all(n.startswith("auto") or any(s["e"] == "saved" and (s["site"], s["snap"]) == (site, n) and stamp(e["before"]) < s["t"] < e["t"] for s in mine) for n in fit[fit.index(e["snap"]) + 1:]), e, f"--before should take the last of {fit[-3:]}")
             elif kind == "listed":
                 lost = [n for n, t in known[site].items() if t < e["t0"] and n not in e["snapshots"] and n not in e.get("arriving", []) and not n.startswith(("auto", "move"))]
                 rule("P1 C2 W6", not lost, e, f"snapshots vanished: {lost}")

@@ -234,10 +234,10 @@ class Flock:
         self.wait("answers to its clients", lambda: all(map(idle, self.lanes)), nudge=None if drop else lambda: self.launch(False))
     def launch(self, on=True):
         out = self.cli.must("launch", self.at(), "--disks-only")
-        self.serve(out, on); self.lazy = out["depends_on_source"]
-    def serve(self, out, on=True):
+        self.serve(out, on, every=True); self.lazy = out["depends_on_source"]
+    def serve(self, out, on=True, every=False):
         self.log("served", site=self.site, sizes=sizes_in(out),
-                 expected={k: d.size for k, d in self.disks.items() if k.split("/")[0] not in self.off})
+                 expected={k: d.size for k, d in self.disks.items() if every or k.split("/")[0] not in self.off})
         for vm in out["vms"]:
             for d in vm["disks"]:
                 if disk := self.disks.get(f"{vm['name']}/{d['name']}"): disk.uri = d["nbd_uri"]; disk.on = disk.on or on

@@ -541,7 +541,7 @@ def blank_copy(s):
     for f in "slow", "blank": s.must("copy", f"east:{f}@one", "west", "--detach"); time.sleep(4)
     j = s.must("site", "evacuate", "east", "west", "--match", "f", "--detach"); s.rule("E1 S22 R13", (r := s.do("job", "wait", j["job"], "--timeout", "60s"))["ok_"], r["error"])
 
-try: import guests; guests.register(globals())
+try: import guests, more; guests.register(globals()); more.register(globals())
 except ImportError: pass
 if sys.argv[1] == "--list": print(*TRIALS); sys.exit()
 enter_namespace(); Rig(sys.argv[1]).play(TRIALS[sys.argv[1]])
