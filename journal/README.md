@@ -14,7 +14,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
 | [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
 | [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
-| [A record, checked against every promise](promise-record/README.md) | Three loads and 38 trials by testers, with their checkers and verdicts |
+| [A record, checked against every promise](promise-record/README.md) | Three loads and 50 trials by testers, with their checkers and verdicts |
 | [Room for moves](room-for-moves.md) | Copies move only as far as there is room for them |
 | [Folds without the link](folds-without-the-link.md) | An arriving disk takes writes while its source is away |
 | [A shelter for lost maps](shelter.md) | Collection goes on beside a locked snapshot that is damaged |

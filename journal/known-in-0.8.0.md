@@ -143,7 +143,7 @@ K54 to K83 hangs, K84 to K101 security holes, and the rest other promises and le
 - K143: open, with no case; not measured again (read). docs/performance.md gives the larger figure.
 - K144: partly fixed. CI now runs `--plans`, the open cases and one checker run on a disk (ran). It still cuts no machine's power, and the checker's two excuses stay.
 - K145: fixed. The case of K106 has no mark, and CI runs it.
-- K147: fixed, as K32; ran `wrong-dry-run-names-other-flocks-than-fail` and `wrong-evacuation-dry-run-overlooks-lack-of-room`. Naming too many clones is fixed too, by `wrong-dry-run-names-clones-beside-flock-that-does-not-fit` (seen to fail before the fix), unless they come before a large flock in a project near its turnover, or the search takes over 30 s (read).
+- K147: fixed, as K32; ran `wrong-dry-run-names-other-flocks-than-fail` and `wrong-evacuation-dry-run-overlooks-lack-of-room`. Naming too many clones is open, with `wrong-dry-run-names-clones-beside-flock-that-does-not-fit`; its fix was undone.
 - K148: the gaps in plans, reports and restores are fixed, as K112, K35, K41 and K36. For the boots, see K127 and K125 (read).
 - K150: see K74. The wait is among the known issues, and is no limit (read).
 - K151: fixed, as K1. The limit is gone, and P7 names each way in which an operator can make a second writer (read).

@@ -31,6 +31,10 @@ The libvirt case gave up at another step than in CI, so CI's own failure of it w
 | A session for each case | Taken. Linux shares the processor by session and each QEMU has its own, so all cases' nodes had one share between them. Beside 12 busy loops on two cores, the UEFI guest was half booted after 31 s in the loops' session, and booted in 23 s in its own. It does nothing inside a control group with a processor controller |
 | Start no case while more threads want a core than there are cores | Taken, as `--max-load`, for the long and open cases too. A third of the jobs always run |
 
+**With the gate,** one run of CI shared the machine with builds and the promise check, at a load of up to 440. Of its 1,062 cases one failed, for a real bug.
+Two of the checker's runs, which no gate holds back, failed. Seed 5 ran out of time before some of its faults had happened. In seed 1 nodes stalled for 1.8 s and
+607 chunks crossed for 534, which is [a known issue](bugs/promise-guest-reads-cross-twice.md).
+
 **Cost.** No case's limits, steps or data changed. But the cases, the tests and the checker now have less accidental load beside them, and that load has shown real races.
 `cases/run.py` without `--max-load`, and with many `--jobs`, still gives it.
 A model that did not write the change judged that no case is weaker, that it answers the two failures fairly, and that CI as a whole is easier: it would have hidden the wrong forecast above.

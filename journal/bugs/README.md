@@ -375,6 +375,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover trusted a copy that a former home had sent](loss-failover-trusts-copy-that-came-from-former-home.md)
 - [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
 - [A failover trusted a restored site that had passed the flock on](loss-failover-trusts-restored-site-that-passed-flock-on.md)
+- [A failover trusted a restored third site whose backup lacked the flock](loss-failover-trusts-restored-third-site-that-forgot-the-flock.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
@@ -520,6 +521,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A restored standby failed over a stale copy that came from a third site](loss-restored-standby-fails-over-stale-copy-that-came-from-third-site.md)
 - [A restored standby failed over without asking a site that it had unpaired](loss-restored-standby-fails-over-without-asking-former-partner.md)
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
 - [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
@@ -765,6 +767,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md)
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
+- [Open imports hold more than twice the disk quota](promise-open-imports-pass-twice-the-disk-quota.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
 - [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
@@ -881,6 +884,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
 - [A guest of 0.8.0 with `freeze` and a card could not move live](promise-upgraded-guest-with-freeze-and-card-cannot-move-live.md)
 - [A site that was once restored refused moves along an old pairing](promise-upgraded-site-refuses-moves-along-old-pairing.md)
+- [`virsh save` fails just after an agent's restart](promise-virsh-save-fails-after-agent-restart.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [A VM with `freeze` and a network card never booted](promise-vm-with-freeze-and-a-card-never-boots.md)
@@ -954,7 +958,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
-- [A dry run named clones that fit, beside a flock that did not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
+- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
 - [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
