@@ -1,10 +1,11 @@
 //! The handle that commands hang from, and what they all share.
 
-mod clock;
-mod outages;
+pub mod clock;
+pub mod outages;
 mod peers;
-mod queue;
+pub mod queue;
 pub mod throttle;
+mod wiring;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -16,16 +17,15 @@ use host::Hosts;
 use jiff::Timestamp;
 use link::Link;
 use parking_lot::Mutex;
-use rpc::Router;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use site::Site;
-use tokio_util::sync::CancellationToken;
 
+pub(crate) use self::wiring::Wiring;
 use crate::board::Board;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
-use crate::{Error, Result, commands, lock, mend, plan, protect, runner, terms, tidy, transfer};
+use crate::{Error, Result, homes, lock, protect, tidy};
 
 const REQUEST_ID_BYTES_MAX: usize = 256;
 
@@ -47,64 +47,13 @@ pub struct Flocks {
     pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
-    pub(crate) vigils: Arc<plan::vigil::Vigils>,
-    pub(crate) contacts: Arc<plan::third_sites::Contacts>,
+    pub(crate) vigils: Arc<homes::vigil::Vigils>,
+    pub(crate) contacts: Arc<homes::third_sites::Contacts>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max_s: Option<u32>,
     /// See [`protect::idle`].
     pub(crate) has_many_schedules: Arc<AtomicBool>,
-}
-
-/// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
-pub fn start(
-    site_name: Name,
-    me: Name,
-    site: Site,
-    link: Link,
-    router: &Router,
-    wan: &Router,
-    stop: CancellationToken,
-) -> Flocks {
-    let flocks = Flocks::new(site_name, me, site, link);
-    commands::verify::serve(&flocks, router);
-    transfer::wire::serve(&flocks, wan);
-    transfer::map::serve(&flocks, wan);
-    crate::detour::serve(&flocks, wan);
-    crate::unpair::serve(&flocks, wan);
-    plan::probe::serve(&flocks, wan);
-    plan::resume::serve(&flocks, wan);
-    plan::third_sites::serve(&flocks, wan);
-    terms::serve(&flocks, wan);
-    plan::intake::serve(&flocks, wan);
-    clock::serve(router);
-    queue::serve(&flocks, wan);
-    outages::serve(&flocks, wan);
-    crate::reprieve::serve(&flocks, wan);
-    mend::stuck::serve(&flocks, wan);
-    crate::sparing::serve(&flocks, wan);
-    protect::stock::serve(&flocks, wan);
-    protect::faults::serve(&flocks, wan);
-    protect::recap::serve(&flocks, wan);
-    protect::lateness::serve(&flocks, router);
-    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::recap::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::readiness::keep(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(crate::vms::give_turns(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(outages::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(terms::run(flocks.clone())));
-    tokio::spawn(
-        stop.clone().run_until_cancelled_owned(crate::unpair::parting::run(flocks.clone())),
-    );
-    tokio::spawn(stop.clone().run_until_cancelled_owned(plan::third_sites::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(lock::clock::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(transfer::follow_up(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
-    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::power::run(flocks.clone())));
-    tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
-    flocks
 }
 
 /// What makes a request the same one as before.

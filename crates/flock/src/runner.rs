@@ -16,10 +16,15 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 pub use self::supervisor::supervise;
-use crate::commands::{evacuate, launch, promote, snapshot, stop};
+use crate::commands::snapshot;
+use crate::guests::relief;
+use crate::guests::{evacuate, launch, stop};
+use crate::homes::promote;
+use crate::homes::recover;
 use crate::records::{Flock, Job, Kind, Outcome, Progress, Run, Step, Task};
+use crate::repair::sparing;
 use crate::transfer::{incoming, outgoing, sever};
-use crate::{Error, Flocks, Result, recover, relief, sparing};
+use crate::{Error, Flocks, Result};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);

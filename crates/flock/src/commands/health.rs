@@ -24,7 +24,7 @@ impl Flocks {
         setbacks: &Setbacks,
     ) -> Result<()> {
         // First, so that whatever has been looked at by now is among the damage below.
-        let is_behind = crate::mend::is_behind(self).await?;
+        let is_behind = crate::repair::mend::is_behind(self).await?;
         let (losses, mut damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
         damage.retain(|(_, damage)| !damage.is_of_profiles_only());
         health.damaged =
@@ -37,7 +37,7 @@ impl Flocks {
                 Some(Trouble::of("damaged", flock, describe(flock, damage)?))
             })
             .collect();
-        for (names, problem) in crate::mend::stuck::list(self).await? {
+        for (names, problem) in crate::repair::mend::stuck::list(self).await? {
             health.damaged.extend(names);
             lost.push(problem);
         }
@@ -64,7 +64,7 @@ impl Flocks {
                 "chunks may have been lost; wait while the snapshots are checked",
             ));
         }
-        for flock in crate::recover::mixed(self.catalog()).await? {
+        for flock in crate::homes::recover::mixed(self.catalog()).await? {
             health.damaged.push(flock.key.path());
             lost.push(Trouble::of("mixed", flock.key.path(), flock.why_mixed()));
         }

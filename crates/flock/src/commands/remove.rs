@@ -9,12 +9,13 @@ use format::Name;
 use crate::commands::lease::Lease;
 use crate::commands::unfolded::is_stranded;
 use crate::flocks::{Once, optional_name};
+use crate::homes::retraction;
 use crate::protect::{deletion, notice};
 use crate::records::{Entry, Flock, Key, Remnant};
 use crate::retention::Keep;
 use crate::retention::pruning::Pruning;
 use crate::transfer::incoming;
-use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, retraction};
+use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
 
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -67,7 +68,7 @@ impl Flocks {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
             notice::post_deletion(&tx, &self.name, &flock, &removed).await?;
-            crate::mend::note_removed(&tx, key, &removed).await?;
+            crate::repair::mend::note_removed(&tx, key, &removed).await?;
             if name.is_none() {
                 retraction::retract(&tx, &mut flock).await?;
             }
@@ -124,7 +125,7 @@ impl Flocks {
             }
             let removed = flock.remove_snapshots(&tx, is_doomed);
             notice::post_deletion(&tx, &self.name, &flock, &removed).await?;
-            crate::mend::note_removed(&tx, key, &removed).await?;
+            crate::repair::mend::note_removed(&tx, key, &removed).await?;
             flock.save(&tx);
             Ok(report(&flock, &removed))
         };

@@ -5,12 +5,11 @@ use std::collections::{BTreeSet, HashMap};
 use format::Name;
 
 use crate::description::idle_view;
+use crate::guests::vms;
 use crate::lock::Locks;
 use crate::protect::{self, deletion};
 use crate::records::{Entry, Flock, Key, Schedule};
-use crate::{
-    FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, VmView, vms,
-};
+use crate::{FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, VmView};
 
 impl Flocks {
     /// With no `project`, everyone's.

@@ -6,18 +6,18 @@ use jiff::Timestamp;
 use site::Damage;
 
 use crate::flocks::{Once, optional_name};
-use crate::mend::{self, Finding};
+use crate::guests::vms;
 use crate::protect::{idle, scheduler};
 use crate::records::{
     Choice, Fitness, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled,
 };
+use crate::repair::mend::{self, Finding};
 use crate::retention::dates::Clocks;
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::open_cuts::{self, OpenCut};
 use crate::{
-    Committed, Description, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest,
-    Usage, vms,
+    Committed, Description, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage,
 };
 
 /// How far a command waits for its snapshot. The two differ only for a flock that is still arriving.
@@ -214,7 +214,7 @@ impl Flocks {
 }
 
 /// Makes the present state as damaged as the part of a snapshot that has been `put_back` into it.
-pub(super) async fn inherit_damage(
+pub(crate) async fn inherit_damage(
     tx: &Txn,
     flock: &Flock,
     snapshot: &Name,

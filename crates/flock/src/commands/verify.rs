@@ -19,9 +19,10 @@ use tree::{ReadError, Why};
 
 use super::lease::Lease;
 use crate::flocks::heir;
-use crate::mend::Finding;
 use crate::records::{Flock, Key};
-use crate::{Error, Export, Flocks, Result, Verified, mend};
+use crate::repair::mend;
+use crate::repair::mend::Finding;
+use crate::{Error, Export, Flocks, Result, Verified};
 
 /// Up to 64 MiB of data for one disk, and 256 MiB for many that share nothing, in all its copies.
 const PLACES_PER_CALL: usize = 16;

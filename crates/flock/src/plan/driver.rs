@@ -18,8 +18,8 @@ use super::record::{Closure, End, Item, Newcomer, PlanTask, Purpose};
 use super::turn::{Tenure, Turn};
 use super::{foresight, report, site};
 use crate::records::{Job, Outcome, Progress, Run};
+use crate::repair::needs;
 use crate::runner::Runner;
-use crate::transfer::needs;
 use crate::{Error, Result};
 
 /// Ends that come within this time of the first share its commit.

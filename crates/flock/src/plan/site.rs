@@ -4,8 +4,9 @@ use catalog::Txn;
 use format::Name;
 
 use super::record::{Action, Closure, Item, PlanTask, Purpose, Scope};
-use super::{Draft, SiteMoveRequest, probe};
+use super::{Draft, SiteMoveRequest};
 use crate::handover::Departure;
+use crate::homes::probe;
 use crate::records::{Flock, Job, Key, Outcome, Schedule, Step, Task};
 use crate::runner::Runner;
 use crate::{Error, Flocks, MoveRequest, Result, transfer};

@@ -8,9 +8,10 @@ use jiff::Timestamp;
 
 use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use super::vigil::Vigil;
-use super::{Draft, FailoverRequest, site, third_sites};
+use super::{Draft, FailoverRequest, site};
 use crate::commands::unfolded::Unfoldable;
+use crate::homes::third_sites;
+use crate::homes::vigil::Vigil;
 use crate::records::{Flock, Outcome, Schedule};
 use crate::{Error, Flocks, Result};
 

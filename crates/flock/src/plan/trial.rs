@@ -8,8 +8,9 @@ use utoipa::ToSchema;
 use super::foresight::{self, Costs, Rehearsed};
 use super::order;
 use super::record::{Action, End, Item, PlanTask, Purpose};
-use super::vigil::Vigil;
-use super::{Draft, PlanCommand, third_sites};
+use super::{Draft, PlanCommand};
+use crate::homes::third_sites;
+use crate::homes::vigil::Vigil;
 use crate::records::Outcome;
 use crate::{Error, Flocks, Priority, Result};
 

@@ -19,9 +19,10 @@ use utoipa::ToSchema;
 
 use super::{Damages, view};
 use crate::flocks::heir;
+use crate::guests::vms;
 use crate::records::{Flock, Schedule};
 use crate::transfer::room;
-use crate::{Error, Flocks, Result, Usage, vms};
+use crate::{Error, Flocks, Result, Usage};
 
 const READ_AT_ONCE: usize = 16;
 /// Promotion itself stores nothing, but no guest boots without writing.

@@ -17,8 +17,9 @@ use super::deletion::Tombstone;
 use super::notice;
 use crate::flocks::heir;
 use crate::handover::{Standing, Term};
+use crate::pairing::{acquaintance, partner};
 use crate::records::{Flock, Key, Schedule};
-use crate::{Flocks, Result, acquaintance, partner};
+use crate::{Flocks, Result};
 
 /// A restore begins a new epoch, so this is only a backstop.
 const PERIOD: Duration = Duration::from_secs(600);

@@ -30,10 +30,11 @@ use crate::records::{
     Entry, Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule,
     Severed, Task, is_scheduled,
 };
+use crate::repair::{mend, reprieve};
 use crate::retention::pruning::Pruning;
 use crate::runner::interrupt;
 use crate::transfer::outgoing;
-use crate::{Error, Flocks, Result, Usage, mend, reprieve};
+use crate::{Error, Flocks, Result, Usage};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often to see whether what refused a copy has passed.

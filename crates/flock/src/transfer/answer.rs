@@ -10,8 +10,9 @@ use site::Hold;
 use super::destination::{Event, Stage};
 use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{incoming, live, prepare, recheck, room};
-use crate::commands::promote::latest_term;
 use crate::handover::{Arrival, Ask, Standing};
+use crate::homes::promote::latest_term;
+use crate::pairing::partner;
 use crate::project::giving_way;
 use crate::protect::scheduler;
 use crate::records::{
@@ -19,7 +20,7 @@ use crate::records::{
     is_scheduled,
 };
 use crate::tidy::{horizon_key, is_wrongly_behind};
-use crate::{Error, Flocks, Result, Usage, network, partner};
+use crate::{Error, Flocks, Result, Usage, network};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);

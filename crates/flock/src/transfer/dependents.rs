@@ -12,10 +12,10 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
-use crate::holes::MayHaveHoles;
-use crate::mend::PassedOver;
-use crate::mend::stuck::Stuck;
 use crate::records::{Flock, Incoming, Job, Key};
+use crate::repair::holes::MayHaveHoles;
+use crate::repair::mend::PassedOver;
+use crate::repair::mend::stuck::Stuck;
 
 /// Any change to a flock that a transaction has read makes it start over.
 const FLOCKS_AT_ONCE: usize = 16;

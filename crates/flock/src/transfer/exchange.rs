@@ -12,13 +12,14 @@ use super::outgoing;
 use super::source::Event;
 use super::timing::between;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use crate::detour::Route;
 use crate::handover::{Arrival, Ask, Departure};
-use crate::partner::Epochs;
+use crate::pairing::detour::Route;
+use crate::pairing::partner;
+use crate::pairing::partner::Epochs;
 use crate::protect::deletion::LastPlan;
 use crate::records::{Flock, Job, Landing, Move, Outcome, Outgoing, Reading, Schedule, Step};
 use crate::runner::{Runner, interrupt};
-use crate::{Error, Flocks, Result, partner};
+use crate::{Error, Flocks, Result};
 
 /// A flock is handed over only to a destination that answered this recently.
 pub const HEARD_AGE_MAX: Duration = Duration::from_secs(1);

@@ -11,9 +11,10 @@ use tree::{ChunkSource, Likeness, ReadError};
 
 use super::destination::Event;
 use super::incoming::apply;
-use crate::holes::MayHaveHoles;
 use crate::records::{Cargo, Incoming, Job, Outcome, Schedule};
-use crate::{Description, Error, Result, mend};
+use crate::repair::holes::MayHaveHoles;
+use crate::repair::mend;
+use crate::{Description, Error, Result};
 
 /// How a round stands to the contents that this site `held` under its snapshot's id.
 pub struct Comparison {

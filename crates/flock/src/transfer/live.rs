@@ -15,10 +15,11 @@ use super::exchange::Exchange;
 use super::source::Event;
 use super::wire::{Body, Letter};
 use super::{destination, incoming, outgoing};
+use crate::guests::{memory, relief, vms};
 use crate::handover::Arrival;
 use crate::records::{Flock, Incoming, Job, Key, Live, Outgoing, Step};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, memory, relief, vms};
+use crate::{Error, Flocks, Result};
 
 /// A host that takes longer to say that it has its guests is taken to have lost them.
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use site::{Hold, Pin};
 use tokio::time::{sleep, timeout};
 
-use crate::holes::stock::{IfAbsent, Stock};
 use crate::records::{Entry, Flock, Key};
-use crate::{Description, Error, Flocks, Result, mend};
+use crate::repair::holes::stock::{IfAbsent, Stock};
+use crate::repair::mend;
+use crate::{Description, Error, Flocks, Result};
 
 /// Blocks that have come stay, so a try that is cut short is not wasted.
 const TRY_TIME: Duration = Duration::from_secs(10);

@@ -12,14 +12,17 @@ use super::exchange::{Exchange, HEARD_AGE_MAX};
 use super::source::{Effect, Event};
 use super::timing::{FINISH_PATIENCE, between};
 use super::wire::Report;
-use super::{begin, live, needs};
-use crate::commands::stop::end_if_folded;
+use super::{begin, live};
+use crate::guests::stop::end_if_folded;
+use crate::guests::{memory, vms};
+use crate::homes::take_back;
 use crate::project::giving_way;
 use crate::records::{
     Cargo, Flock, Job, Move, Outcome, Outgoing, Placed, Reached, Run, Severed, Step,
 };
+use crate::repair::needs;
 use crate::runner::Runner;
-use crate::{Error, Result, memory, take_back, vms};
+use crate::{Error, Result};
 
 /// How far last changes may overrun `--max-pause`. Going back costs the guests a second stop.
 const OVERRUN_MAX: Duration = Duration::from_secs(2);

@@ -11,8 +11,9 @@ use super::wire::{Body, Letter};
 use super::{incoming, word};
 use crate::handover::Arrival;
 use crate::records::{Incoming, Job, Outcome, Outgoing, Progress, Run};
+use crate::repair::reprieve;
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, reprieve};
+use crate::{Error, Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(5);
 

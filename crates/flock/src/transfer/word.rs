@@ -10,7 +10,7 @@ use catalog::Txn;
 use super::destination::Event;
 use super::wire::{Body, Letter, Report, Want};
 use super::{answer, exchange, incoming};
-use crate::partner::Epochs;
+use crate::pairing::partner::Epochs;
 use crate::records::{Incoming, Job, Outcome, Outgoing};
 use crate::runner::Runner;
 use crate::{Flocks, Result};

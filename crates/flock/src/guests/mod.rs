@@ -1,0 +1,14 @@
+//! Starting, stopping and moving a flock's VMs on this site's hosts.
+
+pub mod evacuate;
+pub mod launch;
+pub mod memory;
+pub mod relief;
+pub mod stop;
+pub mod vms;
+
+use crate::flocks::Wiring;
+
+pub(crate) fn start(wiring: &Wiring) {
+    wiring.spawn(vms::give_turns);
+}

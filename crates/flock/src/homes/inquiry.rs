@@ -1,0 +1,447 @@
+//! Taking a [census](crate::census), and answering another site's.
+//!
+//! A question carries no term, so it fences nobody. Only paired sites are asked: a site may [carry](crate::pairing::detour)
+//! another's answer, but never speaks for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use catalog::{Epoch, Record, Txn};
+use format::Name;
+use futures::future::join_all;
+use link::PairedSite;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+
+use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
+use crate::handover::Term;
+use crate::homes::{recover, retraction};
+use crate::pairing::acquaintance::{self, Acquaintance};
+use crate::pairing::detour::{Portable, Route};
+use crate::pairing::partner::{self, Epochs};
+use crate::pairing::unpair::GoneSite;
+use crate::records::{Flock, Key, Remnant};
+use crate::{Error, Flocks, ForgottenSite, Result};
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// How many censuses in a row may find that something changed under them.
+const TRIES_MAX: usize = 4;
+
+/// What release 0.7.0 kept in place of a [`Trace`], under the same key.
+#[derive(Serialize, Deserialize)]
+struct Succession {
+    /// The promotions here whose jobs were not done.
+    unsettled: Vec<Term>,
+}
+
+impl Record for Succession {
+    const TABLE: &str = "flock_succession";
+}
+
+/// It gets no reply if either epoch is not the one on record there.
+#[derive(Serialize, Deserialize)]
+pub struct Question {
+    epochs: Epochs,
+    flock: Key,
+    lineage: String,
+    /// In a second round: the most promotions that the asking site's term may have afterwards.
+    claim: Option<u64>,
+}
+
+rpc::method!(Question, "flock.census.v1" -> Result<Option<Answer>>);
+
+/// The asking site works out [`Reply::lost`] from the list, since that depends on whom it can ask.
+type Answer = (Reply, Vec<Acquaintance>);
+
+pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trace)) -> Result<()> {
+    let before: Trace = tx.get(lineage).await?.unwrap_or_default();
+    let mut after = before.clone();
+    change(&mut after);
+    if after != before {
+        tx.put(lineage, &after);
+    }
+    Ok(())
+}
+
+/// All that a census reads of one site's catalog.
+#[derive(PartialEq)]
+struct View {
+    reply: Reply,
+    trace: Trace,
+    /// The sites that are paired now.
+    paired: BTreeMap<Name, Acquaintance>,
+    known: Vec<Acquaintance>,
+}
+
+impl View {
+    async fn read(tx: &Txn, key: &Key, lineage: &str) -> Result<Self> {
+        let (flock, epoch, forgotten, gone) = tokio::try_join!(
+            Flock::find_of(tx, key, lineage),
+            partner::own_epoch(tx),
+            sites::<ForgottenSite>(tx),
+            sites::<GoneSite>(tx),
+        )?;
+        let (remnant, trace, succession, pairs, known) = tokio::try_join!(
+            tx.get::<Remnant>(lineage),
+            tx.get::<Trace>(lineage),
+            tx.get::<Succession>(lineage),
+            tx.list::<PairedSite>(""),
+            acquaintance::with_homes(tx, key, lineage),
+        )?;
+        let (role, trace) = (flock.as_ref().map_or(Role::Away, role), trace.unwrap_or_default());
+        let term = flock.map(|flock| flock.standing.term).or(remnant.map(|Remnant(term)| term));
+        let paired = known.iter().filter(|it| pairs.iter().any(|(_, pair)| it.is(pair)));
+        let paired = BTreeMap::from_iter(paired.map(|it| (it.site.clone(), it.clone())));
+        let partners = paired.keys().chain(&forgotten).filter(|site| !gone.contains(*site));
+        let mut reply = Reply::new(epoch, role, term, &trace, partners.cloned().collect());
+        reply.gone = gone;
+        reply.is_untraced = succession.is_some_and(|it| !it.unsettled.is_empty());
+        Ok(Self { reply, trace, paired, known })
+    }
+
+    /// Those of some site's acquaintances that this one cannot ask, and will not wait for.
+    fn lost_among(&self, known: &[Acquaintance]) -> BTreeSet<(Name, Gap)> {
+        let is_lost = |it: &&Acquaintance| match self.paired.get(&it.site) {
+            Some(paired) => paired.key() != it.key(),
+            None => it.is_given_up || self.reply.gone.contains(&it.site),
+        };
+        known.iter().filter(is_lost).map(|it| (it.site.clone(), it.gap)).collect()
+    }
+}
+
+pub fn role(flock: &Flock) -> Role {
+    Role::of(flock.standing.live, flock.unconfirmed, flock.disks.is_some(), flock.moving.is_some())
+}
+
+async fn sites<R: Record>(tx: &Txn) -> Result<BTreeSet<Name>> {
+    Ok(tx.list::<R>("").await?.iter().map(|(site, _)| Name::new(site)).collect::<Result<_, _>>()?)
+}
+
+/// What a census has shown. It holds only while this site's own records are as they were.
+pub struct Finding<T> {
+    verdict: T,
+    own: View,
+}
+
+impl<T> Finding<T> {
+    /// Call it in the transaction that acts on the verdict, before that changes anything.
+    pub async fn verdict(&self, tx: &Txn, key: &Key, lineage: &str) -> Result<&T> {
+        let is_current = View::read(tx, key, lineage).await? == self.own;
+        is_current.then_some(&self.verdict).ok_or_else(|| changed(key))
+    }
+}
+
+/// For a promotion whose job is done.
+pub fn settle(tx: &Txn, lineage: &str) {
+    tx.delete::<Succession>(lineage);
+}
+
+/// Refuses a restored flock that this site will not take back by itself, with the way forward.
+pub async fn require_confirmable(tx: &Txn, flock: &Flock) -> Result<()> {
+    if role(flock) == Role::Restored
+        && let Some(Acquaintance { site, .. }) =
+            acquaintance::all(tx).await?.iter().find(|it| it.is_given_up && it.gap == Gap::Latest)
+    {
+        return Err(Error::Conflict(partner_lost(&flock.standing.term.home, site, &flock.key)));
+    }
+    Ok(())
+}
+
+fn partner_lost(me: &Name, site: &str, key: &Key) -> String {
+    format!(
+        "site {site}, which was given up, may have had {key} and passed it on; `site pair` any site \
+         that may have it, or make sure that it runs nowhere and `promote {me}:{key} --force`"
+    )
+}
+
+fn changed(key: &Key) -> Error {
+    Error::Unavailable(format!("another site is settling where {key} lives"))
+}
+
+pub struct Inquiry<'a> {
+    pub flocks: &'a Flocks,
+    pub key: &'a Key,
+    pub lineage: &'a str,
+}
+
+impl Inquiry<'_> {
+    pub async fn judge(&self, claim: &Claim) -> Result<Finding<Verdict>> {
+        let epochs = match claim {
+            Claim::Restored => recover::epochs_in_backup(self.flocks.catalog()).await?,
+            Claim::Given { .. } | Claim::Operator => BTreeMap::new(),
+        };
+        let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
+        Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await
+    }
+
+    pub async fn require_fenced(&self, promoted: &Term) -> Result<Finding<()>> {
+        Box::pin(self.take(BTreeMap::new(), |census| census.require_fenced(promoted), |()| false))
+            .await
+    }
+
+    async fn take<T>(
+        &self,
+        epochs: BTreeMap<Name, Epoch>,
+        judge: impl Fn(&Census) -> Result<T, Obstacle>,
+        needs_one_round: fn(&T) -> bool,
+    ) -> Result<Finding<T>> {
+        let Self { flocks, key, lineage } = *self;
+        for _ in 0..TRIES_MAX {
+            let own =
+                flocks.transact(|tx| async move { View::read(&tx, key, lineage).await }).await?;
+            let mut reply = own.reply.clone();
+            reply.recovery = recover::recovery(flocks.catalog(), reply.epoch).await?;
+            // A site that has forgotten nothing knows whether a former partner had the flock.
+            if reply.epoch == Epoch::default() {
+                reply.partners = own.paired.keys().cloned().collect();
+            }
+            reply.lost = own.lost_among(&own.known);
+            let (me, epochs) = (flocks.name.clone(), epochs.clone());
+            let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs };
+            let mut second = first.clone();
+            let silent = self.ask_all(&mut first, &own, None).await;
+            let verdict = match judge(&first) {
+                Ok(verdict) => verdict,
+                Err(obstacle) => return Err(self.explain(obstacle, silent).await),
+            };
+            if !needs_one_round(&verdict) {
+                let terms = first.replies.values().flat_map(|reply| &reply.term);
+                let heard = terms.map(|it| it.promotions).fold(own.trace.promotions(), Ord::max);
+                let next = flocks.transact(|tx| async move { Ok(tx.next_number(heard).await?) });
+                self.ask_all(&mut second, &own, Some(next.await?)).await;
+            }
+            if needs_one_round(&verdict) || second == first {
+                return Ok(Finding { verdict, own });
+            }
+        }
+        Err(changed(key))
+    }
+
+    /// Returns why each site that has not replied did not.
+    async fn ask_all(
+        &self,
+        census: &mut Census,
+        own: &View,
+        claim: Option<u64>,
+    ) -> BTreeMap<Name, Error> {
+        let replies =
+            join_all(Vec::from_iter(own.paired.keys().map(|it| self.ask(it, claim)))).await;
+        let mut silent = BTreeMap::new();
+        for (site, reply) in own.paired.keys().cloned().zip(replies) {
+            match reply {
+                Ok((reply, known)) => {
+                    census.hear(site, Reply { lost: own.lost_among(&known), ..reply })
+                }
+                Err(error) => drop(silent.insert(site, error)),
+            }
+        }
+        silent
+    }
+
+    async fn ask(&self, site: &Name, claim: Option<u64>) -> Result<Answer> {
+        let Self { flocks, key, lineage } = *self;
+        let question =
+            |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), claim };
+        partner::call(flocks, Route::Any, site, question, TIMEOUT).await
+    }
+
+    async fn explain(&self, obstacle: Obstacle, mut silent: BTreeMap<Name, Error>) -> Error {
+        let (me, key) = (&self.flocks.name, self.key);
+        Error::Unavailable(match obstacle {
+            Obstacle::Unheard(site) => {
+                let cure = format!("If it is gone for good, `site unpair {me} {site} --force`");
+                match silent.remove(&site) {
+                    Some(Error::Unreachable(cause)) => {
+                        return Error::Unreachable(format!("{cause}. {cure}"));
+                    }
+                    Some(cause) => format!("{cause}. {cure}"),
+                    None => format!(
+                        "site {site} may have {key}, and is not paired with this one; `site pair {me} {site}`. {cure}"
+                    ),
+                }
+            }
+            Obstacle::Recovering(site, Recovery::PartnersUnknown) => format!(
+                "no node of site {site} is left that knows which sites it was paired with after its \
+                 backup; `site pair` any such site again, and `promote --force` {key} if it did not \
+                 move there"
+            ),
+            Obstacle::Recovering(site, _) => {
+                let own = recover::awaited_nodes(self.flocks.catalog())
+                    .await
+                    .ok()
+                    .filter(|_| site == *me);
+                format!(
+                    "too few nodes of site {site} have said which sites it was paired with after its \
+                     backup, and fenced the hosts of that time; start {}, or `node remove --force` \
+                     those that are lost",
+                    own.map_or("the rest".into(), |nodes| nodes.join(", "))
+                )
+            }
+            Obstacle::Has(site, Role::Fencing) => {
+                format!("site {site} is still saving its later writes")
+            }
+            Obstacle::Has(site, Role::Moving) => {
+                format!("site {site} has yet to settle a move of {key}")
+            }
+            Obstacle::Has(site, Role::Restored) => {
+                format!(
+                    "site {site} was restored from a backup in which {key} lives there; see its `job ls`"
+                )
+            }
+            Obstacle::Has(site, _) => format!("{key} lives at site {site}"),
+            Obstacle::HomeLost(site) => format!(
+                "{key} last lived at site {site}, which was lost or is known only by its name, so nobody \
+                 can say whether it moved on, and only `promote --force` takes it"
+            ),
+            Obstacle::PartnerLost(site) => partner_lost(me, &site, key),
+            Obstacle::Changed => return changed(key),
+        })
+    }
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, question: Question| async move {
+        answer(&flocks, &flocks.caller(&call).await?, &question).await
+    });
+}
+
+impl Portable for Question {
+    async fn answer(self, flocks: &Flocks, from: &Name) -> Result<Option<Answer>> {
+        answer(flocks, from, &self).await
+    }
+}
+
+async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Option<Answer>> {
+    let Question { epochs, flock, lineage, claim } = question;
+    // First, so that the reply names every partner that the nodes have reported.
+    let recovery = recover::recovery(flocks.catalog(), epochs.to).await?;
+    let read = |tx: Txn| async move {
+        let (is_admitted, view) =
+            tokio::try_join!(partner::admits(&tx, from, *epochs), View::read(&tx, flock, lineage))?;
+        if let Some(promotions) = claim.filter(|_| is_admitted) {
+            let note = |trace: &mut Trace| {
+                trace.note_claim(from);
+                trace.claimed = trace.claimed.max(promotions);
+            };
+            update_trace(&tx, lineage, note).await?;
+        }
+        Ok(is_admitted.then_some((Reply { recovery, ..view.reply }, view.known)))
+    };
+    let reply = flocks.transact(read).await?;
+    if let Some((Reply { term: Some(term), .. }, _)) = &reply
+        && retraction::finalise(flocks, lineage, term).await?.is_some()
+    {
+        return Err(changed(flock));
+    }
+    Ok(reply)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::handover::Standing;
+    use crate::samples::{West, cargo, flock, label, name};
+
+    #[derive(Serialize, Deserialize)]
+    struct Stored(Value);
+
+    impl Record for Stored {
+        const TABLE: &str = "flock_succession";
+    }
+
+    async fn view(west: &West) -> View {
+        let shop = &flock("shop");
+        let read = |tx| async move { View::read(&tx, &shop.key, &shop.lineage).await };
+        west.flocks.transact(read).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_promotion_that_an_earlier_release_began_waits_for_every_partners_partner() {
+        let (west, shop) = (West::start().await, flock("shop"));
+        let promoted = Term { promotions: 1, moves: 0, home: name("west") };
+        let judge = async || {
+            let partners = [name("west"), name("north")].into();
+            let east = Reply::new(
+                Epoch(0),
+                Role::Away,
+                Some(promoted.clone()),
+                &Trace::default(),
+                partners,
+            );
+            let replies = [(name("west"), view(&west).await.reply), (name("east"), east)].into();
+            let census = Census { me: name("west"), replies, epochs: [].into() };
+            census.require_fenced(&promoted)
+        };
+        assert_eq!(judge().await, Ok(()));
+        let overruled = Standing::heard_of(Standing::founded(&name("north")).term);
+        let stored = Stored(json!({ "overruled": overruled, "unsettled": [promoted] }));
+        west.flocks.catalog().put(&shop.lineage, &stored).await.unwrap();
+        assert_eq!(judge().await, Err(Obstacle::Unheard(name("north"))));
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_an_earlier_release_made_of_a_copy_takes_no_site_for_its_home() {
+        for (knows_home, sender, is_taken) in
+            [(false, "south", false), (false, "east", false), (true, "south", true)]
+        {
+            let west = West::start().await;
+            let store = |tx: Txn| async move {
+                let (mut shop, south) =
+                    (Flock { knows_home, ..flock("shop") }, Acquaintance::new(&name("south"), ""));
+                shop.standing.live = false;
+                let entry = shop.put_snapshot(&tx, &label("s1"), &cargo(0, None).description, None);
+                entry.shared.insert(name(sender));
+                shop.save(&tx);
+                tx.put(&south.key(), &south);
+                Ok(())
+            };
+            west.flocks.transact(store).await.unwrap();
+            let own = view(&west).await;
+            let east =
+                Reply::new(Epoch(0), Role::Away, own.reply.term.clone(), &own.trace, [].into());
+            let here = Reply { lost: own.lost_among(&own.known), ..own.reply };
+            let replies = [(name("west"), here), (name("east"), east)].into();
+            let verdict =
+                Census { me: name("west"), replies, epochs: [].into() }.judge(&Claim::Operator);
+            assert_eq!(
+                verdict.err(),
+                (!is_taken).then(|| Obstacle::HomeLost(name("east"))),
+                "{sender}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer() {
+        let (west, Flock { key, lineage, .. }) = (West::start().await, flock("shop"));
+        let store = |tx: Txn| async move {
+            let mut shop = flock("shop");
+            shop.standing.live = false;
+            shop.put_snapshot(&tx, &label("s1"), &cargo(0, None).description, None);
+            shop.save(&tx);
+            Ok(())
+        };
+        west.flocks.transact(store).await.unwrap();
+        let last = Question { epochs: Epochs::default(), flock: key, lineage, claim: Some(700) };
+        answer(&west.flocks, &name("east"), &last).await.unwrap().unwrap();
+        west.promote().await;
+        assert!(west.shop().await.standing.term.promotions > 700);
+    }
+
+    #[tokio::test]
+    async fn each_second_round_of_another_site_voids_a_finding() {
+        let (west, Flock { key, lineage, .. }) = (West::start().await, &flock("shop"));
+        for _ in 0..2 {
+            let finding = &Finding { verdict: (), own: view(&west).await };
+            let act = |tx| async move { finding.verdict(&tx, key, lineage).await.copied() };
+            assert_eq!(west.flocks.transact(act).await, Ok(()));
+            let ask = |tx| async move {
+                update_trace(&tx, lineage, |it| it.note_claim(&name("east"))).await
+            };
+            west.flocks.transact(ask).await.unwrap();
+            assert_eq!(west.flocks.transact(act).await, Err(changed(key)));
+        }
+    }
+}

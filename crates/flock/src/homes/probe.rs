@@ -1,0 +1,85 @@
+//! What a plan asks other sites before it acts. Silence lets a failover go ahead, so each question is repeated.
+
+use std::time::Duration;
+
+use catalog::Role;
+use format::Name;
+use futures::future::select_ok;
+use rpc::{Call, OtherProtocol, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::{Flocks, Result};
+
+/// For a site to find out whether its catalog commits.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Outlasts an election there, and the finding that one of its link nodes is silent.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
+const ASKS: u32 = (PATIENCE.as_millis() / ASK_PAUSE.as_millis()) as u32;
+
+/// Asks whether the receiver could hand its flocks over itself.
+#[derive(Serialize, Deserialize)]
+struct CanEvacuate;
+
+rpc::method!(CanEvacuate, "flock.can-evacuate.v1" -> Result<bool>);
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, _: Call, CanEvacuate| async move {
+        let commits = matches!(timeout(CHECK_TIMEOUT, flocks.catalog().tick()).await, Ok(Ok(_)));
+        let members = flocks.members();
+        let (up, down): (Vec<_>, Vec<_>) =
+            members.with_role(Role::Storage).partition(|node| members.is_running(&node.name));
+        Ok(commits && moves_go_on(up.len(), &Vec::from_iter(down.iter().map(|it| &*it.rack))))
+    });
+}
+
+/// With so many storage nodes `up`, and those of these racks `down`: at most two, or a rack and one more.
+fn moves_go_on(up: usize, down: &[&str]) -> bool {
+    let mates = |rack: &&str| down.iter().filter(|it| *it == rack && !rack.is_empty()).count();
+    let in_one_rack = down.iter().map(mates).fold(1, usize::max);
+    up >= down.len().clamp(1, 2) && down.len() <= in_one_rack + 1
+}
+
+/// The first answer that any attempt gets. None waits for the one before.
+pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Option<T> {
+    let attempt = &attempt;
+    let attempts = (0..ASKS).map(|number| {
+        Box::pin(async move {
+            sleep(ASK_PAUSE * number).await;
+            attempt().await
+        })
+    });
+    Some(timeout(PATIENCE, select_ok(Vec::from_iter(attempts))).await.ok()?.ok()?.0)
+}
+
+pub(crate) async fn answers(flocks: &Flocks, site: &Name) -> bool {
+    insist(|| flocks.ask(site, &CanEvacuate, PATIENCE)).await.is_some()
+}
+
+/// Asks once.
+pub(crate) async fn can_evacuate(flocks: &Flocks, site: &Name) -> bool {
+    flocks.link.call_by_every_route(site, &CanEvacuate, PATIENCE).await == Some(Ok(true))
+}
+
+/// Asks once whether the site runs another release, and so cannot say how it is.
+pub(crate) async fn other_protocol(flocks: &Flocks, site: &Name) -> Option<OtherProtocol> {
+    OtherProtocol::named_in(&flocks.link.call(site, &CanEvacuate, PATIENCE).await.err()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_can_evacuate_after_any_failure_that_it_is_promised_to_work_through() {
+        for (up, down) in [(1, &[][..]), (1, &[""]), (2, &["", ""]), (4, &["a", "a", "a", "b"])] {
+            assert!(moves_go_on(up, down), "{down:?}");
+        }
+        for (up, down) in
+            [(0, &[""][..]), (1, &["", ""]), (9, &["", "", ""]), (2, &["a", "a", "b", "b"])]
+        {
+            assert!(!moves_go_on(up, down), "{down:?}");
+        }
+    }
+}
