@@ -5,7 +5,7 @@
 use std::io;
 
 /// Raise it with any change that the last release could not work beside.
-pub const PROTOCOL: u16 = 9;
+pub const PROTOCOL: u16 = 10;
 
 /// How far another version may be from this one and still be named in a refusal.
 const NAMED_WITHIN: u16 = 4;
