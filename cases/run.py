@@ -3,7 +3,6 @@
 
 import argparse
 import os
-import re
 import shutil
 import subprocess
 import sys
@@ -14,38 +13,26 @@ from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from statistics import fmean
 
+from areas import HERE, Case, every_case, named
 from lib.verdict import RIGHT, SKIPPED, WRONG
 
-HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent
 TIME_LIMIT_S = 1000
 
 
-@dataclass(frozen=True)
-class Case:
-    path: Path
-    is_open: bool
-    seconds: int
+def kind(case: Case) -> str:
+    return "open" if case.is_open else "long" if case.seconds else "short"
 
-    @staticmethod
-    def read(path: Path) -> "Case":
-        text = path.read_text()
-        takes = re.search(r"^# Takes (\d+) minutes", text, re.M)
-        return Case(path, text.startswith("# Expected to fail"), 60 * int(takes[1]) if takes else 0)
 
-    def kind(self) -> str:
-        return "open" if self.is_open else "long" if self.seconds else "short"
-
-    def outcome(self, status: int, control: bool) -> str:
-        if status == SKIPPED:
-            return "skipped"
-        if self.is_open and not control:
-            return {RIGHT: "open, missed", WRONG: "open"}.get(status, "failed")
-        return "passed" if status == RIGHT else "failed"
+def outcome_of(case: Case, status: int, control: bool) -> str:
+    if status == SKIPPED:
+        return "skipped"
+    if case.is_open and not control:
+        return {RIGHT: "open, missed", WRONG: "open"}.get(status, "failed")
+    return "passed" if status == RIGHT else "failed"
 
 
 def runnable_threads() -> float:
@@ -119,7 +106,7 @@ def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
         log.seek(0)
         output = log.read().strip()
     shutil.rmtree(scratch, ignore_errors=True)
-    outcome = case.outcome(status, control)
+    outcome = outcome_of(case, status, control)
     said = output if outcome == "failed" else output.rpartition("\n")[2][:200]
     report = f"{outcome:15} {time.monotonic() - began:4.0f} s  {case.path.stem}: {said}"
     print(report, flush=True)
@@ -129,7 +116,7 @@ def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path)
-    parser.add_argument("names", nargs="*", help="the cases to run; all by default")
+    parser.add_argument("names", nargs="*", help="names, areas or paths; all cases by default")
     parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) * 3 // 4))
     parser.add_argument("--max-load", type=int, help="start no case while more threads want a core")
     parser.add_argument("--repeat", type=int, default=1)
@@ -137,11 +124,13 @@ def main() -> int:
     parser.add_argument(
         "--only", choices=["long", "short", "open"], help="the first two are among the fixed cases"
     )
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     binary = options.binary.resolve(strict=True)
-    paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
-    cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
-    cases = [case for case in cases if options.only in (None, case.kind())]
+    if unknown := [word for word in options.names if not named(word)]:
+        parser.error(f"no such case or area: {', '.join(unknown)}")
+    cases = [case for word in options.names for case in named(word)] or every_case()
+    cases = sorted(cases, key=lambda case: -case.seconds) * options.repeat
+    cases = [case for case in cases if options.only in (None, kind(case))]
     prepare(cases)
     gate = Gate(options.max_load, options.jobs)
 

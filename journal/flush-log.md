@@ -54,5 +54,5 @@ These are counts over 2,000 flushes. The ring and the early sync were not measur
 
 ## Checks
 
-`ring.rs` tries all 65,536 ways to tear a commit, and as many to damage it. `cases/promise-logged-flushes-outlive-a-power-cut.py` cuts
+`ring.rs` tries all 65,536 ways to tear a commit, and as many to damage it. `cases/storage/promise-logged-flushes-outlive-a-power-cut.py` cuts
 the power of real file systems after more than a lap. Read errors in the ring have no test.

@@ -17,7 +17,7 @@ and the destination borrows the blocks. Four spans are read on trust, and each 1
 
 ## Figures
 
-The share of 32 MiB that crossed again, in `cases/promise-moved-blocks-cross-again.py`.
+The share of 32 MiB that crossed again, in `cases/moves/promise-moved-blocks-cross-again.py`.
 
 | | Runs | Gathered fragments | Small files | Blocks shuffled in place |
 |---|--:|--:|--:|--:|

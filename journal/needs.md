@@ -43,11 +43,11 @@ A stand-in must not take the bytes that a salvaged map keeps under its holes, si
 
 - **Giving a site up only harms that site.** One of the first eight random runs lost most of a disk. East sent a flock and deleted it, west salvaged it and
   moved it back, and east gave west up. That freed what east's own holes needed. Such a need now stays while the site has holes that another made.
-  `SEED=3` shows it in `cases/promise-holes-fill-after-random-moves-and-salvages.py`.
+  `SEED=3` shows it in `cases/moves/promise-holes-fill-after-random-moves-and-salvages.py`.
 - **A need ends when its holes are filled.** They never are if the source has lost a chunk, which is a common reason to salvage, and a pin on a damaged map stops
   collection. So the other site says when a whole pass has gained nothing, and the need ends if a loss is then proven.
 
-`cases/promise-salvaged-guest-moves-live.py` made its lasting holes by deleting the flock at the source, which was one of these losses. It now gives the other site up
+`cases/moves/promise-salvaged-guest-moves-live.py` made its lasting holes by deleting the flock at the source, which was one of these losses. It now gives the other site up
 first, and asserts the same.
 
 ## What is left

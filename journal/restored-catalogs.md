@@ -38,5 +38,5 @@ The same reasoning now covers all of a restore: the backup is a guess, and whoev
 
 Three models have restores: `crates/flock/tests/restore_model.rs`, `crates/disk/src/journal/restore_model.rs` and
 collection's. They were written after the fixes, and only the first found anything. The promise checker has no restore,
-since its history assumes that nothing confirmed goes back. `cases/restore-of-a-busy-site.py` restores a backup from a
+since its history assumes that nothing confirmed goes back. `cases/catalog/restore-of-a-busy-site.py` restores a backup from a
 random moment under load instead.

@@ -1,186 +1,36 @@
 # Bugs
 
-Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
-Those that are open are among [the known issues](../../README.md#known-issues).
+<!-- cases/lists.py writes this page from the entries' titles. -->
 
-- [A damaged label kept a node from starting](crash-damaged-label-keeps-node-down.md)
-- [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
-- [A guest with a network card died at its first reboot after a live move](crash-guest-that-moved-live-dies-at-its-reboot.md)
-- [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
-- [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
-- [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
-- [A node exited if `site recover` had its folder](crash-node-exits-while-recovery-has-its-folder.md)
-- [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
-- [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
-- [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
-- [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
+Those that are open are among [the known issues](../../docs/known-issues.md).
+
+- [Homes](#homes). Which site may run a flock: failover, promotion, plans and pairing
+- [Catalog](#catalog). The catalog and a site's nodes: voters, backups, restores and joins
+- [Moves](#moves). Moves, copies and schedules, the link, and disks that are still arriving
+- [Guests](#guests). Guests and hosts: launch, stop, hooks, libvirt and live moves
+- [Disks](#disks). Guests' disks: writes, journals, snapshots, imports and exports
+- [Storage](#storage). Chunks and storage nodes: repair, collection, and full or bad disks
+- [Tenants](#tenants). Projects, quotas, credentials, locks and the audit log
+
+## Homes
+
 - [A failback after the upgrade must find what 0.8.0 displaced](failback-takes-flocks-displaced-before-upgrade.md)
 - [A failover must not wait for an unrelated silent site](failover-passes-over-unrelated-silent-site.md)
 - [A failover must spare a flock that left by a pairing which the standby does not know](failover-spares-flock-that-came-by-far-pairing.md)
-- [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
-- [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
-- [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
-- [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
-- [A killed receiver loses what a stalled disk has not stored](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md)
-- [A node that a backup lacks hands its chunks to the restored site](flaky-newer-node-hands-over-to-restored-site.md)
-- [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
-- [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
-- [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
-- [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
-- [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
-- [A simulation panicked after its last check](flaky-simulation-panics-as-it-ends.md)
-- [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
-- [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
-- [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
-- [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
-- [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
-- [With its source away, an arriving disk that had holes took no more writes](hang-arriving-disk-with-holes-takes-no-writes-with-link-cut.md)
-- [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
 - [A flock that was arriving at a rebuilt site could not be promoted](hang-arriving-flock-of-rebuilt-site-cannot-be-promoted.md)
-- [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
-- [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
-- [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
-- [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
-- [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
-- [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
-- [A busy schedule took every place in `--jobs` from another](hang-busy-schedule-takes-every-job-place-from-another.md)
-- [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
-- [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
-- [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
-- [A catalog node waited for a seat while a storage node had one](hang-catalog-node-waits-while-storage-node-votes.md)
-- [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
-- [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
-- [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [The copy of a blank flock stalled every evacuation of its source](hang-copy-of-blank-flock-stalls-every-evacuation.md)
-- [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
-- [A damaged inode in the index or a journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
-- [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
-- [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
-- [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
-- [A disk that 0.8.0 filled has no room for any fold](hang-disk-that-last-release-filled-has-no-room-for-any-fold.md)
-- [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
-- [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
-- [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
-- [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
-- [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
-- [Two cases of drains had been given spare nodes](hang-drain-called-off-after-recovery-leaves-site-full.md)
-- [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
-- [A drain held its flock when a waiting VM's new host died](hang-drain-holds-flock-when-waiting-vms-new-host-dies.md)
-- [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
-- [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
-- [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
-- [A drain never ended for a journal on its last resorts](hang-drain-never-ends-for-journal-on-last-resorts.md)
-- [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
-- [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
-- [A drain waits for an empty node that is off](hang-drain-waits-for-empty-node-that-is-off.md)
-- [Elections last on slow disks](hang-elections-last-on-slow-disks.md)
-- [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
-- [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
-- [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
 - [Old news of a far site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
-- [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
-- [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
 - [A flock ran nowhere while its source was cut off from a third site](hang-flock-runs-nowhere-while-third-site-is-cut-off.md)
-- [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
-- [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
-- [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
 - [`site unpair --force` failed beside many schedules](hang-forced-unpair-fails-beside-many-schedules.md)
-- [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
-- [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
-- [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
-- [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
-- [`gc` failed after a restore of a backup that was taken during an export](hang-gc-fails-after-restore-of-backup-taken-during-export.md)
-- [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
-- [In an upgrade, collection fails beside a drained node with a bad sector](hang-gc-fails-in-upgrade-beside-drained-node-with-bad-sector.md)
-- [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
-- [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
-- [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
-- [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
-- [Collection failed with a rack down in a small site](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
-- [Collection failed with two owners full and one down](hang-gc-fails-with-two-owners-full-and-one-down.md)
-- [`gc` was blocked after a filling node restarted](hang-gc-is-blocked-after-filling-node-restarts.md)
-- [Collection was refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
-- [On a node with no store, no restore brought collection back](hang-gc-refused-for-good-after-restore-on-node-without-store.md)
-- [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
-- [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
-- [A forgotten copy never failed, if its source had given up a node](hang-given-up-node-keeps-forgotten-copy-stalled.md)
-- [`rebalancing` never ended after a given-up node returned under a planner on 0.6.0](hang-given-up-node-that-returns-on-last-release-rebalances-for-ever.md)
-- [After a catalog restore, a given-up node kept a flock from being restored](hang-given-up-node-wedges-restored-flock.md)
-- [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
-- [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
-- [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
-- [Guests stalled once their agent had another group](hang-guests-stall-once-agent-has-another-group.md)
-- [A leader that was half cut off blocked the election](hang-half-cut-off-leader-blocks-election.md)
-- [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
-- [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
-- [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
-- [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
-- [Snapshots failed after bundles were taken apart](hang-idle-disk-fails-every-snapshot-after-unbundling.md)
-- [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
-- [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
-- [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [An interrupted unpairing could not be finished](hang-interrupted-unpairing-cannot-be-finished.md)
-- [Joining a removed voter again stopped the catalog](hang-join-of-removed-voter-stops-the-catalog.md)
-- [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
-- [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
-- [The last link node could be removed](hang-last-link-node-removed.md)
-- [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
-- [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
-- [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
-- [A launch waits without end for a monitor that never dials](hang-launch-waits-for-monitor-that-never-dials.md)
-- [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
-- [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
-- [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
-- [A libvirt guest cannot get past a salvaged hole](hang-libvirt-guest-cannot-get-past-a-hole.md)
-- [A libvirt guest got no disks once the run folder was emptied](hang-libvirt-guest-gets-no-disks-once-run-folder-is-emptied.md)
-- [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
-- [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
-- [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
-- [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
-- [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
-- [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
-- [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
-- [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
-- [Beside a locked map with a lost page, no cycle ends while a storage node is down](hang-locked-damaged-map-stops-collection-while-node-is-down.md)
-- [A locked snapshot with a damaged map stopped the whole site's collection](hang-locked-snapshot-with-damaged-map-stops-collection.md)
-- [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
-- [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
-- [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
-- [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
-- [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
-- [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
-- [Forty guests' short journals filled a nearly empty site](hang-many-guests-journals-fill-site.md)
-- [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
-- [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
-- [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
-- [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
-- [A move never ends if its restored destination has forgotten taking the flock](hang-move-never-ends-if-restored-destination-forgot-taking-it.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
-- [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
-- [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
-- [A stalled move kept the copy that was deleted for it](hang-move-to-full-site-keeps-the-copy-that-was-deleted-for-it.md)
-- [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
-- [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
-- [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
-- [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
-- [A move waited for a round that its restored destination had forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
-- [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
-- [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
-- [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
-- [A node and a partner that were off must follow a site's new keys](hang-node-that-was-away-refuses-newer-voters.md)
-- [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
 - [A third site's old news fenced a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
-- [One failed sync stops a store until its node restarts](hang-one-failed-sync-stops-store-until-restart.md)
-- [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
-- [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
-- [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A partner that was overruled fences a restored flock](hang-overruled-partner-fences-restored-flock.md)
-- [A guest's own write could not be read beside a patch that had not come](hang-own-writes-beside-unarrived-patch-are-unreadable.md)
-- [With its source down, an arriving disk could not read its own writes](hang-own-writes-unreadable-while-source-is-down.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
 - [Plans in both directions waited for each other's places in `--jobs`](hang-plans-in-both-directions-wait-for-each-others-job-places.md)
 - [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
@@ -189,180 +39,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Every later promotion waited for a site that held a copy when the flock was once deleted](hang-promotion-waits-for-site-that-held-a-copy-long-ago.md)
 - [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [Protection did not resume when a standby's locks ended](hang-protection-never-resumes-when-standbys-locks-end.md)
-- [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
-- [A rebuild under a clock that was behind issued an expired certificate](hang-rebuild-under-clock-behind-issues-expired-certificate.md)
 - [A rebuilt site was overruled by an earlier restore](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
-- [`site recover` both demands and refuses a node's name](hang-recovery-from-older-log-refuses-name-of-lost-node.md)
-- [A restore cannot be given up once a node has joined](hang-recovery-wants-and-refuses-name-of-newer-node.md)
-- [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
-- [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
-- [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
-- [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
-- [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
-- [A QEMU behind a relay cannot write the last sector of a disk of an odd length](hang-relayed-qemu-cannot-write-last-sector-of-odd-disk.md)
-- [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
-- [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
-- [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
-- [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
-- [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
-- [A recovery that was cut off at its last step left a site that never served](hang-repeat-of-interrupted-recovery-never-serves.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
-- [A resize froze a guest that was writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
-- [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
-- [A resize holds the whole guest while storage is stopped](hang-resize-holds-guest-while-storage-is-stopped.md)
-- [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
-- [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
-- [Restoring a backup from before the site grew fills every node](hang-restore-after-growth-fills-every-node.md)
-- [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
-- [A restore gave the storage role back to a host](hang-restore-gives-storage-role-back-to-host.md)
-- [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
-- [A clock 30 s ahead left rebuilds overruled for three weeks](hang-restore-puts-counters-three-weeks-ahead.md)
-- [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
-- [A restore took back a catalog file that had been set aside](hang-restore-takes-back-unreadable-catalog.md)
-- [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
-- [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
 - [A restored flock with no snapshot could not be promoted](hang-restored-clone-cannot-be-promoted.md)
 - [A restored clone was locked if its site was full at the restore](hang-restored-clone-is-locked-if-its-site-was-full.md)
-- [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
-- [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored home waited for a partner that another partner could reach](hang-restored-flock-waits-for-site-that-another-reaches.md)
-- [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
-- [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
-- [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
-- [A site that is restored with a node down never sweeps](hang-restored-site-with-a-node-down-never-sweeps.md)
-- [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
-- [A returning node fills up, and rebalancing never ends](hang-returning-node-fills-up-and-rebalancing-never-ends.md)
-- [With the link cut, very many scattered writes stalled an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
-- [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
-- [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
-- [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
-- [A schedule took every place in `--jobs` from an evacuation](hang-schedule-takes-every-job-place-from-evacuation.md)
-- [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
-- [A second salvage took memory and time by the disk's size](hang-second-salvage-of-large-disk-takes-gigabytes.md)
-- [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
 - [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
-- [Short folded journals kept an empty site full](hang-short-folded-journals-keep-empty-site-full.md)
-- [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
-- [A site that 0.8.0 filled with journals stays full](hang-site-that-last-release-filled-with-journals-stays-full.md)
-- [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
-- [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
-- [A guest that is being slowed must run on if its agent dies](hang-slowed-guest-stays-stopped-when-agent-dies.md)
-- [Slowed writes wait on after the quota is raised](hang-slowed-writes-wait-on-after-quota-is-raised.md)
-- [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
-- [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
-- [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
-- [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
-- [A stalled disk stopped all of its node's VMs](hang-stalled-disk-stops-its-nodes-vms.md)
-- [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
-- [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
-- [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
-- [`stop` timed out for a domain that was suspended and then reset](hang-stop-leaves-suspended-and-reset-domain-paused.md)
-- [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
-- [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
-- [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
-- [A stop waited behind a launch that had no room](hang-stop-waits-behind-launch-with-no-room.md)
-- [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
 - [A third site's news of an old promotion fenced a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
-- [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
-- [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
-- [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
-- [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
-- [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
-- [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
-- [A voter that was off while others joined refused them](hang-voter-that-was-away-refuses-newer-voters.md)
-- [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
-- [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
-- [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
-- [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
-- [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
-- [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
-- [Writes wait for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md)
-- [A wrong `api_address` that can be bound needs a restart](hang-wrong-api-address-that-resolves-needs-restart.md)
-- [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
-- [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
-- [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
-- [The audit log shows a project other projects' flocks](leak-audit-shows-project-other-projects-flocks-of-a-plan.md)
-- [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
-- [A backup rebuilds a site that is down, though the site has locks](leak-backup-rebuilds-site-that-is-down-despite-its-locks.md)
-- [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
-- [An error in the client configuration printed the token](leak-config-error-prints-token.md)
-- [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
-- [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
-- [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
-- [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
-- [A guest reboots on a revoked network while its agent is down](leak-guest-reboots-on-revoked-network-while-agent-is-down.md)
-- [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
-- [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
-- [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
-- [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
-- [Hooks inherited the node's capabilities](leak-hook-inherits-nodes-capabilities.md)
-- [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
-- [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
-- [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
-- [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
-- [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
-- [A libvirt guest could dial the monitor of a domain that was starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
-- [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
-- [One node could speak under the name of another](leak-node-poses-as-another.md)
-- [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
-- [Projects shared a compression window](leak-projects-share-a-compression-window.md)
-- [The agent's QEMU could read the node's key, and open other VMs' disks](leak-qemu-opens-nodes-key-and-other-disks.md)
-- [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
-- [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
-- [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
-- [A removal died with the catalog that confirmed it](leak-removal-dies-with-the-catalog-that-confirmed-it.md)
-- [A node that was newer than a backup outlasted its removal](leak-removed-node-newer-than-backup-serves-on.md)
-- [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
-- [A restore of 0.8.0's backup trusted a partner's double](leak-restore-of-last-releases-backup-trusts-partners-double.md)
-- [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
-- [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
-- [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
-- [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
-- [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
-- [A running guest kept addresses that its project had lost](leak-running-guest-keeps-addresses-it-has-lost.md)
-- [A stolen backup made a node of a working site](leak-stolen-backup-joins-working-site.md)
-- [A stolen backup collected the operator's token](leak-stolen-backup-poses-as-api.md)
-- [A stolen backup posed as a paired site](leak-stolen-backup-poses-as-paired-site.md)
-- [A token defeated locks by making a node](leak-token-adds-node-to-site-with-locks.md)
-- [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
-- [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
-- [An agent killed the guests of a container with the same run folder](loss-agent-kills-guest-of-container-with-same-run-folder.md)
 - [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
-- [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
-- [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
-- [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
-- [A host must keep its guests when its run folder changes](loss-changed-run-folder-strands-guests.md)
-- [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
-- [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
-- [A clock that is wrong from a node's start replaces a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md)
-- [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
-- [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
-- [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
-- [A cycle that was under way ended a restore's reprieve](loss-cycle-under-way-ends-restores-reprieve.md)
-- [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
-- [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
-- [A damaged source freed what a full site had yet to fetch](loss-damaged-source-frees-what-full-site-has-yet-to-fetch.md)
-- [A damaged source freed what a third site was fetching](loss-damaged-source-frees-what-third-site-is-fetching.md)
-- [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
-- [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
-- [A deleted flush log shortened journals unnoticed](loss-deleted-flush-log-shortens-journals.md)
-- [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
-- [A drain ended while its node restarted](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
-- [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
-- [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
-- [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
-- [A drain of the only storage node must not leave an unread pack behind](loss-drain-of-only-storage-node-leaves-unread-pack-behind.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
-- [An emptied run folder led to a second guest on the same disks](loss-emptied-run-folder-boots-second-guest.md)
-- [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
-- [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
-- [A failed `launch` fenced a running guest](loss-failed-launch-fences-guest-that-waits-for-its-disks.md)
-- [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
-- [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
-- [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
-- [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
 - [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
@@ -376,184 +63,590 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failover trusted pairings that it heard before a cut](loss-failover-trusts-pairings-heard-before-a-cut.md)
 - [A failover trusted a restored site that had passed the flock on](loss-failover-trusts-restored-site-that-passed-flock-on.md)
 - [A failover trusted a restored third site whose backup lacked the flock](loss-failover-trusts-restored-third-site-that-forgot-the-flock.md)
-- [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
-- [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
-- [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
 - [A fence trusted a copy that the new home had lost](loss-fence-saves-nothing-if-new-home-had-lost-the-copy.md)
-- [A tool's QEMU that dialled during a start hook passed for the guest at a fence](loss-fence-takes-start-hooks-appliance-for-the-guest.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
-- [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
-- [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
-- [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
-- [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
 - [A forced promotion could lose to a claim that had just asked](loss-forced-promotion-loses-to-claim-that-had-asked.md)
-- [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
-- [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
-- [A full disk forgot that a chunk was unreadable](loss-full-disk-forgets-unreadable-chunk.md)
-- [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
-- [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
-- [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
-- [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
-- [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
-- [`gc` freed blocks under a clone's older holes](loss-gc-frees-blocks-under-older-holes-of-a-clone.md)
-- [`gc` freed compacted blocks under 0.8.0's holes](loss-gc-frees-compacted-blocks-under-older-holes.md)
-- [A running guest read from a root that `gc` had freed](loss-gc-frees-root-that-running-disk-reads-after-unbundling.md)
-- [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
-- [A `gc` from before a restore passed if a clock was behind](loss-gc-given-before-restore-passes-if-clock-is-behind.md)
-- [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
-- [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
-- [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
-- [A `gc` from before a restore must not end its protection](loss-gc-under-way-ends-restores-reprieve.md)
-- [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
-- [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
-- [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
-- [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
-- [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
-- [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
-- [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
-- [An intact log was dropped once its node's folder was lost](loss-intact-log-is-dropped-once-its-node-folder-is-lost.md)
-- [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
-- [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
-- [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
-- [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
-- [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
-- [A large write was lost with its host and one storage node](loss-large-write-dies-with-its-host-and-one-node.md)
-- [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
-- [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
-- [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
-- [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
-- [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
-- [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
-- [A confirmed lock must outlast a catalog that dies at once](loss-lock-dies-with-the-catalog-that-confirmed-it.md)
-- [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
-- [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
-- [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
-- [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
-- [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
-- [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
-- [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
-- [An old catalog confirms beside a restored one, if only lost nodes knew its members](loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members.md)
-- [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
-- [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
-- [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
-- [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
-- [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
-- [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
 - [Two sites that were paired again both wrote one flock](loss-paired-again-after-failover-both-sites-write.md)
 - [Pairing again freed what a stranded flock was fetching](loss-pairing-again-frees-what-stranded-flock-needs.md)
 - [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
-- [A voter that was refilling a new disk overruled a file that was set aside](loss-partly-refilled-voter-overrules-set-aside-catalog.md)
 - [A partner could replace a whole snapshot](loss-partner-replaces-whole-snapshot.md)
-- [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
-- [One passing read error made a node delete its flush log](loss-passing-read-error-deletes-flush-log.md)
-- [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
-- [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
 - [A plain promote takes a flock that a lost site passed on](loss-plain-promote-takes-flock-that-lost-site-passed-on.md)
-- [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
-- [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
-- [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
-- [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
-- [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
-- [A probe through a relay that goes by files passes for the guest](loss-probe-through-relay-by-files-passes-for-the-guest.md)
-- [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
-- [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
-- [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
 - [`prune` deleted the writes of an overruled hand-over](loss-prune-deletes-writes-of-overruled-hand-over.md)
-- [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
-- [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
-- [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
-- [`prune` took a new snapshot for examined, by its name](loss-prune-trusts-reused-snapshot-name.md)
-- [A QEMU hook that outlived its agent ran beside its next run, and both started a QEMU](loss-qemu-hook-overlaps-its-next-run.md)
-- [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
-- [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
-- [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
-- [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
-- [A rebuilt site did not hear of a lock that a newer node kept](loss-rebuilt-site-does-not-hear-lock-that-newer-node-keeps.md)
-- [A rebuilt site missed the lock of a node that had joined through a newer link node](loss-rebuilt-site-misses-lock-of-node-that-joined-through-newer-one.md)
-- [A site that was lost under 0.8.0 and rebuilt under 0.9.0 missed a newer node's lock](loss-rebuilt-site-misses-lock-of-node-that-joined-under-last-release.md)
-- [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
 - [A refused failover acted later](loss-refused-failover-acts-later.md)
-- [A refused hand-over brought back holes that could no longer fill](loss-refused-hand-over-brings-back-holes-that-can-no-longer-fill.md)
-- [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
-- [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
-- [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
-- [A catalog node that was given up for lost came back as a second site](loss-removed-catalog-node-returns-as-second-site.md)
-- [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
-- [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
-- [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
-- [A journal that was repaired after a restore outgrew its disk](loss-repaired-journal-outgrows-restored-disk.md)
-- [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
-- [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
-- [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
-- [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
-- [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
-- [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
-- [A restored site deleted a locked copy that had come and lost a chunk](loss-restore-deletes-locked-copy-that-came-and-lost-a-chunk.md)
-- [A restored site deleted a locked copy that had lost a chunk before a collection](loss-restore-deletes-locked-copy-that-lost-a-chunk-before-a-collection.md)
-- [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
-- [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)
-- [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
-- [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
-- [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
-- [A restore from before its holes were filled lost a stopped flock's writes](loss-restore-from-before-filling-loses-stopped-flocks-writes.md)
-- [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
-- [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
-- [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
 - [A second restore overstated what a standby had heard](loss-restore-of-newer-backup-overstates-what-standby-has-heard.md)
-- [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
-- [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
-- [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
-- [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
-- [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site forgot its promise to a partner that was newer than the backup](loss-restored-site-forgets-promise-to-newer-partner.md)
 - [A restored site forgot its promise to a partner that it had paired with again](loss-restored-site-forgets-promise-to-partner-paired-again.md)
 - [A restored site forgot its promise to a partner that it had unpaired and paired again](loss-restored-site-forgets-promise-to-partner-that-it-paired-with-again.md)
-- [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
-- [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
-- [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
-- [A restored site swept what filled holes that it had passed on](loss-restored-site-sweeps-what-fills-holes-that-it-passed-on.md)
-- [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
-- [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
-- [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
-- [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
-- [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md) (open)
 - [A restored standby failed over a stale copy that came from a third site](loss-restored-standby-fails-over-stale-copy-that-came-from-third-site.md)
 - [A restored standby failed over without asking a site that it had unpaired](loss-restored-standby-fails-over-without-asking-former-partner.md)
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
 - [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
 - [A restored standby never heard that a flock had gone further](loss-restored-standby-never-hears-that-flock-went-further.md)
-- [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
+- [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
+- [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
+- [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [A standby that a third site has given up can fail over a flock which that site took](loss-standby-that-was-given-up-fails-over-flock-of-third-site.md) (open)
+- [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
+- [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
+- [Two unpaired standbys both failed a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
+- [Pairing again must fence a home whose flock has since moved on](pairing-again-fences-home-of-flock-that-moved-on.md)
+- [An evacuation ended protection at the advised quota](promise-advised-quota-ends-protection-after-evacuation.md)
+- [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
+- [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
+- [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
+- [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
+- [An evacuation along a new pairing was refused while an unrelated site was silent](promise-evacuation-is-refused-while-unrelated-site-is-silent.md)
+- [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
+- [A failover waited for an unrelated site that had a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
+- [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
+- [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
+- [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
+- [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
+- [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
+- [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
+- [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
+- [A restore revives a pairing that the other site ended](promise-restore-revives-pairing-that-partner-ended.md) (open)
+- [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
+- [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
+- [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
+- [Two restores revived a pairing that had been ended between them](promise-restores-revive-pairing-that-was-ended-between-them.md)
+- [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
+- [A copy's holes never filled from a home that had filled its own](promise-standbys-holes-never-fill-from-home-that-has-filled.md)
+- [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
+- [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
+- [A site that was once restored refused moves along an old pairing](promise-upgraded-site-refuses-moves-along-old-pairing.md)
+- [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
+- [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
+- [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
+- [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
+- [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
+- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md) (open)
+- [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
+- [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
+- [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
+- [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
+- [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
+- [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
+- [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
+- [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
+- [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
+- [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
+- [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
+- [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
+- [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
+- [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
+- [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
+- [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
+- [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
+- [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
+- [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
+- [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
+- [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
+- [The page counts an evacuation's bytes twice](wrong-page-counts-evacuation-twice.md)
+- [The page drops a failed failover among many jobs](wrong-page-drops-failed-failover-among-many-jobs.md)
+- [The page overstates the time left of an evacuation](wrong-page-overstates-time-left-of-evacuation.md)
+- [Sites said `ok` before an overruled home was fenced](wrong-paired-sites-say-ok-before-overruled-home-is-fenced.md)
+- [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
+- [A plan takes a zone that it cannot read for UTC](wrong-plan-takes-unknown-zone-for-utc.md)
+- [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
+- [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
+- [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
+- [A promoted flock forgot `--disks-only`](wrong-promoted-flock-forgets-disks-only.md)
+- [A promotion was done while its old home wrote on behind a site on 0.6.0](wrong-promotion-is-done-behind-site-on-last-release.md)
+- [A promotion is done while a restored home's old host writes](wrong-promotion-is-done-while-restored-homes-old-host-writes.md)
+- [A promotion was done while its old home, three pairings away, wrote on](wrong-promotion-is-done-with-home-three-pairings-away.md)
+- [Changing a schedule after a move made `protection` name no copy](wrong-protect-again-disowns-the-copy.md)
+- [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
+- [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
+- [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
+- [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
+- [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
+- [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)
+- [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
+- [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
+- [A second evacuation was done with a flock down](wrong-second-evacuation-is-done-with-flock-down.md)
+- [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
+- [A plan's second run skipped a flock that 0.8.0 had moved and not started](wrong-second-run-skips-flock-that-last-release-left-down.md)
+- [A copy with holes counted as protection](wrong-standby-counts-copy-with-holes-as-protection.md)
+- [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
+- [A standby kept a schedule that had been replaced](wrong-standby-keeps-replaced-schedule.md)
+- [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
+- [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
+- [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
+- [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
+- [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
+- [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
+- [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
+- [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
+- [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [Half way through an upgrade, `status` said that the sites had not been paired](wrong-upgraded-site-says-it-was-not-paired.md)
+
+## Catalog
+
+- [A node exited if `site recover` had its folder](crash-node-exits-while-recovery-has-its-folder.md)
+- [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
+- [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
+- [A node that a backup lacks hands its chunks to the restored site](flaky-newer-node-hands-over-to-restored-site.md)
+- [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
+- [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
+- [A catalog node waited for a seat while a storage node had one](hang-catalog-node-waits-while-storage-node-votes.md)
+- [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
+- [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
+- [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
+- [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
+- [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
+- [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
+- [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
+- [Elections last on slow disks](hang-elections-last-on-slow-disks.md)
+- [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
+- [`gc` failed after a restore of a backup that was taken during an export](hang-gc-fails-after-restore-of-backup-taken-during-export.md)
+- [Collection was refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
+- [After a catalog restore, a given-up node kept a flock from being restored](hang-given-up-node-wedges-restored-flock.md)
+- [A leader that was half cut off blocked the election](hang-half-cut-off-leader-blocks-election.md)
+- [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
+- [Joining a removed voter again stopped the catalog](hang-join-of-removed-voter-stops-the-catalog.md)
+- [The last link node could be removed](hang-last-link-node-removed.md)
+- [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
+- [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
+- [A leader that was cut from storage kept the lead](hang-leader-cut-from-storage-keeps-the-lead.md)
+- [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
+- [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
+- [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
+- [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
+- [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
+- [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
+- [A node and a partner that were off must follow a site's new keys](hang-node-that-was-away-refuses-newer-voters.md)
+- [`site recover` both demands and refuses a node's name](hang-recovery-from-older-log-refuses-name-of-lost-node.md)
+- [A restore cannot be given up once a node has joined](hang-recovery-wants-and-refuses-name-of-newer-node.md)
+- [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
+- [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
+- [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
+- [A recovery that was cut off at its last step left a site that never served](hang-repeat-of-interrupted-recovery-never-serves.md)
+- [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
+- [A restore gave the storage role back to a host](hang-restore-gives-storage-role-back-to-host.md)
+- [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
+- [A clock 30 s ahead left rebuilds overruled for three weeks](hang-restore-puts-counters-three-weeks-ahead.md)
+- [A restore took back a catalog file that had been set aside](hang-restore-takes-back-unreadable-catalog.md)
+- [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
+- [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
+- [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
+- [A voter that was off while others joined refused them](hang-voter-that-was-away-refuses-newer-voters.md)
+- [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
+- [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
+- [A removal died with the catalog that confirmed it](leak-removal-dies-with-the-catalog-that-confirmed-it.md)
+- [A node that was newer than a backup outlasted its removal](leak-removed-node-newer-than-backup-serves-on.md)
+- [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
+- [A restore of 0.8.0's backup trusted a partner's double](leak-restore-of-last-releases-backup-trusts-partners-double.md)
+- [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
+- [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
+- [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
+- [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
+- [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
+- [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
+- [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
+- [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
+- [An intact log was dropped once its node's folder was lost](loss-intact-log-is-dropped-once-its-node-folder-is-lost.md)
+- [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
+- [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
+- [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
+- [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
+- [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
+- [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
+- [A confirmed lock must outlast a catalog that dies at once](loss-lock-dies-with-the-catalog-that-confirmed-it.md)
+- [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
+- [An old catalog confirms beside a restored one, if only lost nodes knew its members](loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members.md) (open)
+- [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
+- [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
+- [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
+- [A voter that was refilling a new disk overruled a file that was set aside](loss-partly-refilled-voter-overrules-set-aside-catalog.md)
+- [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
+- [A power cut that killed one of three voters stopped the catalog for good](loss-power-cut-with-one-voter-lost-needs-a-backup.md)
+- [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
+- [A rebuilt site deleted a locked snapshot](loss-rebuilt-site-deletes-locked-snapshot.md)
+- [A rebuilt site did not hear of a lock that a newer node kept](loss-rebuilt-site-does-not-hear-lock-that-newer-node-keeps.md)
+- [A rebuilt site missed the lock of a node that had joined through a newer link node](loss-rebuilt-site-misses-lock-of-node-that-joined-through-newer-one.md)
+- [A site that was lost under 0.8.0 and rebuilt under 0.9.0 missed a newer node's lock](loss-rebuilt-site-misses-lock-of-node-that-joined-under-last-release.md)
+- [A catalog node that was given up for lost came back as a second site](loss-removed-catalog-node-returns-as-second-site.md)
+- [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
+- [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
+- [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
+- [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
+- [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
+- [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
+- [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
+- [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
+- [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
+- [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
+- [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
-- [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
-- [A salvage makes holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
+- [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
+- [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
+- [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
+- [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)
+- [A founding with a new folder as its configuration could not be repeated](promise-founding-with-folder-as-config-cannot-be-repeated.md)
+- [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
+- [A paused link node replayed an old move into a restored catalog, and two sites ran the flock](promise-late-letters-revive-flock-at-restored-site.md)
+- [Locks let running storage nodes be removed after a restore](promise-lock-lets-running-newer-nodes-be-removed.md)
+- [A mended voter counted as a dead spare](promise-mended-voter-counts-as-dead-spare.md)
+- [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
+- [Running nodes never found the new machine that had rebuilt their site](promise-nodes-never-find-new-storage-machine-that-rebuilt-their-site.md)
+- [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
+- [A recovery took nodes of the last release for absent](promise-recovery-takes-nodes-of-last-release-for-absent.md)
+- [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
+- [A node with a key newer than the backup was shut out of the rebuilt site](promise-rejoined-node-is-shut-out-of-rebuilt-site.md)
+- [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
+- [The repeat of a removal removed a node that had joined since](promise-repeated-removal-removes-node-that-joined-since.md)
+- [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
+- [A restore lets in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md) (open)
+- [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
+- [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
+- [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
+- [A write waits for an election when the catalog's leader is paused](promise-write-waits-for-election-when-leader-is-paused.md) (open)
+- [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md) (open)
+- [A restore must need no `--force` once every log is lost](restore-needs-no-force-once-every-log-is-lost.md)
+- [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
+- [The role `backup` is refused a chunked request](wrong-backup-role-is-refused-a-chunked-request.md)
+- [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
+- [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
+- [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
+- [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
+- [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
+- [`ok-to-stop` counted a voter with a stalled disk](wrong-ok-to-stop-counts-voter-with-stalled-disk.md)
+- [`ok-to-stop` ignored a node that refused journals](wrong-ok-to-stop-ignores-node-that-refuses-journals.md)
+- [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
+- [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
+- [`ok-to-stop` passed the only link node that reached the other site](wrong-ok-to-stop-passes-last-link-node-with-a-route.md)
+- [`ok-to-stop` passed nodes that must vouch](wrong-ok-to-stop-passes-nodes-that-must-vouch.md)
+- [A site's only named node counted as up once its name was gone](wrong-only-named-node-counts-as-up.md)
+- [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
+- [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
+- [A recovered site calls lost chunks out of reach](wrong-recovered-site-calls-lost-chunks-out-of-reach.md)
+- [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
+- [After `site recover`, a disk lost its journal without a word](wrong-recovery-drops-lost-journal-in-silence.md)
+- [`site recover` on the only link node advises commands that need one](wrong-recovery-of-only-link-node-advises-commands-that-need-it.md)
+- [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
+- [The repeat of a failed recovery said that nothing was lost](wrong-repeat-of-failed-recovery-says-nothing-is-lost.md)
+- [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
+- [A restore did not name a dropped snapshot whose name was reused](wrong-restore-omits-dropped-snapshot-of-reused-name.md)
+- [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
+- [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
+- [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
+- [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
+- [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
+- [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
+- [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
+- [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
+- [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
+- [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
+- [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
+- [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
+- [A voter that was called lost answers reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md) (open)
+
+## Moves
+
+- [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
+- [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
+- [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
+- [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
+- [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
+- [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
+- [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
+- [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
+- [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
+- [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [With its source away, an arriving disk that had holes took no more writes](hang-arriving-disk-with-holes-takes-no-writes-with-link-cut.md)
+- [An arriving flock waited for good for chunks that a third site had](hang-arriving-flock-is-never-mended-from-third-site.md)
+- [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
+- [A busy schedule took every place in `--jobs` from another](hang-busy-schedule-takes-every-job-place-from-another.md)
+- [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
+- [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
+- [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
+- [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
+- [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
+- [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
+- [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
+- [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
+- [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
+- [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
+- [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
+- [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
+- [A move never ends if its restored destination has forgotten taking the flock](hang-move-never-ends-if-restored-destination-forgot-taking-it.md)
+- [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
+- [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
+- [A stalled move kept the copy that was deleted for it](hang-move-to-full-site-keeps-the-copy-that-was-deleted-for-it.md)
+- [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
+- [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
+- [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
+- [A move waited for a round that its restored destination had forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
+- [A restored source waited for good for a round that its destination had passed](hang-move-waits-for-round-that-restored-source-forgot.md)
+- [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
+- [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
+- [With its source down, an arriving disk could not read its own writes](hang-own-writes-unreadable-while-source-is-down.md)
+- [A restored site's refusal waited for a cancelled move between two other sites](hang-refusal-waits-for-cancelled-move-to-third-site.md)
+- [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
+- [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
+- [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
+- [A restored site with a node down waited for others' holes](hang-restored-site-with-node-down-waits-for-others-holes.md)
+- [With the link cut, very many scattered writes stalled an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
+- [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
+- [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
+- [A schedule took every place in `--jobs` from an evacuation](hang-schedule-takes-every-job-place-from-evacuation.md)
+- [A second salvage took memory and time by the disk's size](hang-second-salvage-of-large-disk-takes-gigabytes.md)
+- [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
+- [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
+- [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
+- [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
+- [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
+- [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
+- [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
+- [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
+- [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
+- [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
+- [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
+- [Writes wait for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md) (open)
+- [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
+- [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
+- [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
+- [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
+- [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
+- [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
+- [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
+- [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
+- [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
+- [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
+- [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
+- [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
+- [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
+- [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
+- [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
+- [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
+- [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
+- [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
+- [`prune` took a new snapshot for examined, by its name](loss-prune-trusts-reused-snapshot-name.md)
+- [A recorded step pruned days from before a restart](loss-recorded-clock-step-prunes-days-from-before-a-restart.md)
+- [A refused hand-over brought back holes that could no longer fill](loss-refused-hand-over-brings-back-holes-that-can-no-longer-fill.md)
+- [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
+- [A restore brought back holes that could no longer fill](loss-restore-brings-back-holes-that-can-no-longer-fill.md)
+- [A restored site deleted a locked copy that was arriving in the backup](loss-restore-deletes-locked-copy-that-was-arriving-in-backup.md)
+- [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
+- [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
+- [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
+- [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
+- [A salvage makes holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md) (open)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A schedule pruned the snapshot that would have filled a salvaged clone](loss-schedule-prunes-what-fills-salvaged-holes.md)
-- [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [A disk that was salvaged twice could keep a hole for good](loss-second-salvage-strands-a-rewritten-block.md)
-- [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
-- [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A site freed what its own holes needed](loss-site-frees-what-its-own-holes-need-once-partner-is-restored.md)
-- [A site never filled holes from its own stand-in](loss-site-never-fills-holes-from-its-own-stand-in.md)
-- [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
-- [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
-- [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
 - [A source dropped the only copy when it heard of a salvage](loss-source-drops-only-copy-when-it-hears-of-salvage.md)
-- [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
 - [A flock whose source was lost while it arrived could not be used](loss-source-lost-while-flock-arrives.md)
 - [A source that was paired again freed what was still arriving](loss-source-paired-again-frees-what-is-still-arriving.md)
 - [A source that filled its own holes dropped what it had sent](loss-source-that-fills-its-holes-drops-what-it-sent.md)
-- [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
-- [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
-- [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
-- [A standby that a third site has given up can fail over a flock which that site took](loss-standby-that-was-given-up-fails-over-flock-of-third-site.md)
+- [Giving up a second source let the first free its data](loss-unpairing-second-source-lets-first-source-free-its-data.md)
+- [An upgraded source dropped the need of an older salvage](loss-upgraded-source-drops-need-of-older-salvage.md)
+- [An upgraded source filled its holes and dropped what it had sent](loss-upgraded-source-fills-its-holes-and-drops-what-it-sent.md)
+- [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
+- [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
+- [Blocks in a disk that only the destination holds cross again](promise-blocks-that-only-the-destination-holds-cross-again.md) (open)
+- [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
+- [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
+- [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
+- [A cancelled move leaves its destination past the disk quota](promise-cancelled-move-leaves-destination-past-disk-quota.md)
+- [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
+- [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
+- [A connection broke a second after the link had healed](promise-connection-breaks-just-after-link-heals.md)
+- [A copy did not mend a damaged snapshot whose map had another shape](promise-copy-does-not-mend-reshaped-snapshot.md)
+- [A copy fetched its deleted basis, past the link's cap](promise-copy-fetches-deleted-basis-past-the-cap.md)
+- [A copy fetched a deleted lender, past the link's cap](promise-copy-fetches-deleted-lender-past-the-cap.md)
+- [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
+- [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
+- [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
+- [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
+- [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md) (open)
+- [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
+- [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
+- [A drain takes the room that a move has reserved](promise-drain-takes-room-reserved-for-arriving-flock.md)
+- [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
+- [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
+- [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
+- [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
+- [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
+- [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
+- [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
+- [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md) (open)
+- [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
+- [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
+- [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
+- [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
+- [A late first offer reopened a move that a restored site had forgotten](promise-late-first-offer-reopens-move-that-restored-site-forgot.md)
+- [A late offer made a restored site take a hand-over twice](promise-late-offer-makes-restored-site-take-hand-over-twice.md)
+- [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
+- [`move --live --when complete` paused guests on an old forecast, and failed](promise-live-move-pauses-on-stale-disk-forecast.md)
+- [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
+- [Mending an arrival fetched each chunk from every paired site](promise-mending-an-arrival-fetches-from-every-partner.md)
+- [Mending an arrival ignores the link's cap](promise-mending-an-arrival-ignores-the-cap.md)
+- [During an upgrade, a move without `--detach` failed after 25 s](promise-move-fails-instead-of-waiting-for-upgrade.md)
+- [A move fails if its destination fills during the boot set or the last changes](promise-move-fails-when-site-fills-near-its-stop.md)
+- [Scattered writes were admitted without room](promise-move-of-scattered-writes-is-admitted-without-room.md)
+- [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
+- [A move took a flock that had been restored to a damaged snapshot](promise-move-takes-flock-restored-to-damaged-snapshot.md)
+- [A move that had waited was admitted by its old size](promise-move-that-waited-is-admitted-by-its-old-size.md)
+- [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
+- [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
+- [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
+- [A plan's priority did not reach its copies](promise-plans-priority-does-not-reach-its-copy.md)
+- [A queued copy was admitted by a basis that was gone](promise-queued-copy-is-admitted-by-a-basis-that-is-gone.md)
+- [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
+- [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
+- [The queue of copies failed a move with `--max-pause`](promise-queued-rounds-fail-bounded-move.md)
+- [A refused copy of an arriving flock left its snapshot](promise-refused-copy-of-arriving-flock-leaves-snapshot.md)
+- [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
+- [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
+- [A refused `stop` ended a waiting copy](promise-refused-stop-ends-waiting-copy.md)
+- [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
+- [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
+- [A site restored from before a move refused its hand-over, and the source ran the flock beside a third site](promise-restored-site-refuses-move-that-it-forgot.md)
+- [A restored site refused a hand-over while its own onward one was on its way](promise-restored-site-refuses-while-onward-hand-over-is-late.md)
+- [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
+- [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
+- [A short cut ended the slowing of busy guests, and so failed their move](promise-short-cut-ends-slowing-and-fails-bounded-move.md)
+- [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
+- [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
+- [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
+- [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
+- [An open copy kept deleted snapshots](promise-stalled-copy-keeps-deleted-snapshots.md)
+- [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
+- [A transfer starved beside a flow that keeps the queue full](promise-transfer-starves-beside-full-queue.md)
+- [Holes that could not fill kept other deleted flocks](promise-unfillable-holes-keep-other-deleted-flocks.md)
+- [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
+- [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
+- [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
+- [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
+- [A cancelled move was `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
+- [Among many transfers, a copy did not say that a clone depended on its source](wrong-clone-among-many-copies-seems-not-to-need-its-source.md)
+- [A third site with a copy heard nothing once the flock had moved](wrong-copy-at-third-site-hears-nothing-after-move.md)
+- [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
+- [The copy of an ended schedule showed as stalled for minutes](wrong-copy-of-ended-schedule-stays-stalled-among-many-jobs.md)
+- [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
+- [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
+- [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
+- [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
+- [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
+- [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
+- [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
+- [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
+- [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
+- [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
+- [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
+- [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
+- [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
+- [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
+- [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
+- [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
+- [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
+- [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
+- [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
+- [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
+- [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
+- [`status` never listed an arriving copy that could not be whole](wrong-status-never-lists-arriving-copy-that-cannot-be-whole.md)
+- [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
+- [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
+- [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
+- [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
+- [A waiting snapshot was cut again later](wrong-waiting-snapshot-is-cut-again-later.md)
+
+## Guests
+
+- [A guest with a network card died at its first reboot after a live move](crash-guest-that-moved-live-dies-at-its-reboot.md)
+- [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
+- [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
+- [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
+- [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
+- [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
+- [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
+- [A drain held its flock when a waiting VM's new host died](hang-drain-holds-flock-when-waiting-vms-new-host-dies.md)
+- [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
+- [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
+- [A drain that meets a QEMU that is held up keeps the flock's lock](hang-drain-of-guest-whose-monitor-is-busy-locks-the-flock.md)
+- [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
+- [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
+- [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
+- [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
+- [Guests stalled once their agent had another group](hang-guests-stall-once-agent-has-another-group.md)
+- [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
+- [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
+- [A launch waits without end for a monitor that never dials](hang-launch-waits-for-monitor-that-never-dials.md) (open)
+- [Leftover domains kept a restarted host from serving](hang-leftover-domains-keep-restarted-host-from-serving.md)
+- [A libvirt guest cannot get past a salvaged hole](hang-libvirt-guest-cannot-get-past-a-hole.md) (open)
+- [A libvirt guest got no disks once the run folder was emptied](hang-libvirt-guest-gets-no-disks-once-run-folder-is-emptied.md)
+- [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
+- [A lost route stalled a crowd of reads for longer](hang-lost-route-stalls-crowd-of-reads-for-longer.md)
+- [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [A QEMU named `kvm` was not known as QEMU](hang-qemu-named-kvm-is-not-known-as-qemu.md)
+- [A QEMU behind a relay cannot write the last sector of a disk of an odd length](hang-relayed-qemu-cannot-write-last-sector-of-odd-disk.md) (open)
+- [A resize froze a guest that was writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
+- [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
+- [A resize holds the whole guest while storage is stopped](hang-resize-holds-guest-while-storage-is-stopped.md) (open)
+- [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
+- [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [A guest that is being slowed must run on if its agent dies](hang-slowed-guest-stays-stopped-when-agent-dies.md)
+- [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
+- [A stalled disk stopped all of its node's VMs](hang-stalled-disk-stops-its-nodes-vms.md)
+- [`stop --timeout` never ended for a QEMU that had yet to answer a new agent](hang-stop-ignores-timeout-for-guest-whose-monitor-is-busy.md)
+- [`stop` timed out for a domain that was suspended and then reset](hang-stop-leaves-suspended-and-reset-domain-paused.md)
+- [`stop --timeout` does not end if the agent restarts during it beside a QEMU that is held up](hang-stop-never-ends-if-agent-restarts-beside-busy-monitor.md)
+- [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
+- [A stop waited behind a launch that had no room](hang-stop-waits-behind-launch-with-no-room.md)
+- [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
+- [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
+- [A guest reboots on a revoked network while its agent is down](leak-guest-reboots-on-revoked-network-while-agent-is-down.md) (open)
+- [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
+- [Hooks inherited the node's capabilities](leak-hook-inherits-nodes-capabilities.md)
+- [A libvirt guest could dial the monitor of a domain that was starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
+- [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
+- [The agent's QEMU could read the node's key, and open other VMs' disks](leak-qemu-opens-nodes-key-and-other-disks.md)
+- [A running guest kept addresses that its project had lost](leak-running-guest-keeps-addresses-it-has-lost.md)
+- [An agent killed the guests of a container with the same run folder](loss-agent-kills-guest-of-container-with-same-run-folder.md)
+- [A host must keep its guests when its run folder changes](loss-changed-run-folder-strands-guests.md)
+- [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
+- [A drain fenced a running guest that it took for unbegun](loss-drain-fences-running-guest-taken-for-unbegun.md)
+- [An emptied run folder led to a second guest on the same disks](loss-emptied-run-folder-boots-second-guest.md)
+- [A failed `launch` fenced a running guest](loss-failed-launch-fences-guest-that-waits-for-its-disks.md)
+- [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
+- [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
+- [A failed `stop` booted a guest that was off, under a tool that was writing its disk](loss-failed-stop-boots-guest-under-a-writing-tool.md)
+- [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
+- [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
+- [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
+- [A tool's QEMU that dialled during a start hook passed for the guest at a fence](loss-fence-takes-start-hooks-appliance-for-the-guest.md)
+- [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
+- [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
+- [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
+- [A large write was lost with its host and one storage node](loss-large-write-dies-with-its-host-and-one-node.md)
+- [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
+- [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
+- [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
+- [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
+- [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
+- [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
+- [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
+- [A probe through a relay that goes by files passes for the guest](loss-probe-through-relay-by-files-passes-for-the-guest.md) (open)
+- [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
+- [A QEMU hook that outlived its agent ran beside its next run, and both started a QEMU](loss-qemu-hook-overlaps-its-next-run.md)
+- [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
+- [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
+- [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
+- [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [A start hook outlived its agent, and two guests wrote one disk](loss-start-hook-outlives-agent-and-boots-second-guest.md)
 - [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
@@ -567,109 +660,40 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [A stop hook's child outlived its `stop`, and destroyed the next launch's guest](loss-stop-hooks-child-kills-the-next-launch.md)
 - [A daemon that a stop hook began outlived its `stop` and its agent](loss-stop-hooks-daemon-outlives-its-stop.md)
-- [Any machine of a member's name could vouch under a first roster](loss-stranger-vouches-for-first-roster.md)
-- [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [An agent's third restart killed a guest whose QEMU was held up](loss-third-agent-restart-kills-guest-whose-monitor-is-busy.md)
-- [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
-- [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
-- [Two unpaired standbys both failed a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
 - [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
-- [Giving up a second source let the first free its data](loss-unpairing-second-source-lets-first-source-free-its-data.md)
-- [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
-- [An upgraded source dropped the need of an older salvage](loss-upgraded-source-drops-need-of-older-salvage.md)
-- [An upgraded source filled its holes and dropped what it had sent](loss-upgraded-source-fills-its-holes-and-drops-what-it-sent.md)
-- [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
-- [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
-- [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)
-- [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
-- [Pairing again must fence a home whose flock has since moved on](pairing-again-fences-home-of-flock-that-moved-on.md)
-- [An evacuation ended protection at the advised quota](promise-advised-quota-ends-protection-after-evacuation.md)
-- [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
-- [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
-- [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
 - [The QEMU hook destroyed a domain that was being restored](promise-agent-destroys-domain-being-restored.md)
 - [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
 - [An agent's death in a live move broke `virsh save`](promise-agents-death-in-live-move-breaks-virsh-save.md)
-- [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
-- [With no `boot = true`, a BIOS guest stops at a data disk's unknown stub](promise-bios-guest-with-unnamed-boot-disk-stops-at-stub.md)
+- [With no `boot = true`, a BIOS guest stops at a data disk's unknown stub](promise-bios-guest-with-unnamed-boot-disk-stops-at-stub.md) (open)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A BIOS guest could not be told which disk to boot](promise-bios-stops-at-unknown-stub.md)
-- [Blocks in a disk that only the destination holds cross again](promise-blocks-that-only-the-destination-holds-cross-again.md)
 - [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
-- [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
-- [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
-- [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled live move broke `virsh save`](promise-cancelled-live-move-breaks-virsh-save.md)
-- [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
-- [A cancelled move leaves its destination past the disk quota](promise-cancelled-move-leaves-destination-past-disk-quota.md)
-- [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
-- [Cancelled moves passed the snapshot quota without bound](promise-cancelled-moves-pass-snapshot-quota-without-bound.md)
-- [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
-- [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
-- [A connection broke a second after the link had healed](promise-connection-breaks-just-after-link-heals.md)
-- [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
-- [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
-- [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
-- [A copy did not mend a damaged snapshot whose map had another shape](promise-copy-does-not-mend-reshaped-snapshot.md)
-- [A copy fetched its deleted basis, past the link's cap](promise-copy-fetches-deleted-basis-past-the-cap.md)
-- [A copy fetched a deleted lender, past the link's cap](promise-copy-fetches-deleted-lender-past-the-cap.md)
-- [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
-- [A copy whose room went while it queued left its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
-- [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
-- [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
-- [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
-- [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
-- [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
 - [A cut between two steps starts `--force --timeout` again](promise-cut-between-steps-restarts-forced-timeout.md)
-- [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
-- [A source that has lost a chunk must still free what it sent](promise-damaged-source-collects-after-salvage.md)
-- [A dead host's hold stopped collection](promise-dead-hosts-idle-hold-blocks-collection.md)
-- [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A passing disk error failed a libvirt guest's live move](promise-disk-error-fails-live-move-of-libvirt-guest.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain blamed the guests for a slow catalog](promise-drain-blames-guest-for-slow-catalog.md)
 - [A drain blamed idle guests for a slow host](promise-drain-blames-idle-guest-for-slow-host.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
 - [A drain guessed a BIOS guest's boot disk](promise-drain-guesses-boot-disk.md)
-- [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
 - [A drain that changed its runner failed if a VM was off](promise-drain-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [With the link cut, a drain paused a guest of an arriving flock for 22 s](promise-drain-pauses-arriving-guest-past-its-bound.md)
 - [A drain runs a VM that a failed launch left waiting](promise-drain-runs-vm-that-a-failed-launch-left-waiting.md)
 - [A drain passed over a guest whose boot was put off](promise-drain-skips-guest-whose-boot-is-put-off.md)
 - [A drain left a waiting VM stopped when its new host died](promise-drain-stops-waiting-vm-whose-new-host-dies.md)
-- [A drain takes the room that a move has reserved](promise-drain-takes-room-reserved-for-arriving-flock.md)
 - [A drain's last question had no bound](promise-drain-waits-for-silent-host-past-its-bound.md)
-- [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
-- [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
-- [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
-- [An evacuation along a new pairing was refused while an unrelated site was silent](promise-evacuation-is-refused-while-unrelated-site-is-silent.md)
-- [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
-- [Some exports did not import again](promise-export-does-not-import-again.md)
-- [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
-- [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
-- [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
-- [A failed move left all its rounds](promise-failed-bounded-move-passes-quota-at-both-sites.md)
-- [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
-- [A founding that could not write its client configuration could not be repeated](promise-failed-founding-cannot-be-repeated.md)
-- [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
 - [A failed `stop` left a hooked guest off while a reader had its disk open](promise-failed-stop-leaves-guest-off-beside-a-reader.md)
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
-- [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
-- [A failover waited for an unrelated site that had a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
-- [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [A fenced host booted its guests out of order](promise-fenced-host-boots-guests-out-of-order.md)
-- [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
-- [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
-- [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
-- [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
 - [A forced stop booted a guest that had shut down, and then killed it](promise-forced-stop-boots-a-guest-that-obeyed.md)
 - [A forced stop booted a guest again beside a reader](promise-forced-stop-boots-guest-beside-a-reader.md)
 - [A forced stop that overrode another left later guests no time](promise-forced-stop-gives-later-guests-no-time.md)
@@ -678,49 +702,23 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A forced stop left QEMU running when the agent had no descriptors](promise-forced-stop-leaves-qemu-without-descriptors.md)
 - [`--force --timeout` asked no guest whose host its runner could not reach](promise-forced-stop-on-cut-off-runner-asks-no-guest.md)
 - [A forced stop waited for a libvirt that was down](promise-forced-stop-waits-for-absent-libvirt.md)
-- [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
-- [A founding with a new folder as its configuration could not be repeated](promise-founding-with-folder-as-config-cannot-be-repeated.md)
 - [A snapshot with `freeze` skipped a guest whose sockets had gone](promise-freeze-snapshot-skips-guest-without-monitor.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
-- [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
-- [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
-- [A cycle could miss a page that a repaired stand-in handed over](promise-gc-misses-page-that-a-repaired-stand-in-hands-over.md)
-- [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
-- [Collection swept an open copy's chunks when two owners of its page were full](promise-gc-sweeps-copy-whose-owners-are-full.md)
-- [Collection swept a copy whose page was in unread stretches](promise-gc-sweeps-copy-whose-page-is-in-unread-stretch.md)
-- [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
-- [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
-- [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A guest waited for a piece that borrowed from itself](promise-guest-waits-for-piece-that-borrows-from-itself.md)
 - [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
-- [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
-- [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
-- [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
-- [A stop hook's hidden child outlives a killed `flockshift-hook`](promise-hidden-child-outlives-killed-keeper-of-stop-hook.md)
-- [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
-- [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
-- [Holes that 0.8.0 had passed on never filled through the site between](promise-holes-that-last-release-passed-on-never-fill.md)
+- [A stop hook's hidden child outlives a killed `flockshift-hook`](promise-hidden-child-outlives-killed-keeper-of-stop-hook.md) (open)
 - [A hook's QEMU that waited for its disk was killed](promise-hooked-qemu-that-waits-for-its-disk-is-killed.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
 - [An idle guest of a few GiB could not move live](promise-idle-guest-of-a-few-gib-cannot-move-live.md)
 - [An idle guest of a few GiB paused, and could not be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
-- [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
-- [Imports took the room that a move had reserved](promise-import-takes-room-reserved-for-a-move.md)
-- [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
-- [One large import took the room that a move had reserved](promise-large-import-takes-room-reserved-for-a-move.md)
-- [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
-- [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
 - [A libvirt guest ran at both sites if its latch was deleted](promise-latch-can-be-deleted-through-monitor.md)
-- [A libvirt guest runs at both sites if its latch is taken apart](promise-latch-can-be-taken-apart-through-monitor.md)
-- [A late first offer reopened a move that a restored site had forgotten](promise-late-first-offer-reopens-move-that-restored-site-forgot.md)
-- [A paused link node replayed an old move into a restored catalog, and two sites ran the flock](promise-late-letters-revive-flock-at-restored-site.md)
+- [A libvirt guest runs at both sites if its latch is taken apart](promise-latch-can-be-taken-apart-through-monitor.md) (open)
 - [A libvirt guest that obeyed a failed stop late could stay off](promise-late-libvirt-guest-is-left-off.md)
-- [A late offer made a restored site take a hand-over twice](promise-late-offer-makes-restored-site-take-hand-over-twice.md)
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
@@ -729,133 +727,29 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restart of libvirt during a stop left the guest off](promise-libvirt-restart-in-stop-leaves-guest-off.md)
 - [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
 - [A live move failed beside a VM that was owed a launch](promise-live-move-always-fails-beside-vm-that-is-owed-a-launch.md)
-- [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
 - [A libvirt guest's live move failed after its agent's restart](promise-live-move-of-libvirt-guest-fails-after-agent-restart.md)
 - [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
-- [`move --live --when complete` paused guests on an old forecast, and failed](promise-live-move-pauses-on-stale-disk-forecast.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
 - [A live move resumed a restored domain that was suspended](promise-live-move-resumes-suspended-restored-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
-- [A token removed running storage nodes that a restore had called lost](promise-lock-lets-node-that-was-called-lost-be-removed.md)
-- [Locks let running storage nodes be removed after a restore](promise-lock-lets-running-newer-nodes-be-removed.md)
-- [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
-- [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
-- [A flock of low priority took the quota of a slow urgent one](promise-low-priority-takes-quota-of-slow-urgent-flock.md)
-- [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
-- [A mended voter counted as a dead spare](promise-mended-voter-counts-as-dead-spare.md)
-- [Mending an arrival fetched each chunk from every paired site](promise-mending-an-arrival-fetches-from-every-partner.md)
-- [Mending an arrival ignores the link's cap](promise-mending-an-arrival-ignores-the-cap.md)
-- [During an upgrade, a move without `--detach` failed after 25 s](promise-move-fails-instead-of-waiting-for-upgrade.md)
-- [A move fails if its destination fills during the boot set or the last changes](promise-move-fails-when-site-fills-near-its-stop.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
-- [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
-- [Scattered writes were admitted without room](promise-move-of-scattered-writes-is-admitted-without-room.md)
-- [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
-- [A move took a flock that had been restored to a damaged snapshot](promise-move-takes-flock-restored-to-damaged-snapshot.md)
-- [Moving away passed the disk quota](promise-move-takes-source-past-its-disk-quota.md)
-- [A move that had waited was admitted by its old size](promise-move-that-waited-is-admitted-by-its-old-size.md)
-- [Moves left their source over its snapshot quota](promise-moves-take-source-past-snapshot-quota.md)
-- [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
-- [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
-- [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
-- [A new link node granted a lock over the site's maximum](promise-new-link-node-grants-lock-over-the-maximum.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
-- [Write-zeroes with `NO_HOLE` set no space aside](promise-no-hole-sets-no-space-aside.md)
-- [Running nodes never found the new machine that had rebuilt their site](promise-nodes-never-find-new-storage-machine-that-rebuilt-their-site.md)
-- [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md)
-- [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
-- [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
-- [Open imports hold more than twice the disk quota](promise-open-imports-pass-twice-the-disk-quota.md)
+- [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md) (open)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
-- [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
-- [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
-- [An import that was held up blames its NBD server](promise-paused-import-blames-its-nbd-server.md)
-- [A plan's priority did not reach its copies](promise-plans-priority-does-not-reach-its-copy.md)
-- [A project can fill the catalog with the bodies of its requests](promise-project-fills-catalog-with-request-bodies.md)
-- [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
-- [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
-- [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
-- [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
-- [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
-- [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
-- [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
-- [A queued copy was admitted by a basis that was gone](promise-queued-copy-is-admitted-by-a-basis-that-is-gone.md)
-- [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
-- [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
-- [The queue of copies failed a move with `--max-pause`](promise-queued-rounds-fail-bounded-move.md)
-- [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
-- [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
-- [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
-- [A recovery took nodes of the last release for absent](promise-recovery-takes-nodes-of-last-release-for-absent.md)
-- [A refused commit of an import acts later](promise-refused-commit-of-import-acts-later.md)
-- [A refused copy of an arriving flock left its snapshot](promise-refused-copy-of-arriving-flock-leaves-snapshot.md)
-- [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
-- [A refused hand-over leaves its source past the quota of CPUs](promise-refused-hand-over-leaves-source-past-cpu-quota.md)
-- [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
-- [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
-- [A refused `stop` ended a waiting copy](promise-refused-stop-ends-waiting-copy.md)
-- [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
-- [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
-- [Importing again did not mend a chunk that an update had partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
-- [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
-- [A node with a key newer than the backup was shut out of the rebuilt site](promise-rejoined-node-is-shut-out-of-rebuilt-site.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
-- [A repeat after a hang-up grants a revoked network again](promise-repeat-after-hang-up-grants-revoked-network-again.md)
-- [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
-- [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
-- [The repeat of a removal removed a node that had joined since](promise-repeated-removal-removes-node-that-joined-since.md)
-- [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
 - [`disk resize` froze a guest whose writes were queued behind its I/O limit](promise-resize-freezes-guest-under-io-limit.md)
 - [A restarted agent killed the guests of a node with the same run folder](promise-restarted-agent-kills-its-neighbours-guests.md)
-- [`restore --before` refused `--vm`](promise-restore-before-refuses-one-vm.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
-- [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
-- [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
-- [A restore lets in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md)
-- [A restore revives a pairing that the other site ended](promise-restore-revives-pairing-that-partner-ended.md)
-- [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
-- [Several `restore --vm` at once left spare snapshots](promise-restore-vm-leaves-spare-snapshots-that-fill-quota.md)
-- [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
-- [A restored hold stopped collection](promise-restored-idle-hold-blocks-collection.md)
-- [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
-- [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
-- [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
-- [A site restored from before a move refused its hand-over, and the source ran the flock beside a third site](promise-restored-site-refuses-move-that-it-forgot.md)
-- [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
-- [A restored site refused a hand-over while its own onward one was on its way](promise-restored-site-refuses-while-onward-hand-over-is-late.md)
-- [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
-- [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
-- [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
-- [Two restores revived a pairing that had been ended between them](promise-restores-revive-pairing-that-was-ended-between-them.md)
-- [Two restores revived a revoked credential](promise-restores-revive-revoked-credential.md)
-- [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
-- [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
 - [Root's node booted no guest if it lay in a user's closed home](promise-roots-node-in-a-users-home-boots-no-guest.md)
-- [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
-- [A schedule passed its quota after clocks stepped back](promise-schedule-passes-snapshot-quota.md)
-- [A short cut ended the slowing of busy guests, and so failed their move](promise-short-cut-ends-slowing-and-fails-bounded-move.md)
-- [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
-- [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
-- [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
-- [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
-- [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
-- [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
-- [A slow fold kept a live move's guests paused](promise-slow-fold-overruns-live-pause.md)
 - [A slow status hook was killed before its limit](promise-slow-status-hook-is-killed-early.md)
 - [A snapshot was saved with a guest that was no longer frozen](promise-snapshot-is-saved-with-guest-no-longer-frozen.md)
-- [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
-- [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
-- [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
-- [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
-- [An open copy kept deleted snapshots](promise-stalled-copy-keeps-deleted-snapshots.md)
-- [A copy's holes never filled from a home that had filled its own](promise-standbys-holes-never-fill-from-home-that-has-filled.md)
 - [A start hook outlived a host that was removed](promise-start-hook-outlives-removed-host.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
 - [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
@@ -873,134 +767,160 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop` waited for a monitor that had connected during the start hook](promise-stop-waits-for-start-hooks-sidecar.md)
 - [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
-- [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
-- [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
-- [A transfer starved beside a flow that keeps the queue full](promise-transfer-starves-beside-full-queue.md)
-- [Holes that could not fill kept other deleted flocks](promise-unfillable-holes-keep-other-deleted-flocks.md)
-- [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
-- [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
-- [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
 - [A guest that obeyed a failed `stop` stays off if its host was upgraded meanwhile](promise-upgrade-in-failed-stop-leaves-guest-off.md)
 - [A guest of 0.8.0 with `freeze` and a card could not move live](promise-upgraded-guest-with-freeze-and-card-cannot-move-live.md)
-- [A site that was once restored refused moves along an old pairing](promise-upgraded-site-refuses-moves-along-old-pairing.md)
-- [`virsh save` fails just after an agent's restart](promise-virsh-save-fails-after-agent-restart.md)
+- [`virsh save` fails just after an agent's restart](promise-virsh-save-fails-after-agent-restart.md) (open)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [A VM with `freeze` and a network card never booted](promise-vm-with-freeze-and-a-card-never-boots.md)
-- [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
-- [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
-- [Each snapshot that waits for the link must keep its own sectors](promise-waiting-snapshots-keep-their-own-sectors.md)
 - [A waiting VM with `freeze` failed every snapshot](promise-waiting-vm-with-freeze-fails-every-snapshot.md)
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
-- [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
-- [A write waits for an election when the catalog's leader is paused](promise-write-waits-for-election-when-leader-is-paused.md)
-- [Write-zeroes with `NO_HOLE` is refused](promise-write-zeroes-with-no-hole-is-refused.md)
-- [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
-- [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md)
-- [A restore must need no `--force` once every log is lost](restore-needs-no-force-once-every-log-is-lost.md)
 - [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
-- [The web page's faults, W2 to W9](web-page.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
 - [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
-- [The API ignores parameters, and hides that an import has ended](wrong-api-ignores-parameters-and-hides-ended-import.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
-- [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
-- [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
-- [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
-- [The audit log misses what a plan moves](wrong-audit-misses-what-a-plan-moves.md)
-- [The audit log must name each flock of an evacuation](wrong-audit-misses-what-an-evacuation-moves.md)
-- [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
-- [`audit --since` misses what a partner's schedule has deleted](wrong-audit-since-misses-partners-deletions.md)
-- [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)
-- [The role `backup` is refused a chunked request](wrong-backup-role-is-refused-a-chunked-request.md)
-- [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
-- [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
-- [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
-- [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
-- [A cancelled move was `done` at a destination that was promoted meanwhile](wrong-cancelled-move-is-done-at-promoted-destination.md)
-- [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
-- [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
-- [Among many transfers, a copy did not say that a clone depended on its source](wrong-clone-among-many-copies-seems-not-to-need-its-source.md)
-- [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
-- [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
-- [A third site with a copy heard nothing once the flock had moved](wrong-copy-at-third-site-hears-nothing-after-move.md)
-- [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
-- [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
-- [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
-- [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
-- [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
-- [The copy of an ended schedule showed as stalled for minutes](wrong-copy-of-ended-schedule-stays-stalled-among-many-jobs.md)
-- [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
-- [A credential made under a used request id ignores its expiry](wrong-credential-under-used-id-ignores-its-expiry.md)
-- [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
-- [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
-- [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
-- [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
 - [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
-- [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
-- [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
 - [`disk add` succeeded for a guest that could not be given the disk](wrong-disk-add-succeeds-for-guest-without-monitor.md)
-- [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain blamed memory when its only other host was down](wrong-drain-blames-memory-for-host-that-is-down.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
-- [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
-- [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
-- [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
-- [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
-- [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
-- [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
-- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
-- [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
-- [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
-- [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
-- [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
-- [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
-- [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
-- [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
-- [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
-- [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
-- [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
-- [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
-- [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
-- [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
-- [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
-- [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
-- [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
-- [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
-- [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
 - [A failover booted a guest that had powered itself off](wrong-failover-boots-guest-that-powered-off.md)
-- [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
-- [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
-- [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
 - [A failover left off a guest that had died before its agent restarted](wrong-failover-leaves-off-guest-that-died-before-agent-restarted.md)
-- [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
-- [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
-- [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
-- [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
-- [A flock stayed damaged for a chunk that was overwritten](wrong-flock-stays-damaged-for-chunk-that-was-overwritten.md)
-- [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
-- [The `gc` after a restore made `protection` name no copy](wrong-gc-after-restore-disowns-the-copy.md)
-- [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
-- [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
-- [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
 - [A guest that had lost its monitor booted again after its power-off](wrong-guest-without-monitor-boots-after-power-off.md)
-- [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
+- [A late report of a retired site stops a running flock](wrong-late-report-of-retired-site-stops-running-flock.md)
+- [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
+- [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
+- [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
+- [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
+- [A live move changed the generation id of a libvirt guest that 0.8.0 had started](wrong-live-move-changes-generation-id-of-upgraded-libvirt-guest.md)
+- [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
+- [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
+- [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
+- [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
+- [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
+- [A move booted a stopped VM that was owed a launch](wrong-move-keep-stopped-boots-vm-that-is-owed-a-launch.md)
+- [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
+- [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
+- [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
+- [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
+- [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
+- [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
+- [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
+- [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
+- [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
+- [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
+- [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
+- [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
+- [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
+
+## Disks
+
+- [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
+- [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
+- [A disk that 0.8.0 filled has no room for any fold](hang-disk-that-last-release-filled-has-no-room-for-any-fold.md) (open)
+- [A drain never ended for a journal on its last resorts](hang-drain-never-ends-for-journal-on-last-resorts.md)
+- [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
+- [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
+- [Folded journals filled a site for good](hang-folded-journals-fill-site-for-good.md)
+- [Folds shared the last room, and none ended](hang-folds-share-the-last-room-and-none-ends.md)
+- [Snapshots failed after bundles were taken apart](hang-idle-disk-fails-every-snapshot-after-unbundling.md)
+- [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
+- [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
+- [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [Forty guests' short journals filled a nearly empty site](hang-many-guests-journals-fill-site.md)
+- [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
+- [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
+- [A guest's own write could not be read beside a patch that had not come](hang-own-writes-beside-unarrived-patch-are-unreadable.md)
+- [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
+- [Short folded journals kept an empty site full](hang-short-folded-journals-keep-empty-site-full.md)
+- [A site that 0.8.0 filled with journals stays full](hang-site-that-last-release-filled-with-journals-stays-full.md)
+- [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
+- [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
+- [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
+- [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
+- [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
+- [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
+- [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
+- [A clock that is wrong from a node's start replaces a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md) (open)
+- [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
+- [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
+- [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
+- [A deleted flush log shortened journals unnoticed](loss-deleted-flush-log-shortens-journals.md)
+- [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
+- [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
+- [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
+- [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
+- [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
+- [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
+- [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
+- [One passing read error made a node delete its flush log](loss-passing-read-error-deletes-flush-log.md)
+- [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
+- [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
+- [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
+- [A journal that was repaired after a restore outgrew its disk](loss-repaired-journal-outgrows-restored-disk.md)
+- [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
+- [A restore of the catalog dropped flushed writes after an overwritten large one](loss-restore-drops-journal-after-overwritten-large-write.md)
+- [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
+- [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
+- [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
+- [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
+- [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
+- [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
+- [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
+- [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
+- [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
+- [Some exports did not import again](promise-export-does-not-import-again.md)
+- [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
+- [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
+- [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
+- [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
+- [A founding that could not write its client configuration could not be repeated](promise-failed-founding-cannot-be-repeated.md)
+- [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
+- [Imports took the room that a move had reserved](promise-import-takes-room-reserved-for-a-move.md)
+- [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
+- [One large import took the room that a move had reserved](promise-large-import-takes-room-reserved-for-a-move.md)
+- [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
+- [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
+- [Open imports hold more than twice the disk quota](promise-open-imports-pass-twice-the-disk-quota.md) (open)
+- [An import that was held up blames its NBD server](promise-paused-import-blames-its-nbd-server.md)
+- [A refused commit of an import acts later](promise-refused-commit-of-import-acts-later.md)
+- [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
+- [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
+- [Importing again did not mend a chunk that an update had partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
+- [A repeated export took a new snapshot](promise-repeated-export-acts-once-flock-runs.md)
+- [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
+- [`restore --before` refused `--vm`](promise-restore-before-refuses-one-vm.md)
+- [Several `restore --vm` at once left spare snapshots](promise-restore-vm-leaves-spare-snapshots-that-fill-quota.md)
+- [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
+- [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
+- [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
+- [A slow fold kept a live move's guests paused](promise-slow-fold-overruns-live-pause.md)
+- [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
+- [Write-zeroes with `NO_HOLE` is refused](promise-write-zeroes-with-no-hole-is-refused.md) (open)
+- [The API ignores parameters, and hides that an import has ended](wrong-api-ignores-parameters-and-hides-ended-import.md)
+- [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
+- [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
+- [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
+- [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
+- [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
@@ -1008,163 +928,184 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import took a raw image that ends before its file system](wrong-import-takes-raw-image-that-its-file-system-does-not-fit.md)
 - [An import that its twin had committed was told `not_found`](wrong-import-that-its-twin-committed-is-not-found.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
-- [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
-- [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
-- [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
-- [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
-- [Large writes kept a dead node from being removed](wrong-large-writes-keep-given-up-node-from-removal.md)
-- [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
-- [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
-- [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
-- [A late report of a retired site stops a running flock](wrong-late-report-of-retired-site-stops-running-flock.md)
-- [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
-- [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
-- [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
 - [A launch of a waiting snapshot lacked its writes](wrong-launch-of-waiting-snapshot-lacks-its-writes.md)
-- [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
-- [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
-- [A live move changed the generation id of a libvirt guest that 0.8.0 had started](wrong-live-move-changes-generation-id-of-upgraded-libvirt-guest.md)
-- [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
-- [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
-- [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
-- [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
-- [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
-- [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
-- [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
-- [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
-- [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
-- [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
-- [A move booted a stopped VM that was owed a launch](wrong-move-keep-stopped-boots-vm-that-is-owed-a-launch.md)
-- [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
 - [`nbdcopy` missed the end of a lengthened disk](wrong-nbdcopy-misses-flushed-end-of-lengthened-disk.md)
-- [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
-- [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
-- [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
-- [`ok-to-stop` counted a voter with a stalled disk](wrong-ok-to-stop-counts-voter-with-stalled-disk.md)
-- [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
-- [`ok-to-stop` ignored a node that refused journals](wrong-ok-to-stop-ignores-node-that-refuses-journals.md)
-- [`ok-to-stop` ignored a node without inodes](wrong-ok-to-stop-ignores-node-without-inodes.md)
-- [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
-- [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
-- [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
-- [`ok-to-stop` passed the only link node that reached the other site](wrong-ok-to-stop-passes-last-link-node-with-a-route.md)
-- [`ok-to-stop` passed nodes that must vouch](wrong-ok-to-stop-passes-nodes-that-must-vouch.md)
 - [One Ctrl-C failed an import that had committed](wrong-one-ctrl-c-fails-import-that-committed.md)
-- [A site's only named node counted as up once its name was gone](wrong-only-named-node-counts-as-up.md)
-- [The page counts an evacuation's bytes twice](wrong-page-counts-evacuation-twice.md)
-- [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
-- [The page drops a failed failover among many jobs](wrong-page-drops-failed-failover-among-many-jobs.md)
-- [The page overstates the time left of an evacuation](wrong-page-overstates-time-left-of-evacuation.md)
-- [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
-- [Sites said `ok` before an overruled home was fenced](wrong-paired-sites-say-ok-before-overruled-home-is-fenced.md)
 - [A partial export had data where it listed holes](wrong-partial-export-has-data-where-it-lists-holes.md)
-- [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
-- [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
-- [A plan takes a zone that it cannot read for UTC](wrong-plan-takes-unknown-zone-for-utc.md)
-- [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
-- [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
-- [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
-- [A promoted flock forgot `--disks-only`](wrong-promoted-flock-forgets-disks-only.md)
-- [A promotion was done while its old home wrote on behind a site on 0.6.0](wrong-promotion-is-done-behind-site-on-last-release.md)
-- [A promotion is done while a restored home's old host writes](wrong-promotion-is-done-while-restored-homes-old-host-writes.md)
-- [A promotion was done while its old home, three pairings away, wrote on](wrong-promotion-is-done-with-home-three-pairings-away.md)
-- [Changing a schedule after a move made `protection` name no copy](wrong-protect-again-disowns-the-copy.md)
-- [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
-- [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
-- [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
-- [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
-- [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
-- [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
 - [`qemu-img convert` copied an unaligned write as zeros](wrong-qemu-img-copies-unaligned-write-as-zeros.md)
-- [A rebuilt site called a snapshot lost that unknown nodes held](wrong-rebuilt-site-calls-snapshot-on-unknown-nodes-lost.md)
-- [`site recover` on a stopped node said that nothing was lost](wrong-recover-on-stopped-node-says-nothing-is-lost.md)
-- [A recovered site calls lost chunks out of reach](wrong-recovered-site-calls-lost-chunks-out-of-reach.md)
-- [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
-- [After `site recover`, a disk lost its journal without a word](wrong-recovery-drops-lost-journal-in-silence.md)
-- [`site recover` on the only link node advises commands that need one](wrong-recovery-of-only-link-node-advises-commands-that-need-it.md)
-- [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
-- [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
-- [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)
-- [The repeat of a failed recovery said that nothing was lost](wrong-repeat-of-failed-recovery-says-nothing-is-lost.md)
-- [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A repeated export says that its snapshot has changed](wrong-repeated-export-says-that-snapshot-has-changed.md)
-- [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
-- [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [`restore --before` gave a write from after its time](wrong-restore-before-holds-later-writes.md)
 - [`restore --before` ignored the order while a clock stayed behind](wrong-restore-before-ignores-order-while-clock-stays-behind.md)
 - [`restore --before` took a guess about a failover of 0.8.0 for a fact](wrong-restore-before-passes-over-sound-snapshot-after-upgrade.md)
 - [`restore --before` chose a damaged snapshot](wrong-restore-before-picks-damaged-snapshot.md)
 - [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
-- [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [`restore --before` believed a wrong date](wrong-restore-before-takes-snapshot-made-after-the-time.md)
 - [`restore --before` took a snapshot that a failover of 0.8.0 had overruled](wrong-restore-before-takes-snapshot-that-last-release-overruled.md)
 - [`restore --before` trusted a clock that was later put right](wrong-restore-before-trusts-clock-that-was-put-right.md)
-- [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
-- [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
-- [A restore did not name a dropped snapshot whose name was reused](wrong-restore-omits-dropped-snapshot-of-reused-name.md)
-- [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [`restore --vm` said nothing of holes](wrong-restore-vm-says-nothing-of-holes.md)
-- [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
-- [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
-- [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
-- [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)
-- [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
-- [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
-- [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
-- [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
-- [A second evacuation was done with a flock down](wrong-second-evacuation-is-done-with-flock-down.md)
-- [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
-- [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
-- [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
-- [A plan's second run skipped a flock that 0.8.0 had moved and not started](wrong-second-run-skips-flock-that-last-release-left-down.md)
 - [A second snapshot of an arriving flock was cut late](wrong-second-snapshot-of-arriving-flock-is-cut-late.md)
-- [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
-- [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
-- [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
 - [A snapshot beside a stopped VM was cut late](wrong-snapshot-beside-stopped-vm-is-cut-late.md)
-- [A snapshot was called lost while nodes that were given up had it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
 - [A snapshot that waited through the upgrade was cut late](wrong-snapshot-that-waits-through-upgrade-is-cut-late.md)
-- [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
-- [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
-- [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
-- [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
+- [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
+- [A survey missed a loss under a disk that folded meanwhile](wrong-survey-misses-loss-under-disk-that-folds.md)
+- [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
+- [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
+- [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
+- [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
+
+## Storage
+
+- [A damaged label kept a node from starting](crash-damaged-label-keeps-node-down.md)
+- [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
+- [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
+- [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
+- [A killed receiver loses what a stalled disk has not stored](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md)
+- [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
+- [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
+- [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
+- [A damaged inode in the index or a journal kept a node down](hang-damaged-index-or-journal-inode-keeps-node-down.md)
+- [One pack's damaged inode kept a node down](hang-damaged-inode-keeps-node-down.md)
+- [A disk made from a collected snapshot blocked `restore`](hang-disk-made-from-collected-snapshot-blocks-restore.md)
+- [Two cases of drains had been given spare nodes](hang-drain-called-off-after-recovery-leaves-site-full.md)
+- [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
+- [A drain waits for an empty node that is off](hang-drain-waits-for-empty-node-that-is-off.md)
+- [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
+- [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
+- [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
+- [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
+- [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
+- [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
+- [In an upgrade, collection fails beside a drained node with a bad sector](hang-gc-fails-in-upgrade-beside-drained-node-with-bad-sector.md)
+- [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
+- [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
+- [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
+- [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
+- [Collection failed with a rack down in a small site](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
+- [Collection failed with two owners full and one down](hang-gc-fails-with-two-owners-full-and-one-down.md)
+- [`gc` was blocked after a filling node restarted](hang-gc-is-blocked-after-filling-node-restarts.md)
+- [On a node with no store, no restore brought collection back](hang-gc-refused-for-good-after-restore-on-node-without-store.md)
+- [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
+- [A forgotten copy never failed, if its source had given up a node](hang-given-up-node-keeps-forgotten-copy-stalled.md)
+- [`rebalancing` never ended after a given-up node returned under a planner on 0.6.0](hang-given-up-node-that-returns-on-last-release-rebalances-for-ever.md)
+- [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
+- [Large writes kept a full site from freeing space](hang-large-write-keeps-full-site-from-freeing-space.md)
+- [Beside a locked map with a lost page, no cycle ends while a storage node is down](hang-locked-damaged-map-stops-collection-while-node-is-down.md) (open)
+- [A locked snapshot with a damaged map stopped the whole site's collection](hang-locked-snapshot-with-damaged-map-stops-collection.md)
+- [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
+- [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
+- [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
+- [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
+- [One failed sync stops a store until its node restarts](hang-one-failed-sync-stops-store-until-restart.md) (open)
+- [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
+- [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
+- [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
+- [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
+- [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
+- [Restoring a backup from before the site grew fills every node](hang-restore-after-growth-fills-every-node.md)
+- [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
+- [A restored open cut wedged a move and collection](hang-restored-open-cut-wedges-move-and-collection.md)
+- [A restored site never collected, for holes that it could not fill](hang-restored-site-never-collects-for-holes-that-it-cannot-fill.md)
+- [A site that is restored with a node down never sweeps](hang-restored-site-with-a-node-down-never-sweeps.md)
+- [A returning node fills up, and rebalancing never ends](hang-returning-node-fills-up-and-rebalancing-never-ends.md)
+- [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
+- [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
+- [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
+- [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
+- [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
+- [A cut-off rack and the restored site both confirmed flushes](loss-cut-off-rack-and-restored-site-both-confirm-flushes.md)
+- [A cycle that was under way ended a restore's reprieve](loss-cycle-under-way-ends-restores-reprieve.md)
+- [A damaged source freed what a full site had yet to fetch](loss-damaged-source-frees-what-full-site-has-yet-to-fetch.md)
+- [A damaged source freed what a third site was fetching](loss-damaged-source-frees-what-third-site-is-fetching.md)
+- [A drain ended while its node restarted](loss-drain-ends-while-node-with-unread-stretch-restarts.md)
+- [A drain left an unread pack behind](loss-drain-leaves-unread-pack-behind.md)
+- [A drain left behind a stretch of the log that gave a passing read error](loss-drain-leaves-unreplayed-stretch-behind.md)
+- [A drain of the only storage node must not leave an unread pack behind](loss-drain-of-only-storage-node-leaves-unread-pack-behind.md)
+- [A full disk forgot that a chunk was unreadable](loss-full-disk-forgets-unreadable-chunk.md)
+- [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
+- [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
+- [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
+- [Collection took the pages that said what belongs in holes](loss-gc-forgets-what-belongs-in-holes.md)
+- [`gc` freed blocks under a clone's older holes](loss-gc-frees-blocks-under-older-holes-of-a-clone.md)
+- [`gc` freed compacted blocks under 0.8.0's holes](loss-gc-frees-compacted-blocks-under-older-holes.md)
+- [A running guest read from a root that `gc` had freed](loss-gc-frees-root-that-running-disk-reads-after-unbundling.md)
+- [A `gc` that waited for the catalog ended the reprieve](loss-gc-given-before-restore-ends-its-reprieve.md)
+- [A `gc` from before a restore passed if a clock was behind](loss-gc-given-before-restore-passes-if-clock-is-behind.md)
+- [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
+- [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
+- [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
+- [A `gc` from before a restore must not end its protection](loss-gc-under-way-ends-restores-reprieve.md)
+- [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
+- [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
+- [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
+- [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
+- [A plain removal dropped part of an arriving flock](loss-removal-drops-unread-stretch-of-arriving-flock.md)
+- [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
+- [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
+- [A restored site deleted a locked copy that had lost a chunk before a collection](loss-restore-deletes-locked-copy-that-lost-a-chunk-before-a-collection.md)
+- [A restore from before its holes were filled lost a stopped flock's writes](loss-restore-from-before-filling-loses-stopped-flocks-writes.md)
+- [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
+- [A restored site swept what filled holes that it had passed on](loss-restored-site-sweeps-what-fills-holes-that-it-passed-on.md)
+- [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
+- [A site never filled holes from its own stand-in](loss-site-never-fills-holes-from-its-own-stand-in.md)
+- [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
+- [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
+- [Scattered blocks crossed again for each flock](promise-bundled-blocks-cross-again-for-each-flock.md)
+- [A source that has lost a chunk must still free what it sent](promise-damaged-source-collects-after-salvage.md)
+- [A dead host's hold stopped collection](promise-dead-hosts-idle-hold-blocks-collection.md)
+- [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
+- [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
+- [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
+- [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
+- [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
+- [A cycle could miss a page that a repaired stand-in handed over](promise-gc-misses-page-that-a-repaired-stand-in-hands-over.md)
+- [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
+- [Collection swept an open copy's chunks when two owners of its page were full](promise-gc-sweeps-copy-whose-owners-are-full.md)
+- [Collection swept a copy whose page was in unread stretches](promise-gc-sweeps-copy-whose-page-is-in-unread-stretch.md)
+- [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
+- [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
+- [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
+- [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
+- [A restored hold stopped collection](promise-restored-idle-hold-blocks-collection.md)
+- [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
+- [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
+- [Each snapshot that waits for the link must keep its own sectors](promise-waiting-snapshots-keep-their-own-sectors.md)
+- [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
+- [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
+- [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
+- [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
+- [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
+- [A link node that was cut off from storage nodes called them down](wrong-cut-off-link-node-calls-storage-down.md)
+- [A given-up node with a last copy was called drained](wrong-drain-ends-for-given-up-node-with-last-copy.md)
+- [A drain that 0.7.0 had begun could end early](wrong-drain-of-earlier-release-ends-early.md)
+- [A flock stayed damaged for a chunk that was overwritten](wrong-flock-stays-damaged-for-chunk-that-was-overwritten.md)
+- [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
+- [The `gc` after a restore made `protection` name no copy](wrong-gc-after-restore-disowns-the-copy.md)
+- [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
+- [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
+- [A grown disk stayed full](wrong-grown-disk-stays-full.md)
+- [Large writes kept a dead node from being removed](wrong-large-writes-keep-given-up-node-from-removal.md)
+- [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
+- [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
+- [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
+- [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
+- [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
+- [`ok-to-stop` ignored a node without inodes](wrong-ok-to-stop-ignores-node-without-inodes.md)
+- [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
+- [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
+- [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
+- [A snapshot was called lost while nodes that were given up had it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
+- [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
-- [A copy with holes counted as protection](wrong-standby-counts-copy-with-holes-as-protection.md)
-- [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
-- [A standby kept a schedule that had been replaced](wrong-standby-keeps-replaced-schedule.md)
-- [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
-- [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
-- [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` counted copies that a full node lacked](wrong-status-counts-copies-that-full-node-lacks.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
-- [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
-- [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
-- [`status` never listed an arriving copy that could not be whole](wrong-status-never-lists-arriving-copy-that-cannot-be-whole.md)
-- [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
-- [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
-- [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
-- [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
-- [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
-- [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
-- [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
-- [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
 - [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)
-- [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
-- [A survey missed a loss under a disk that folded meanwhile](wrong-survey-misses-loss-under-disk-that-folds.md)
-- [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
-- [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
-- [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
-- [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
-- [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
-- [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
-- [Half way through an upgrade, `status` said that the sites had not been paired](wrong-upgraded-site-says-it-was-not-paired.md)
-- [`export` to `s3://…` wrote into a local folder](wrong-url-is-taken-for-a-folder.md)
 - [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)
 - [`verify` counts too few copies beside a link node that is cut off](wrong-verify-counts-too-few-copies-beside-cut-off-link-node.md)
 - [`verify` of a flock that was deleted meanwhile reported a loss](wrong-verify-of-deleted-flock-reports-loss.md)
@@ -1172,9 +1113,98 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`verify` recorded nothing for a snapshot whose flock had run since](wrong-verify-records-nothing-once-flock-has-run.md)
 - [`verify` reported a loss just after the catalog had restarted](wrong-verify-reports-loss-after-catalog-restart.md)
 - [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
-- [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
-- [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
-- [A voter that was called lost answers reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md)
-- [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
-- [A waiting snapshot was cut again later](wrong-waiting-snapshot-is-cut-again-later.md)
-- [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
+
+## Tenants
+
+- [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
+- [A simulation panicked after its last check](flaky-simulation-panics-as-it-ends.md)
+- [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
+- [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
+- [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
+- [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
+- [Another project's exports starved `rm`](hang-other-projects-exports-starve-rm.md)
+- [A rebuild under a clock that was behind issued an expired certificate](hang-rebuild-under-clock-behind-issues-expired-certificate.md)
+- [A renewal under a clock far ahead locked the site out](hang-renewal-under-clock-far-ahead-locks-site-out.md)
+- [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
+- [Slowed writes wait on after the quota is raised](hang-slowed-writes-wait-on-after-quota-is-raised.md)
+- [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
+- [A wrong `api_address` that can be bound needs a restart](hang-wrong-api-address-that-resolves-needs-restart.md) (open)
+- [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
+- [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
+- [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
+- [The audit log shows a project other projects' flocks](leak-audit-shows-project-other-projects-flocks-of-a-plan.md)
+- [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
+- [A backup rebuilds a site that is down, though the site has locks](leak-backup-rebuilds-site-that-is-down-despite-its-locks.md) (open)
+- [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
+- [An error in the client configuration printed the token](leak-config-error-prints-token.md)
+- [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
+- [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
+- [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
+- [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
+- [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
+- [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
+- [One node could speak under the name of another](leak-node-poses-as-another.md)
+- [Projects shared a compression window](leak-projects-share-a-compression-window.md)
+- [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md) (open)
+- [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
+- [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
+- [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
+- [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
+- [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
+- [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
+- [A stolen backup made a node of a working site](leak-stolen-backup-joins-working-site.md)
+- [A stolen backup collected the operator's token](leak-stolen-backup-poses-as-api.md)
+- [A stolen backup posed as a paired site](leak-stolen-backup-poses-as-paired-site.md)
+- [A token defeated locks by making a node](leak-token-adds-node-to-site-with-locks.md)
+- [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
+- [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
+- [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
+- [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
+- [A restored site deleted a locked copy that had come and lost a chunk](loss-restore-deletes-locked-copy-that-came-and-lost-a-chunk.md)
+- [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)
+- [Any machine of a member's name could vouch under a first roster](loss-stranger-vouches-for-first-roster.md)
+- [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
+- [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
+- [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
+- [Cancelled moves passed the snapshot quota without bound](promise-cancelled-moves-pass-snapshot-quota-without-bound.md)
+- [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
+- [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
+- [A failed move left all its rounds](promise-failed-bounded-move-passes-quota-at-both-sites.md)
+- [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
+- [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
+- [A token removed running storage nodes that a restore had called lost](promise-lock-lets-node-that-was-called-lost-be-removed.md)
+- [A flock of low priority took the quota of a slow urgent one](promise-low-priority-takes-quota-of-slow-urgent-flock.md)
+- [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
+- [Moving away passed the disk quota](promise-move-takes-source-past-its-disk-quota.md)
+- [Moves left their source over its snapshot quota](promise-moves-take-source-past-snapshot-quota.md)
+- [A new link node granted a lock over the site's maximum](promise-new-link-node-grants-lock-over-the-maximum.md)
+- [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [A project can fill the catalog with the bodies of its requests](promise-project-fills-catalog-with-request-bodies.md)
+- [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
+- [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
+- [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
+- [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
+- [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
+- [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
+- [A refused hand-over leaves its source past the quota of CPUs](promise-refused-hand-over-leaves-source-past-cpu-quota.md)
+- [A repeat after a hang-up grants a revoked network again](promise-repeat-after-hang-up-grants-revoked-network-again.md)
+- [Two restores revived a revoked credential](promise-restores-revive-revoked-credential.md)
+- [A schedule passed its quota after clocks stepped back](promise-schedule-passes-snapshot-quota.md)
+- [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
+- [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
+- [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
+- [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
+- [The web page's faults, W2 to W9](web-page.md)
+- [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
+- [The audit log misses what a plan moves](wrong-audit-misses-what-a-plan-moves.md)
+- [The audit log must name each flock of an evacuation](wrong-audit-misses-what-an-evacuation-moves.md)
+- [`audit --since` misses what a partner's schedule has deleted](wrong-audit-since-misses-partners-deletions.md)
+- [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
+- [A credential made under a used request id ignores its expiry](wrong-credential-under-used-id-ignores-its-expiry.md)
+- [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
+- [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
+- [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
+- [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)

@@ -11,3 +11,5 @@ be another's. Deleting it lets the node start.
 **Test.** `node_folders::a_node_whose_labels_are_damaged_starts_and_writes_them_again`.
 
 **Cost.** None.
+
+<!-- area: storage -->

@@ -9,6 +9,6 @@ Found by a tester, a model. 0.6.0 has no such label.
 **Fix.** It is sound only if the certificate's own signature holds, and otherwise is written anew. Sound labels are compared by
 their keys, since the signature does not cover every bit of the file.
 
-**Test.** `cases/crash-flipped-bit-in-authority-keeps-node-down.py`, and `no_flipped_bit_makes_an_authority_pass_for_another` in `rpc`.
+**Test.** `cases/tenants/crash-flipped-bit-in-authority-keeps-node-down.py`, and `no_flipped_bit_makes_an_authority_pass_for_another` in `rpc`.
 
 **Cost.** An earlier site's folder whose label is damaged is taken for this site's, as is one without a label.

@@ -11,3 +11,5 @@ read the bad record again.
 **Test.** `a_handshake_that_is_not_tls_gets_one_alert`, in `crates/rpc/src/records/tests.rs`.
 
 **Cost.** None.
+
+<!-- area: disks -->

@@ -9,6 +9,6 @@ kept threads in two other pools and missed the main one, which a storage node ha
 
 **Not chosen.** Never ending idle threads. One burst would keep up to 512 of them, against the very limit that is the trouble.
 
-**Test.** `cases/crash-host-aborts-at-task-limit.py`.
+**Test.** `cases/guests/crash-host-aborts-at-task-limit.py`.
 
 **Cost.** One idle thread. A process that was paused for over ten seconds and wakes at its limit can still abort.

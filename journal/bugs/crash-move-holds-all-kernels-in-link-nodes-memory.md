@@ -8,6 +8,6 @@ Found by the `crashes` tester, a model.
 
 **Fix.** The link node asks for their chunks in parts and reads none. A host writes each file in parts, and warms four files at a time.
 
-**Test.** `cases/crash-move-holds-all-kernels-in-link-nodes-memory.py`.
+**Test.** `cases/moves/crash-move-holds-all-kernels-in-link-nodes-memory.py`.
 
 **Cost.** At most 256 MiB of kernels are asked for at a time. Not measured.

@@ -9,3 +9,5 @@ Found by CI, in `loss-site-that-lost-most-voters-needs-a-backup`, which starts a
 **Test.** `a_node_waits_for_a_command_and_refuses_a_second_node`, and that case, unchanged.
 
 **Cost.** A node does not start while such a command is stuck.
+
+<!-- area: catalog -->

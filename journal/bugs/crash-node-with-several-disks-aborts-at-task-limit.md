@@ -13,4 +13,4 @@ one for background work, get threads as the node starts and keep them.
 
 **Cost.** Idle background threads stay.
 
-A second reader found that the quick test covers only part of the cause, so `cases/crash-node-with-several-disks-aborts-at-task-limit.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/storage/crash-node-with-several-disks-aborts-at-task-limit.py` stays too.

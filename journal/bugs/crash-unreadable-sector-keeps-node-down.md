@@ -8,7 +8,7 @@ exited at every start.
 **Fix.** The catalog sets aside a file that it cannot read, or whose version byte is spoilt. A segment is opened by its
 header alone, and one that cannot be read is kept and reported as a fault.
 
-**Test.** `cases/crash-unreadable-sector-keeps-node-down.py`, and
+**Test.** `cases/storage/crash-unreadable-sector-keeps-node-down.py`, and
 `a_spoilt_version_is_damage_and_an_unreadable_sector_may_not_be`.
 
 **Not taken.** The first fix took EIO for damage, and read such sectors as zeros. That lost data to errors that pass:

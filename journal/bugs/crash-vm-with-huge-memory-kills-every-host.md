@@ -8,6 +8,6 @@ Found by a tester, a model, with `8192GiB` for `8192MiB`. `launch` took the VM f
 
 **What lost.** Refusing such a VM, since no launch may be refused for lack of memory. The bound alone, which many such VMs would multiply.
 
-**Test.** `cases/crash-vm-with-huge-memory-kills-every-host.py`.
+**Test.** `cases/guests/crash-vm-with-huge-memory-kills-every-host.py`.
 
 **Cost.** A live move of a guest of over 256 GiB may find fewer of its pages on its disks.

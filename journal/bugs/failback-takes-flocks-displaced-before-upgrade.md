@@ -4,4 +4,4 @@ It guards the reading of 0.8.0's records, and caught a first reader that refused
 
 **Cause and fix.** This is a further case for [the entry that has both](wrong-failback-leaves-flock-evacuated-twice.md).
 
-**Test.** [The case of this name](../../cases/failback-takes-flocks-displaced-before-upgrade.py).
+**Test.** [The case of this name](../../cases/homes/failback-takes-flocks-displaced-before-upgrade.py).

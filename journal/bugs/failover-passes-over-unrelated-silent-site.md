@@ -4,4 +4,4 @@ It guards against the easy fix, which is to make every paired site answer.
 
 **Cause and fix.** This is a further case for [the entry that has both](loss-failover-overrules-silent-third-site.md).
 
-**Test.** [The case of this name](../../cases/failover-passes-over-unrelated-silent-site.py).
+**Test.** [The case of this name](../../cases/homes/failover-passes-over-unrelated-silent-site.py).

@@ -4,4 +4,4 @@ It shows that waiting for fewer sites has not brought a second writer back.
 
 **Cause and fix.** This is a further case for [the entry that has both](promise-failover-waits-for-unrelated-site-with-own-partner.md).
 
-**Test.** [The case of this name](../../cases/failover-spares-flock-that-came-by-far-pairing.py).
+**Test.** [The case of this name](../../cases/homes/failover-spares-flock-that-came-by-far-pairing.py).

@@ -17,3 +17,5 @@ Running the checker after the tests, and not beside them, was undone: an indepen
 **Test.** `only_a_run_of_long_looks_earns_a_long_rest`. There is no case.
 
 **Cost.** A few more looks at damage that stays.
+
+<!-- area: moves -->

@@ -10,3 +10,5 @@ copies arrived, which under `--keep-last 3` rightly displaced the sampled one. A
 **Fix.** The checker samples again once the restore has fenced the old catalog. That newest copy must be no older than the first sample's, and must be kept.
 
 **Cost.** None.
+
+<!-- area: catalog -->

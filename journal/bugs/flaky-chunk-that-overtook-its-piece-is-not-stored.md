@@ -9,3 +9,5 @@
 **Cost.** Such a chunk is usually put twice.
 
 **Test.** Only that case, which seldom meets the race.
+
+<!-- area: storage -->

@@ -9,3 +9,5 @@ Found by a model, when `a_guest_outlives_its_agent_and_is_rebooted_with_its_host
 **Test.** `a_monitor_that_closes_as_it_is_dialled_fails_no_kill`.
 
 **Cost.** None.
+
+<!-- area: guests -->

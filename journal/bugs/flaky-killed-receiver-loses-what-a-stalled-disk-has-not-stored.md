@@ -20,3 +20,5 @@ Busy processors do the same with no disk at all. In 12 copies on a tmpfs at a lo
 - Each kill was allowed what the product's gauge called unstored, where that was over 1 MB. That failed 1 starved run of 30, with 1.28, for no known cause.
 
 **Rejected, unbuilt.** Bounding the unstored bytes to half a second of the link. A site whose stores take longer would be slowed for good, to save a few seconds of the link when a node dies during a stall.
+
+<!-- area: storage -->

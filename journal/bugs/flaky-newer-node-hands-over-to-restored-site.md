@@ -9,3 +9,5 @@
 **Fix.** A node that the site does not list hands nothing over, until it has joined again.
 
 **Test.** That case.
+
+<!-- area: catalog -->

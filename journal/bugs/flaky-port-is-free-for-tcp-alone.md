@@ -12,3 +12,5 @@ the kernel's pick for TCP and assumed that it was free for UDP. A node has a por
 each failed 5 runs of 5 without the fix. With it, they and the two above each passed 100 of 100.
 
 **Cost.** None.
+
+<!-- area: moves -->

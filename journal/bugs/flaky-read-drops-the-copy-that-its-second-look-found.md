@@ -13,3 +13,5 @@ Leaving out such a node once it had been asked failed 2 runs of 300, as a review
 **Test.** The two `a_read_takes_the_only_copy_from_a_node…` tests each failed 20 runs of 20 without the fix. The older tests are unchanged.
 
 **Cost.** A read that is going to fail may wait 2 s more for a node that counts as down and has replied since.
+
+<!-- area: moves -->

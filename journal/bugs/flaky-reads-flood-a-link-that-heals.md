@@ -21,3 +21,5 @@ The last change was dropped, since it delays guests and bounds nothing. The test
 
 **Fix.** The window stays shut, and those who wait fail together once a request that followed a failure has failed too. They probe nothing, and hosts ask again.
 The test counts every byte again. In 12 runs at a load of about 100 (debug), 1.9 to 3.2 MB extra crossed. The stall behind a lost route was not timed again.
+
+<!-- area: moves -->

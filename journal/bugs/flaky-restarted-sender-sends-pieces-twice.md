@@ -15,3 +15,5 @@ The later the probe, the more was lost. A last reply of the old process could al
 **Cost.** One probe for each new connection.
 
 `killed_receivers_resend_nothing_confirmed` failed for [another cause](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md).
+
+<!-- area: moves -->

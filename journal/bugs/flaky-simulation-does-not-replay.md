@@ -9,3 +9,5 @@ Found by a developer, a model. Eight runs of one seed left three different trace
 **Fix.** The map is ordered. All 16 runs then agreed.
 
 **Test.** `hand_over` in `crates/simulation`. **Cost.** Not measured.
+
+<!-- area: disks -->

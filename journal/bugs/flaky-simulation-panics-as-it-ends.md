@@ -8,3 +8,5 @@
 
 **A second failure behind it.** `stops` requires a guest to have ignored a request, and left that to chance. On this build none of 17 was ignored.
 Its guest now ignores the first for certain, and a quarter of the rest as before.
+
+<!-- area: tenants -->

@@ -12,3 +12,5 @@ hand-over, and needs no room anywhere. Letting repair use the slack was rejected
 **Test.** `a_stray_goes_once_its_owners_have_it_although_they_have_no_room_for_others` in `crates/site/src/tests/faults.rs`.
 
 **Cost.** A new call, `site.offer-stamps.v1`.
+
+<!-- area: storage -->

@@ -12,3 +12,5 @@ last one did and uses its copy.
 **Test.** `writes_go_on_with_the_link_cut_however_long_a_journal_is_inherited`, in the disk crate.
 
 **Cost.** After a restart, a guest with a full journal waits for one fold before it writes; not measured.
+
+<!-- area: moves -->

@@ -8,6 +8,6 @@
 
 **Fix.** The packaged hooks pass on what `virsh` prints with `printf`.
 
-**Test.** `cases/hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.py`.
+**Test.** `cases/guests/hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.py`.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ gives it the catalog and link roles. `site init --backup` does the same for a ma
 site of one node whose data disk has outlived its system disk. The key of a lost machine of that name is revoked. Both make
 an admin credential, since the first one is written to the folder that was lost.
 
-**Test.** `cases/hang-backup-useless-once-catalog-machines-are-lost.py`. It had accepted any restore on a storage node that
+**Test.** `cases/catalog/hang-backup-useless-once-catalog-machines-are-lost.py`. It had accepted any restore on a storage node that
 reported success. It now brings the site up both ways and reads the snapshot back.
 
 **Not taken.** Letting a restore replace the authority of a site that was just founded. `site init` must refuse a data folder

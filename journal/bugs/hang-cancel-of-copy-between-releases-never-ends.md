@@ -9,3 +9,5 @@ Found by a tester, a model. With one site upgraded from 0.6.0, `job cancel` gave
 **Test.** The case of this name, for an upgraded source.
 
 **Cost.** None known. A copy that finishes at a destination on 0.6.0 shows as `stalled` at an upgraded source until the upgrade, or a `job cancel`.
+
+<!-- area: moves -->

@@ -7,3 +7,5 @@
 **Fix.** The one that fills a seat worst waits. That may take one more change of members.
 
 **Test.** That case, unchanged.
+
+<!-- area: catalog -->

@@ -11,3 +11,5 @@ might have been listed.
 **Test.** `a_writer_that_cannot_list_its_segment_makes_no_others`, in the disk crate.
 
 **Cost.** None.
+
+<!-- area: catalog -->

@@ -12,4 +12,4 @@ Found by the `link` tester, a model.
 
 **Cost.** A new table, `job_dependent`. A job that an earlier release opened keeps its list, since that release's nodes would not see the records. A commit takes one transaction for every 16 clones.
 
-A second reader found that the quick test covers only part of the cause, so `cases/hang-copy-never-commits-while-clones-come-and-go.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/moves/hang-copy-never-commits-while-clones-come-and-go.py` stays too.

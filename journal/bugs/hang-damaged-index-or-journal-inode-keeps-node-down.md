@@ -8,4 +8,4 @@ Found by the tester (a model) that found the same for a pack. The node exited at
 
 **Fix.** The index's folder is moved aside first. Segments share [the packs' test](hang-damaged-inode-keeps-node-down.md) of what is unreadable.
 
-**Test.** [The case](../../cases/hang-damaged-index-or-journal-inode-keeps-node-down.py).
+**Test.** [The case](../../cases/storage/hang-damaged-index-or-journal-inode-keeps-node-down.py).

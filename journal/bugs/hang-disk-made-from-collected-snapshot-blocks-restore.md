@@ -4,4 +4,4 @@
 
 **Fix.** So is one that is made while a restored site has damage, until it is found whole. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/hang-disk-made-from-collected-snapshot-blocks-restore.py`.
+**Test.** `cases/storage/hang-disk-made-from-collected-snapshot-blocks-restore.py`.

@@ -10,6 +10,6 @@ every open connection worked.
 **Fix.** Such a witness does not say. And a witness counts only if the asking node can open a new connection to it, which covers
 any other fault that stops new connections everywhere.
 
-**Test.** `cases/hang-dns-outage-takes-the-whole-site-down.py`.
+**Test.** `cases/catalog/hang-dns-outage-takes-the-whole-site-down.py`.
 
 **Cost.** A node that can neither take nor open new connections counts as up for as long as its old ones work.

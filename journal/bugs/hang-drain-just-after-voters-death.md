@@ -6,7 +6,7 @@ Found by the tester "operator", a model. One of three voters was killed, and ano
 
 **Fix.** Before it changes the voters, the leader sends a heartbeat, and a majority of the new set must answer that one.
 
-**Test.** `cases/hang-drain-just-after-voters-death.py`, which fails on 0.6.0.
+**Test.** `cases/catalog/hang-drain-just-after-voters-death.py`, which fails on 0.6.0.
 
 **Not chosen.** Asking presence as well. It learns of a killed process at once, but of a machine that loses power only after seconds.
 

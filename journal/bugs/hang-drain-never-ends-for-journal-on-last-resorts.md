@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. Two nodes paused while tw
 
 **Fix.** A writer [judges its segment](loss-journal-stays-in-two-racks-after-a-racks-restart.md) every second, and counts only the nodes that stay.
 
-**Test.** [The case](../../cases/hang-drain-never-ends-for-journal-on-last-resorts.py).
+**Test.** [The case](../../cases/disks/hang-drain-never-ends-for-journal-on-last-resorts.py).

@@ -11,3 +11,5 @@
 **Test.** `a_leader_is_elected_on_slow_disks`, on a simulated clock. In five sites with syncs of 1 to 2.5 s, the first write took 6 to 10 syncs. Without the fix one took 15, and four had none within 60 s.
 
 **Cost.** A leader that dies just after a slow election is replaced up to 10 s later.
+
+<!-- area: catalog -->

@@ -8,6 +8,6 @@ Found by a tester of the clients, a model. `flock DIR flockshift export … DIR`
 
 **Not chosen.** A deadline on the folder's lock. The script would then fail instead of hanging, and it worked with 0.6.0.
 
-**Test.** `cases/hang-export-waits-for-lock-on-its-folder.py`. `forced_exports_that_overlap_…` in `crates/image/src/export/folder.rs` covers the lock.
+**Test.** `cases/disks/hang-export-waits-for-lock-on-its-folder.py`. `forced_exports_that_overlap_…` in `crates/image/src/export/folder.rs` covers the lock.
 
 **Cost.** A crash can leave an empty `.partial-lock`, which the next export deletes.

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_promotion_ends_the_move_and_the_fence_whose_disks_it_sets_aside` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** None known. Speed was not measured.
+
+<!-- area: homes -->

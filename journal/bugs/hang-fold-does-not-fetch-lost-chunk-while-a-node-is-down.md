@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. Every snapshot failed after a guest wro
 
 **Fix.** So do folds, also those that carry the write over, and fences.
 
-**Test.** `cases/hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.py`.
+**Test.** `cases/storage/hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.py`.
 
 **Cost.** Such a disk's map is checked again after each fold, until it is mended.

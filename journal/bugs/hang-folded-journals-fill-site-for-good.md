@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. Four guests overwrote the
 
 **Fix.** Journals have [a share of the room](../room-for-journals.md), which has the cost.
 
-**Test.** [The case](../../cases/hang-folded-journals-fill-site-for-good.py). On a busy machine it passed in both of two runs on 0.8.0. [Another](../../cases/hang-many-guests-journals-fill-site.py) has forty guests, whose segments are all short, and failed there.
+**Test.** [The case](../../cases/disks/hang-folded-journals-fill-site-for-good.py). On a busy machine it passed in both of two runs on 0.8.0. [Another](../../cases/disks/hang-many-guests-journals-fill-site.py) has forty guests, whose segments are all short, and failed there.

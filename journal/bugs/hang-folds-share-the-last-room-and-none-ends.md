@@ -6,7 +6,7 @@ Found by a tester (a model) of the room for journals. Forty guests wrote 440 MiB
 
 **Fix.** Once journals have a third of [their room](../room-for-journals.md), a segment is closed at its share of the rest. So folds begin while they still fit.
 
-**Test.** [The case](../../cases/hang-folds-share-the-last-room-and-none-ends.py).
+**Test.** [The case](../../cases/disks/hang-folds-share-the-last-room-and-none-ends.py).
 
 **Cost.** In this case some writes now fail with `ENOSPC`, where all were taken and could not be folded: 441 and 1,442 of 3,520 in two runs. Beginning at half of the room refused 1,261 to 1,442 in three.
 I guessed that a third would refuse none. The likely cause is that the folds fill the node for a moment.

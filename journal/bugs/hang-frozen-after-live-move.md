@@ -10,7 +10,7 @@ the pause.
 
 **Not done.** Thawing every guest that arrives. That would also undo a freeze by the guest's own admin.
 
-**Test.** `cases/hang-frozen-after-live-move.py`. Its hook first took 35 s, so on a busy machine the guest was thawed before the move
+**Test.** `cases/guests/hang-frozen-after-live-move.py`. Its hook first took 35 s, so on a busy machine the guest was thawed before the move
 reached it, and the case failed in its set-up. It now takes 90 s.
 
 **Cost.** Such a move or drain fails, and must be repeated.

@@ -13,3 +13,5 @@ nothing, so it sweeps, provided that the layout is the same.
 `a_node_that_restarts_while_another_is_down_gives_space_back`.
 
 **Cost.** Such a node needs up to three cycles after its start.
+
+<!-- area: storage -->

@@ -9,3 +9,5 @@ Suspected by a tester, a model. Another renamed a lone voter's file to `catalog.
 **Test.** `a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better`, which now tries both names.
 
 **Cost.** None.
+
+<!-- area: catalog -->

@@ -10,3 +10,5 @@ up and caught up, before and after the walk of the arriving flocks.
 **Test.** `cases/hang-gc-fails-during-upgrade-while-data-arrives.py`.
 
 **Cost.** Until the last storage node is upgraded, a cycle fails if a flock is arriving and a storage node is down or moving data.
+
+<!-- area: storage -->

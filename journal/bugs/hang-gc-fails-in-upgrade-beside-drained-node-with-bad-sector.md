@@ -7,3 +7,5 @@
 **No fix was tried.** That change stays, since its bug lost data. Deleting the pack ends the drain.
 
 **Test.** The case of this name.
+
+<!-- area: storage -->

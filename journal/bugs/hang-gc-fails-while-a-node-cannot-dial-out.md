@@ -9,6 +9,6 @@ peers, and each retry enlisted it again.
 **Fix.** A node that stays down for 2 s after it answers takes no part. One that is up but fails the walk twice, as with
 a cut between two nodes, is left out of the next attempt.
 
-**Test.** `cases/hang-gc-fails-while-a-node-cannot-dial-out.py`, and `a_node_that_keeps_failing_the_walk_is_left_out`.
+**Test.** `cases/storage/hang-gc-fails-while-a-node-cannot-dial-out.py`, and `a_node_that_keeps_failing_the_walk_is_left_out`.
 
 **Cost.** A cycle takes 2 s longer while such a node exists.

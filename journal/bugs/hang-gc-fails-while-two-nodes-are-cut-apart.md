@@ -10,4 +10,4 @@ Found by the record tester, a model. Both were up, and `gc` freed nothing.
 
 **Cost.** Two failed walks in each cycle, and that node does not sweep.
 
-A second reader found that the quick test covers only part of the cause, so `cases/hang-gc-fails-while-two-nodes-are-cut-apart.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/storage/hang-gc-fails-while-two-nodes-are-cut-apart.py` stays too.

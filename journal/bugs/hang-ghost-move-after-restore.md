@@ -8,6 +8,6 @@ every later move of the flock.
 **Fix.** A destination asks the source about a move that it still expects, or a copy that has stalled, every 5 s
 (`transfer/recheck.rs`). It gives the job up if the source has no run of it.
 
-**Test.** `cases/hang-ghost-move-after-restore.py`.
+**Test.** `cases/moves/hang-ghost-move-after-restore.py`.
 
 **Cost.** One small letter every 5 s for each such job. A source of 0.6.0 never gives the final answer.

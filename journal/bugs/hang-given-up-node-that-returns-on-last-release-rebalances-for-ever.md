@@ -7,3 +7,5 @@ Found by a tester of the fixes, a model. [Remembering given-up nodes](../given-u
 **Fix.** It waits for that only if the planner runs this release. It still waits for the node to hand its chunks over.
 
 **Test.** The case of this name. **Cost.** The node stays an absentee until it is removed, the layout changes or the planner is upgraded.
+
+<!-- area: storage -->

@@ -12,4 +12,4 @@ its file is there.
 
 **Cost.** Such a snapshot fails. Marks of what has happened already, such as a power-off, can still be lost.
 
-`cases/hang-guest-stays-frozen-when-mark-is-not-written.py` runs the whole path.
+`cases/guests/hang-guest-stays-frozen-when-mark-is-not-written.py` runs the whole path.

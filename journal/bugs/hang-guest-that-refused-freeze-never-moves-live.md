@@ -8,7 +8,7 @@ cleared only by a thaw that succeeded, and had become a bar to moving.
 
 **Fix.** The mark is also cleared if the agent does not have the command, or says that the guest is thawed.
 
-**Test.** `cases/hang-guest-that-refused-freeze-never-moves-live.py`.
+**Test.** `cases/guests/hang-guest-that-refused-freeze-never-moves-live.py`.
 
 **Cost.** None. A guest whose agent dies during a freeze still cannot move live until that agent is back, since it may
 be frozen.

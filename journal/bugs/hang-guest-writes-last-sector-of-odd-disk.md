@@ -16,3 +16,5 @@ the exact length would have QEMU read that sector's end back as zeros.
 
 **Cost.** `show` goes on giving the first length. A QEMU behind a relay, or whose process has another name, is not
 recognised and still gets the error.
+
+<!-- area: storage -->

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md). After a second salvage,
 
 **Fix.** It stops waiting once a whole pass there has gained nothing, and no more is missing than was when the flock was sent.
 
-**Test.** `cases/hang-holes-of-lost-third-site-keep-need-for-good.py`.
+**Test.** `cases/moves/hang-holes-of-lost-third-site-keep-need-for-good.py`.
 
 **Cost.** The need's pin stays, since its pages are the way to the first source, should that return.

@@ -14,4 +14,4 @@ faults with the cut in place.
 
 **Cost.** A new call, `catalog.relay.v1`, and a second hop while the cut lasts. The node shows as down meanwhile, so new VMs go elsewhere.
 
-A second reader found that the quick test covers only part of the cause, so `cases/hang-host-cut-from-catalog-leader.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/catalog/hang-host-cut-from-catalog-leader.py` stays too.

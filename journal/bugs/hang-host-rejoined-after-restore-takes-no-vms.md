@@ -6,6 +6,6 @@ Found by the operator tester, a model. It was joined again and showed as up, but
 
 **Fix.** It writes them again after each restore.
 
-**Test.** `cases/hang-host-rejoined-after-restore-takes-no-vms.py`.
+**Test.** `cases/guests/hang-host-rejoined-after-restore-takes-no-vms.py`.
 
 **Cost.** One more watch on the catalog for each host.

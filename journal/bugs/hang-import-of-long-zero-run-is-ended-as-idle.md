@@ -6,6 +6,6 @@ Found by the tester "reports", a model. After an hour of zeros from a source tha
 
 **Fix.** In each minute in which it has read anything, the client sends an empty `branches` request. A client that is stuck sends none, so it still cannot hold space for ever.
 
-**Test.** `cases/hang-import-of-long-zero-run-is-ended-as-idle.py`, which steps the clocks of real processes.
+**Test.** `cases/disks/hang-import-of-long-zero-run-is-ended-as-idle.py`, which steps the clocks of real processes.
 
 **Cost.** One small request a minute. The protocol is unchanged.

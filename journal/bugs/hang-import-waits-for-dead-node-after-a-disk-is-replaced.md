@@ -4,4 +4,4 @@
 
 **Fix.** A writer stores the chunk again whenever those that answer could confirm it. Nothing is given up on that answer. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/hang-import-waits-for-dead-node-after-a-disk-is-replaced.py`.
+**Test.** `cases/disks/hang-import-waits-for-dead-node-after-a-disk-is-replaced.py`.

@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. With one node full and on
 
 **Fix.** Large writes are [journalled whole](../one-path-for-writes.md), which has the cost. They open no hold.
 
-**Test.** [The case](../../cases/hang-large-write-keeps-full-site-from-freeing-space.py).
+**Test.** [The case](../../cases/storage/hang-large-write-keeps-full-site-from-freeing-space.py).

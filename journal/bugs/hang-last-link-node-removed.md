@@ -12,3 +12,5 @@ that.
 **Test.** `node_retiring::the_last_running_link_node_cannot_be_removed`.
 
 **Cost.** A removal pings the link nodes.
+
+<!-- area: catalog -->

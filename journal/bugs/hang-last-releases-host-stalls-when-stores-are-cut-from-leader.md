@@ -10,3 +10,5 @@ with two of three storage nodes cut off from the leader alone, a guest's flush h
 **Test.** The case of this name.
 
 **Cost.** None.
+
+<!-- area: catalog -->

@@ -8,7 +8,7 @@ writes waited for as long as that lasted.
 **Fix.** A leader that hears no other voter's heartbeat asks them to connect to it. If none can, and they are a
 majority, it hands over the lead.
 
-**Test.** `cases/hang-leader-that-accepts-no-connections.py`.
+**Test.** `cases/catalog/hang-leader-that-accepts-no-connections.py`.
 
 **Not taken.** Giving way on silence alone. Nodes send heartbeats only once all their roles have started, so the lead
 would have gone round during a slow start.

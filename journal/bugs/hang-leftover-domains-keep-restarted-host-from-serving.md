@@ -8,6 +8,6 @@
 
 **Fix.** Leftovers are cleared in the background, all at once. They cannot reach a later launch's disks.
 
-**Test.** `cases/hang-leftover-domains-keep-restarted-host-from-serving.py`.
+**Test.** `cases/guests/hang-leftover-domains-keep-restarted-host-from-serving.py`.
 
 **Cost.** A leftover may outlive its host's return by the time that killing it takes.

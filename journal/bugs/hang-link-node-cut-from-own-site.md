@@ -9,6 +9,6 @@ went on sending it letters that it could not act on.
 (`link.wan.absent.v1`): first the node itself, then two others. A node answers only after a read of its catalog. One
 that is named is passed over, and its calls are ended, until it is no longer named. See [link paths](../link-paths.md).
 
-**Test.** `cases/hang-link-node-cut-from-own-site.py`, which needs a firewall.
+**Test.** `cases/moves/hang-link-node-cut-from-own-site.py`, which needs a firewall.
 
 **Cost.** A new call, at most every 2 s for each partner while calls to it last over half a second.

@@ -8,7 +8,7 @@ as unreachable for as long as that lasted.
 **Fix.** After a failure the caller asks the node whether it reaches the site (`link.reaches.v1`). If it does not and
 another does, it is passed over until that changes. See [link paths](../link-paths.md).
 
-**Test.** `cases/hang-link-node-loses-its-route-to-the-destination.py`, which needs a firewall.
+**Test.** `cases/moves/hang-link-node-loses-its-route-to-the-destination.py`, which needs a firewall.
 
 **Cost.** A new call within the site. The first letter after the fault still fails, so a command that sends only one,
 such as a dry run, must be repeated.

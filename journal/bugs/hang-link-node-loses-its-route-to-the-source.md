@@ -8,6 +8,6 @@ key.
 **Fix.** As for [letters](hang-link-node-loses-its-route-to-the-destination.md). Misses, tasks and live memory all
 choose among the nodes that have a route.
 
-**Test.** `cases/hang-link-node-loses-its-route-to-the-source.py`.
+**Test.** `cases/moves/hang-link-node-loses-its-route-to-the-source.py`.
 
 **Cost.** The reads that meet the fault first wait until the node has given up on the link. Not measured.

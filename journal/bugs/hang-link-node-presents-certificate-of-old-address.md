@@ -8,7 +8,7 @@ Found by a tester, a model. The fix of `promise-rejoin-address-acts-at-once` cau
 
 **Fix.** The renewal takes the host that the process serves.
 
-**Test.** `cases/hang-link-node-presents-certificate-of-old-address.py`. At first it could miss the bug, by asking before the renewal. It now
+**Test.** `cases/tenants/hang-link-node-presents-certificate-of-old-address.py`. At first it could miss the bug, by asking before the renewal. It now
 waits for that, and covers a new role too.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by a tester of the restore fixes, a model. `node join` was repeated on the
 
 **Not chosen.** Having the running node correct the file from time to time. A join is usually followed by a restart at once.
 
-**Test.** `cases/hang-lone-voter-joined-again-never-restarts.py`.
+**Test.** `cases/catalog/hang-lone-voter-joined-again-never-restarts.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by the tester "crashes", a model.
 
 **Fix.** The survey takes lost profiles out of snapshots and disks, and a boot treats one as absent.
 
-**Test.** `cases/hang-lost-boot-profile-blocks-moves-for-good.py`.
+**Test.** `cases/guests/hang-lost-boot-profile-blocks-moves-for-good.py`.
 
 **Cost.** The next boot of that disk is not fetched ahead.

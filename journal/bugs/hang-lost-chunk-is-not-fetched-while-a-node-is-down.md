@@ -12,7 +12,7 @@ surveyed or a doubt that could not be settled. A flock that cannot be examined n
 down nobody said "no". Mending now takes that for a denial. A read does so only after its 20 s: at once,
 it gave up on a node that was just coming back.
 
-**Test.** `cases/hang-lost-chunk-is-not-fetched-while-a-node-is-down.py`, `cases/hang-unrecorded-loss-is-not-fetched-while-a-node-is-down.py`
+**Test.** `cases/storage/hang-lost-chunk-is-not-fetched-while-a-node-is-down.py`, `cases/storage/hang-unrecorded-loss-is-not-fetched-while-a-node-is-down.py`
 and `owners_that_lost_their_copies_are_believed_only_for_mending`.
 
 **Cost.** A chunk that only the node that is down has may cross the link. The fetch still follows a search of 20 s for certainty.

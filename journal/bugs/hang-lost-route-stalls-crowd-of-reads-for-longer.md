@@ -5,3 +5,5 @@ Found by a tester, a model. With one of two link nodes cut from the source, 24 r
 **Cause, by the code.** [A change](flaky-reads-flood-a-link-that-heals.md) made waiting reads probe the other site before they failed, and hosts pass over a node only on its failure.
 
 **Fix.** That change was undone. **Test.** None is kept, since no time is promised and the tester's limit only told the two builds apart.
+
+<!-- area: guests -->

@@ -6,4 +6,4 @@ Found by a tester (a model) of the room for journals. 200 guests with under 1 Mi
 
 **Fix.** It asks once in each 64 KiB. Over a thousand segments that all grow by less can still take the smallest reserve.
 
-**Test.** [The case](../../cases/hang-many-small-journals-take-the-reserve.py).
+**Test.** [The case](../../cases/disks/hang-many-small-journals-take-the-reserve.py).

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hold` in `crates/flock/src/transfer/answer_tests.rs`. Also `a_move_whose_snapshot_is_deleted_here_is_refused` there.
 
 **Cost.** An optional field in a snapshot's entry.
+
+<!-- area: moves -->

@@ -8,6 +8,6 @@ Found by the `operator` tester, a model.
 
 **Fix.** Both, and the dry run, refuse if no host that is up is active.
 
-**Test.** `cases/hang-move-to-site-with-hosts-in-maintenance.py`.
+**Test.** `cases/moves/hang-move-to-site-with-hosts-in-maintenance.py`.
 
 **Cost.** None known. Speed was not measured.

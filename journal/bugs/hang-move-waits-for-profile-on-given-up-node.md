@@ -4,4 +4,4 @@
 
 **Fix.** A transfer leaves out a profile that the survey could not find. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/hang-move-waits-for-profile-on-given-up-node.py`.
+**Test.** `cases/moves/hang-move-waits-for-profile-on-given-up-node.py`.

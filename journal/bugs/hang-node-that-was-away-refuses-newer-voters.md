@@ -4,4 +4,4 @@ It came with enrolled keys, and replaces the voter and the link node while the o
 
 **Cause and fix.** This is a further case for [the entry that has both](hang-voter-that-was-away-refuses-newer-voters.md).
 
-**Test.** [The case of this name](../../cases/hang-node-that-was-away-refuses-newer-voters.py).
+**Test.** [The case of this name](../../cases/catalog/hang-node-that-was-away-refuses-newer-voters.py).

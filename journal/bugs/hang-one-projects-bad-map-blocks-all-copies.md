@@ -12,3 +12,5 @@ Maps committed earlier stay as they are.
 **Test.** `api_strictness::a_map_must_fit_its_chunks_and_its_disk`.
 
 **Cost.** Up to five reads for each disk at a commit.
+
+<!-- area: tenants -->

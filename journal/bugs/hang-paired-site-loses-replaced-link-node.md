@@ -8,7 +8,7 @@ Found by the tester "operator", a model.
 
 **Fix.** Each link node also tells the other site of its own list, at its start, at each change and once a minute.
 
-**Test.** `cases/hang-paired-site-loses-replaced-link-node.py`.
+**Test.** `cases/homes/hang-paired-site-loses-replaced-link-node.py`.
 
 **What went wrong.** The first version gave the call a name that live moves already used, so their handler took it and nothing was
 recorded. A cluster test written for it passed all the same, and was dropped.

@@ -8,6 +8,6 @@
 
 **Fix.** It also takes one in each interval while locks hold pruning back.
 
-**Test.** `cases/hang-protection-never-resumes-when-standbys-locks-end.py`.
+**Test.** `cases/homes/hang-protection-never-resumes-when-standbys-locks-end.py`.
 
 **Cost.** One reading transaction in each such interval.

@@ -8,6 +8,6 @@
 
 **Fix.** It also goes by the program's file and its first argument, which is all that another user's process shows, and knows the name `kvm`. `flockshift bench relay` no longer counts as a client whose end is proof.
 
-**Test.** `cases/hang-qemu-named-kvm-is-not-known-as-qemu.py`.
+**Test.** `cases/guests/hang-qemu-named-kvm-is-not-known-as-qemu.py`.
 
 **Cost.** Two more reads of `/proc` for each connection.

@@ -18,3 +18,5 @@ now act on an answer late, and that mutant gives two writers.
 rule on a catalog.
 
 **Cost.** None.
+
+<!-- area: moves -->

@@ -11,3 +11,5 @@ Found by the tester "operator", a model.
 **Test.** `a_repeated_join_leaves_the_running_nodes_release` in `crates/node/src/enrol.rs`.
 
 **Cost.** None.
+
+<!-- area: catalog -->

@@ -12,7 +12,7 @@ folder, and dials both at once. The TLS name tells whether the right node answer
 A voter no longer listens at its former address. That had also kept a voter from starting whose port went from P to P-1, since its
 API then wanted P. One of fewer than three voters now changes its address at once only while the site has a node of an earlier release.
 
-**Test.** `cases/hang-renumbered-site-never-comes-back.py`, and
+**Test.** `cases/catalog/hang-renumbered-site-never-comes-back.py`, and
 `node_retiring::most_voters_get_new_addresses_at_their_next_start_and_no_sooner`.
 
 **Not taken.** Undoing the earlier fix, which would let a playbook stop the catalog before it had restarted anything.

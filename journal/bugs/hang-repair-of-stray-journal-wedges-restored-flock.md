@@ -6,4 +6,4 @@ Found by a tester (a model) of restores. A node returned with a segment that onl
 
 **Fix.** Writes are [no longer journalled by name](../one-path-for-writes.md). The repair of such a journal from a backup of 0.8.0 reads the chunks first, and copies the bytes as far as they go.
 
-**Test.** [The case](../../cases/hang-repair-of-stray-journal-wedges-restored-flock.py).
+**Test.** [The case](../../cases/storage/hang-repair-of-stray-journal-wedges-restored-flock.py).

@@ -8,6 +8,6 @@ the destination, and new ones waited behind them.
 **Fix.** A destination asks the source about a move that it still expects, or a copy that has stalled, every 5 s
 (`transfer/recheck.rs`). It gives the job up if the source has no run of it.
 
-**Test.** `cases/hang-replaced-sites-copies-block-the-queue.py`.
+**Test.** `cases/homes/hang-replaced-sites-copies-block-the-queue.py`.
 
 **Cost.** As for `hang-ghost-move-after-restore`.

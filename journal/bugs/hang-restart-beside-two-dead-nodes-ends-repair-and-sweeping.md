@@ -14,3 +14,5 @@ exactly one is given up. It now demands that neither is, and checks the advice.
 
 **Cost.** No partition of the two is copied elsewhere until the operator acts. The same holds for three owners of one partition that are
 all down. A move that began before the restart still waits for the node that is kept, as any move waits for an owner that is down.
+
+<!-- area: storage -->

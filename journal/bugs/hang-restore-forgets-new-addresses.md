@@ -8,6 +8,6 @@ Found by a tester, a model. The fix of `promise-rejoin-address-acts-at-once` cau
 
 **Fix.** It does so again whenever the catalog has been restored.
 
-**Test.** `cases/hang-restore-forgets-new-addresses.py`.
+**Test.** `cases/catalog/hang-restore-forgets-new-addresses.py`.
 
 **Cost.** One more watch on the catalog for each node.

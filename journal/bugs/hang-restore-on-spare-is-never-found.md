@@ -7,7 +7,7 @@ the dead voters.
 
 **Fix.** They save all catalog nodes in `catalog-spares.json`, and a search asks eight of those in turn.
 
-**Test.** `cases/hang-restore-on-spare-is-never-found.py`.
+**Test.** `cases/catalog/hang-restore-on-spare-is-never-found.py`.
 
 **Not taken.** Adding spares to the seeds. A restarted voter counts those as voters that must answer.
 

@@ -19,3 +19,5 @@ the older backup.
 **Not taken.** Taking a while without requests for an answer. A transfer that is queued, or out of room, asks for nothing.
 
 **Cost.** One record after a restore.
+
+<!-- area: storage -->

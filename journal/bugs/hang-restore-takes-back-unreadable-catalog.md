@@ -10,3 +10,5 @@ renamed it to `catalog.redb`, and then refused because the folder held a catalog
 **Test.** `a_restore_leaves_a_file_that_was_set_aside_where_it_is` in `crates/catalog/tests/cluster/backup.rs`.
 
 **Cost.** None.
+
+<!-- area: catalog -->

@@ -6,6 +6,6 @@ Found by the operator tester, a model. The jobs that confirm the flocks never ra
 
 **Fix.** It makes up a random name.
 
-**Test.** `cases/hang-restore-with-node-named-as-site.py`.
+**Test.** `cases/catalog/hang-restore-with-node-named-as-site.py`.
 
 **Cost.** None.

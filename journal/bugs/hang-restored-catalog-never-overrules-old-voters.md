@@ -7,7 +7,7 @@ voters, and the site ran on the old catalog.
 
 **Fix.** Every 5 s each node asks one catalog node that is down who leads, and follows a later leader.
 
-**Test.** `cases/hang-restored-catalog-never-overrules-old-voters.py`.
+**Test.** `cases/catalog/hang-restored-catalog-never-overrules-old-voters.py`.
 
 **Cost.** One attempt to connect from each node every 5 s while a catalog node is down. What the old catalog confirmed
 meanwhile is lost, as with any restore.

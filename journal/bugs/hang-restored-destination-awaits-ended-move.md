@@ -7,7 +7,7 @@ Found by the leads tester, a model. Its job ran for good, could not be cancelled
 **Fix.** A destination asks the source about a move that it still expects, or a copy that has stalled, every 5 s
 (`transfer/recheck.rs`). It gives the job up if the source has no run of it.
 
-**Test.** `cases/hang-restored-destination-awaits-ended-move.py`.
+**Test.** `cases/moves/hang-restored-destination-awaits-ended-move.py`.
 
 **Cost.** As for `hang-ghost-move-after-restore`. If the flock had stayed at this site, it is a copy at both until it is
 promoted.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md), which had brought it in
 
 **Fix.** It stops waiting once a whole pass there has gained nothing, and no more is missing than was when the flock was sent.
 
-**Test.** `cases/hang-restored-site-never-collects-for-holes-that-it-cannot-fill.py`.
+**Test.** `cases/storage/hang-restored-site-never-collects-for-holes-that-it-cannot-fill.py`.
 
 **Cost.** The sent pages may then be swept. Where they had not crossed, those holes no longer fill if the lost site does return.

@@ -8,6 +8,6 @@ was now in the future. Apart from that, a negative age was rounded up to 0.
 
 **Fix.** While the horizon is in the future, a job passes it [on its source's word](hang-moves-refused-after-clocks-were-ahead-for-a-week.md). A copy that is dated over a minute ahead has no age, and an error that says why.
 
-**Test.** `cases/hang-schedule-refused-after-clocks-are-corrected.py`.
+**Test.** `cases/moves/hang-schedule-refused-after-clocks-are-corrected.py`.
 
 **Cost.** One more round trip for each copy, until the true time passes the horizon.

@@ -11,3 +11,5 @@ Found by the `operator` tester, a model.
 **Test.** `a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** None known. Speed was not measured.
+
+<!-- area: moves -->

@@ -7,6 +7,6 @@ token, and lacked the first restore's.
 
 **Fix.** A restore makes a token unless the backup lists this node, with this key, as a catalog node.
 
-**Test.** `cases/hang-second-restore-locks-admin-out.py`.
+**Test.** `cases/tenants/hang-second-restore-locks-admin-out.py`.
 
 **Cost.** A restore on a catalog node that joined after the backup also makes an admin credential.

@@ -6,6 +6,6 @@ Found by a tester (a model) of that fix. Twenty guests kept getting `ENOSPC` on 
 
 **Fix.** A full node frees the folded part of every segment of 64 KiB or more, and segments ask for room that often. `status` asks the journal services too.
 
-**Test.** [The case](../../cases/hang-short-folded-journals-keep-empty-site-full.py).
+**Test.** [The case](../../cases/disks/hang-short-folded-journals-keep-empty-site-full.py).
 
 **Cost.** One more call to each storage node for each `status`.

@@ -8,6 +8,6 @@ as running, and never ran again.
 **Fix.** `Guest::hindrance` is asked when the move begins, in each round, before the pause, and once more after `stop`,
 since the guest may have fallen asleep just then. The move fails, and the guest sleeps on.
 
-**Test.** `cases/hang-sleeping-guest-never-wakes-after-live-move.py`. The bug showed in only half of its runs.
+**Test.** `cases/guests/hang-sleeping-guest-never-wakes-after-live-move.py`. The bug showed in only half of its runs.
 
 **Cost.** A sleeping guest cannot be moved live or drained. The pause has two more calls to QEMU, not measured.

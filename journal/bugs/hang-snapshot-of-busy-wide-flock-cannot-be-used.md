@@ -8,6 +8,6 @@ Found by a tester of the core, a model. With 8,000 disks that each took a write 
 
 **Not chosen.** Reading the profiles outside the transaction. One could be replaced and collected before the pin commits.
 
-**Test.** `cases/hang-snapshot-of-busy-wide-flock-cannot-be-used.py`.
+**Test.** `cases/disks/hang-snapshot-of-busy-wide-flock-cannot-be-used.py`.
 
 **Cost.** Such a copy or clone has the snapshot's own boot profiles, which may be older, and such a clone does not improve its parent's.

@@ -6,6 +6,6 @@ Found by the tester "history", a model. The node answered probes and could read 
 
 **Fix.** As for [the destination's](hang-link-node-cut-from-own-site.md).
 
-**Test.** `cases/hang-source-link-node-cut-from-own-site.py`. Its slowest read took 2.2 s in one run.
+**Test.** `cases/moves/hang-source-link-node-cut-from-own-site.py`. Its slowest read took 2.2 s in one run.
 
 **Cost.** As there.

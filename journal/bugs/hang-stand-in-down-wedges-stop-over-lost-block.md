@@ -4,4 +4,4 @@
 
 **Fix.** `stop` fails, and `restore` sets the disks aside with their journals. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/hang-stand-in-down-wedges-stop-over-lost-block.py`.
+**Test.** `cases/storage/hang-stand-in-down-wedges-stop-over-lost-block.py`.

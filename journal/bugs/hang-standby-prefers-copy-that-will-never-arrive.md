@@ -11,3 +11,5 @@ Found by the `newcomer` tester, a model.
 **Test.** `a_standby_whose_source_is_lost_gives_its_complete_snapshot` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** One round trip of the link for an unnamed clone of an arriving snapshot, where a complete one exists too. Not measured.
+
+<!-- area: moves -->

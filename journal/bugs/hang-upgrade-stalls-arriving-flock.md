@@ -11,3 +11,5 @@ flocks finish first. Upgrades from 0.6.0 use the same request on both sides.
 **What changed.** The job said that the link was down, and to check the network. It [now says](wrong-job-blames-the-link-for-a-release-that-refuses.md) that the other site refuses its requests, and to upgrade both sites' link nodes.
 
 **Test.** The case of this name, which is expected to fail.
+
+<!-- area: moves -->

@@ -6,7 +6,7 @@ Found by a model that read [the fix for exports](hang-snapshot-of-busy-wide-floc
 
 **Fix.** `verify` needs no single cut, so it pins a running flock's disks 32 VMs at a time.
 
-**Test.** `cases/hang-snapshot-of-busy-wide-flock-cannot-be-used.py`, which now verifies the flock too.
+**Test.** `cases/disks/hang-snapshot-of-busy-wide-flock-cannot-be-used.py`, which now verifies the flock too.
 
 **Cost.** One more transaction for each 32 VMs.
 
@@ -17,3 +17,5 @@ The case's `verify` passed its 30 s in two CI runs, at loads of about 190 and 26
 **Cause, by reading.** Each transaction read its 256 disks, and then read, extended and rewrote one pin that grew to 8,000 roots. Those disks fold eight times a second, so on a slow machine few attempts got through.
 
 **Fix.** Each part has a pin of its own, and reads its disks last. The case is unchanged. The gain was not measured by itself.
+
+<!-- area: storage -->

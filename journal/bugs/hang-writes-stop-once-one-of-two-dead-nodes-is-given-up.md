@@ -9,7 +9,7 @@ The model then found the same stall in look-ups, which waited for a stand-in's d
 
 **Not chosen.** Counting such holders always. With every node up, a confirmed chunk could then be denied by two old owners, and be sent again.
 
-**Test.** `cases/hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.py`, and the setting `Moving` of `ballot_model.rs`.
+**Test.** `cases/disks/hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.py`, and the setting `Moving` of `ballot_model.rs`.
 
 **Cost.** A reader that presumes [must wait](wrong-chunk-presumed-absent-during-a-move.md) while both of such a chunk's nodes may be down. Collection
 [presumes nothing during a move](../unsettled.md).

@@ -7,6 +7,6 @@ and each such question took 20 s.
 
 **Fix.** Reads of data presume again. Only `verify`, the survey for damage, exports and collection wait for certainty.
 
-**Test.** `cases/hang-writes-to-arriving-disk-stall-with-one-node-down.py`.
+**Test.** `cases/moves/hang-writes-to-arriving-disk-stall-with-one-node-down.py`.
 
 **Cost.** [A copy or a disk can again call a chunk lost](wrong-copy-calls-chunk-lost-after-rollback-and-death.md) when failures overlap.

@@ -13,3 +13,5 @@ the rest have none.
 **Test.** `api_strictness::every_refusal_is_audited_and_entries_are_in_the_project_acted_on`.
 
 **Cost.** A cancel reads its job once more.
+
+<!-- area: tenants -->

@@ -15,3 +15,5 @@ at any depth.
 `a_body_that_is_not_understood_whole_is_refused`.
 
 **Cost.** Such refusals wait for a catalog write, and count towards the daily limit.
+
+<!-- area: tenants -->

@@ -6,6 +6,6 @@ Found by a tester of the clients, a model. `"role": {"admin": null}` made an adm
 
 **Fix.** It also refuses an object where what was understood is a string.
 
-**Test.** `cases/leak-audit-misses-words-sent-as-objects.py`.
+**Test.** `cases/tenants/leak-audit-misses-words-sent-as-objects.py`.
 
 **Cost.** None. The API's description never allowed that form.

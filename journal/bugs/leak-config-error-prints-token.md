@@ -11,3 +11,5 @@ Found by the tester "access", a model.
 **Test.** `an_error_gives_the_line_and_never_the_token` in `crates/api/src/config.rs`.
 
 **Cost.** None.
+
+<!-- area: tenants -->

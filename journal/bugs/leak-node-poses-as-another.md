@@ -7,3 +7,5 @@
 **Fix.** Both take the name from the certificate. A voter relays only reads and commits, which mean the same from any node. So a node that cannot dial the leader enters the roster only once it can.
 
 **Test.** `a_voter_relays_no_call_that_goes_by_its_callers_name`, among the tests of the catalog.
+
+<!-- area: tenants -->

@@ -13,3 +13,5 @@ Found by reading the link's code (K92).
 **Cost.** Projects that alternate on one lane compress each piece alone. That was not measured.
 
 **Test.** `what_another_project_has_just_sent_makes_no_piece_shorter`.
+
+<!-- area: tenants -->

@@ -8,6 +8,6 @@ joined, and ran on after it was removed.
 **Fix.** Nodes report the revocations that they remember. An enrolment whose key is revoked gives way to the key of the
 node that reports or joins under that name.
 
-**Test.** `cases/leak-removed-node-serves-on-after-restore.py`.
+**Test.** `cases/catalog/leak-removed-node-serves-on-after-restore.py`.
 
 **Cost.** None.

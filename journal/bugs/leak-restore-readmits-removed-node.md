@@ -7,6 +7,6 @@ served the whole catalog.
 
 **Fix.** The list only grows, and a restored catalog takes in every node's.
 
-**Test.** `cases/leak-restore-readmits-removed-node.py`.
+**Test.** `cases/catalog/leak-restore-readmits-removed-node.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ in its folder. A restore repeats each that its backup lacks, and so does each no
 it is revoked or narrowed, or its network is removed or given another bridge. `site restore` names the grants and pairings
 that are left.
 
-**Test.** `cases/leak-restore-revives-withdrawn-rights.py`.
+**Test.** `cases/tenants/leak-restore-revives-withdrawn-rights.py`.
 
 **Not taken.** Having nodes remember the latest networks and pairings whole. A node that was down could then bring back a
 grant that the backup did not even have.

@@ -13,3 +13,5 @@ that is in use. A caller whose token still works can repeat the request and see 
 **Test.** `api_strictness::a_repeated_creation_gives_the_same_token_which_only_the_site_can_make`.
 
 **Cost.** A new table, `credential_salt`. `token` is optional in the request. `--request-id` here needs a site of 0.7.0.
+
+<!-- area: tenants -->

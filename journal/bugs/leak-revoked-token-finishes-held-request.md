@@ -13,3 +13,5 @@ reads its caller in the same transaction.
 **Test.** `api_strictness::a_token_that_is_revoked_while_its_request_arrives_does_nothing`.
 
 **Cost.** A second catalog read for each request other than chunk traffic. Not measured.
+
+<!-- area: tenants -->

@@ -8,6 +8,6 @@ Found by the `access` tester, a model.
 
 **Fix.** They go to the link node's log. Whether a flock fits at all still depends on what the site holds.
 
-**Test.** `cases/leak-too-full-error-reveals-other-projects-data.py`.
+**Test.** `cases/tenants/leak-too-full-error-reveals-other-projects-data.py`.
 
 **Cost.** An operator reads the figures in the log, or the room in `status`.

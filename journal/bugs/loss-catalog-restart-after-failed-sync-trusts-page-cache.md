@@ -10,6 +10,6 @@ and calls them clean. The check at opening passed the failed commit, and later c
 
 **Not chosen.** Only dropping the cache: the tester saw those pages give I/O errors, and the file set aside. Rewriting every page: a full disk that copies on write would keep the node from starting.
 
-**Test.** `cases/loss-catalog-restart-after-failed-sync-trusts-page-cache.py`, which needs root.
+**Test.** `cases/catalog/loss-catalog-restart-after-failed-sync-trusts-page-cache.py`, which needs root.
 
 **Cost.** A catalog node reads its whole file from the disk as it starts. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** No disorder is excused, for any period. See [doubtful dates](../doubtful-dates.md).
 
-**Test.** `cases/loss-clock-behind-takes-a-real-hours-place.py`.
+**Test.** `cases/disks/loss-clock-behind-takes-a-real-hours-place.py`.
 
 **Cost.** A few more snapshots stay after a small step.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md). It had lost one block, 
 
 **Fix.** A pass counts so only if each site has denied every chunk that did not come.
 
-**Test.** `cases/loss-damaged-source-frees-what-full-site-has-yet-to-fetch.py`.
+**Test.** `cases/storage/loss-damaged-source-frees-what-full-site-has-yet-to-fetch.py`.
 
 **Cost.** One more question for each batch that leaves something unfetched.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md). It had lost one block, 
 
 **Fix.** It says so only after a pass over that stand-in has shown it.
 
-**Test.** `cases/loss-damaged-source-frees-what-third-site-is-fetching.py`.
+**Test.** `cases/storage/loss-damaged-source-frees-what-third-site-is-fetching.py`.
 
 **Cost.** None.

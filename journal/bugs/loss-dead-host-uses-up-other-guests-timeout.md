@@ -8,6 +8,6 @@
 
 **Fix.** A host that was down at the start, and still is, holds up no step while a later one has a guest that can be asked. It is waited for with the last step. Adding the time to the timeout would have broken `--within`.
 
-**Test.** `cases/loss-dead-host-uses-up-other-guests-timeout.py`.
+**Test.** `cases/guests/loss-dead-host-uses-up-other-guests-timeout.py`.
 
 **Cost.** The guests of a host that returns may be asked after those that they should precede.

@@ -9,6 +9,6 @@ The failed job then gave up all berths.
 **Fix.** A paused guest takes its cards from its berth, and nothing can refuse it. A job that has berths assigns no
 other VM, whose refusal would have the same effect.
 
-**Test.** `cases/loss-drain-after-network-change.py`, which needs a bridge.
+**Test.** `cases/tenants/loss-drain-after-network-change.py`, which needs a bridge.
 
 **Cost.** None.

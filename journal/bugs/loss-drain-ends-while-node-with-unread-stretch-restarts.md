@@ -4,4 +4,4 @@
 
 **Fix.** A drain ends on the node's own record, which it writes only with no chunk and no unread stretch. Without it, `remove` must find every pinned chunk elsewhere. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/loss-drain-ends-while-node-with-unread-stretch-restarts.py`.
+**Test.** `cases/storage/loss-drain-ends-while-node-with-unread-stretch-restarts.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** Silence leaves the state as it is, and the agent asks until it has an answer. It also asks after a start hook has failed, and starts again if the hypervisor was away. Someone else's VM now counts as unbegun only if it was proven off or its socket was never open. Drains, failed launches and full hosts all go by that one field. See [the design](../no-guesses-about-guests.md).
 
-**Test.** `cases/loss-drain-fences-running-guest-taken-for-unbegun.py`, and `a_launch_that_meets_silence_leaves_the_guest_begun_and_goes_on_at_the_answer`.
+**Test.** `cases/guests/loss-drain-fences-running-guest-taken-for-unbegun.py`, and `a_launch_that_meets_silence_leaves_the_guest_begun_and_goes_on_at_the_answer`.
 
 **Cost.** A status hook that is silent after a failed start or stop is run every second until it answers.

@@ -9,6 +9,6 @@
 **Fix.** If an inherited launch has no monitor, the agent looks among the machine's processes for a QEMU that was given that launch's disks.
 While there is one, the guest counts as on. `--force` kills it, unless it is another user's.
 
-**Test.** `cases/loss-emptied-run-folder-boots-second-guest.py`.
+**Test.** `cases/guests/loss-emptied-run-folder-boots-second-guest.py`.
 
 **Cost.** One walk of `/proc` by an agent that finds a guest missing.

@@ -9,3 +9,5 @@ Found by the tester "clients", a model. Two exports into one folder overlapped. 
 **Test.** `a_file_that_appears_during_an_export_is_not_replaced` in `crates/image/src/export/folder.rs`. It fails with the second look and the careful rename taken out.
 
 **Cost.** The first version [hung under `flock DIR`](hang-export-waits-for-lock-on-its-folder.md) and [needed hard links](promise-export-fails-on-share-without-hard-links.md).
+
+<!-- area: disks -->

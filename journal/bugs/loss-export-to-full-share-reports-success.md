@@ -6,7 +6,7 @@ Found by the tester "assumptions", a model. On sshfs that ran out of room, `expo
 
 **Fix.** Files are written 32 at a time, and stay open until their own descriptors are synced. The flock file is too. `qemu-img convert` runs with `-t writethrough`, since it otherwise never syncs. New folders are synced as well.
 
-**Test.** `cases/loss-export-to-full-share-reports-success.py`, which needs a real share.
+**Test.** `cases/disks/loss-export-to-full-share-reports-success.py`, which needs a real share.
 
 **Not chosen.** Syncing after every span, which would wait for the device once for each 4 MiB.
 

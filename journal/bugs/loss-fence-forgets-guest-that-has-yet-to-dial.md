@@ -10,3 +10,5 @@ before a guest that an agent had hung up on could dial again and write its cache
 **Test.** `a_guest_that_has_yet_to_dial_is_still_awaited_after_a_fence` and `a_cut_off_client_that_leaves_says_nothing_of_its_successor`.
 
 **Cost.** None.
+
+<!-- area: guests -->

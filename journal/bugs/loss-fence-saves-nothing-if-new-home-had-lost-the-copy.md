@@ -8,6 +8,6 @@
 
 **Fix.** The flock remembers the snapshot that its fence relied on. If a fork leaves that out, nothing prunes it, and the bulletin saves it as `fenced-…`.
 
-**Test.** `cases/loss-fence-saves-nothing-if-new-home-had-lost-the-copy.py`.
+**Test.** `cases/homes/loss-fence-saves-nothing-if-new-home-had-lost-the-copy.py`.
 
 **Cost.** None measured.

@@ -2,4 +2,4 @@
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-fence-takes-start-hooks-appliance-for-the-guest.py`.
+**Test.** `cases/guests/loss-fence-takes-start-hooks-appliance-for-the-guest.py`.

@@ -11,3 +11,5 @@ Found by the `leads` tester, a model.
 **Test.** `a_promoted_site_takes_neither_plan_nor_protection_from_the_fenced_one` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** An optional field in answers. A change that the standby had not heard of before its promotion is dropped.
+
+<!-- area: homes -->

@@ -8,6 +8,6 @@ launched elsewhere, and it acknowledged about 100 more flushes.
 **Fix.** A storage node closes all its segments before it reports to a restored catalog. No flock is confirmed while two
 storage nodes are silent, since a writer needs two.
 
-**Test.** `cases/loss-fenced-host-writes-on-after-restore.py`, and the model of a restored journal.
+**Test.** `cases/guests/loss-fenced-host-writes-on-after-restore.py`, and the model of a restored journal.
 
 **Cost.** With two storage nodes down, restored flocks wait until one is started or removed, or until `promote --force`.

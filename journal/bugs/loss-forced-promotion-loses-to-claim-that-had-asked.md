@@ -11,3 +11,5 @@
 **Test.** `a_forced_promotion_outranks_a_claim_that_has_had_its_last_answer`.
 
 **Cost.** One more read for each claim.
+
+<!-- area: homes -->

@@ -8,6 +8,6 @@
 
 **Fix.** It waits for every host that is still a member of the site. A host that returns reads the want from the catalog, and asks its guests.
 
-**Test.** `cases/loss-forced-stop-asks-no-guest-while-agent-restarts.py`.
+**Test.** `cases/guests/loss-forced-stop-asks-no-guest-while-agent-restarts.py`.
 
 **Cost.** With a host that is dead, `stop` and `move` with `--force --timeout` take the timeout. `--force` alone is as quick as before.

@@ -6,7 +6,7 @@ Found by a tester (a model) of storage and live disks. After a restart, an impor
 
 **Fix.** If the list cannot be written or synced, an empty file names the pack, and the next start reads its chunks. If the list cannot be read, the start reads all chunks.
 
-**Test.** [The case](../../cases/loss-full-disk-forgets-unreadable-chunk.py). In Rust, `a_start_reads_the_copies_that_the_list_of_unreadable_ones_may_lack`.
+**Test.** [The case](../../cases/storage/loss-full-disk-forgets-unreadable-chunk.py). In Rust, `a_start_reads_the_copies_that_the_list_of_unreadable_ones_may_lack`.
 
 **Not taken.** Room set aside for the list would not help a disk that is full at the upgrade, or a list on a bad sector.
 

@@ -8,7 +8,7 @@ After `gc` its reads stalled for good.
 **Fix.** A restore opens a hold for each paired site, with a job that closes it once that site has all that it was
 fetching. `job cancel` is the way past a lost site.
 
-**Test.** `cases/loss-gc-after-restore-collects-move-in-flight.py`.
+**Test.** `cases/storage/loss-gc-after-restore-collects-move-in-flight.py`.
 
 **Not taken.** Pinning the roots that the other site names. That frees more, but still has to wait for its answer.
 

@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. After a salvage and three cycles, a new
 
 **Fix.** An origin [keeps every page](../needs.md#what-a-hole-keeps) that is here and bears on a hole, and all that had arrived of an earlier origin.
 
-**Test.** `cases/loss-gc-forgets-what-belongs-in-holes.py`, and `crates/tree/tests/holes.rs`.
+**Test.** `cases/storage/loss-gc-forgets-what-belongs-in-holes.py`, and `crates/tree/tests/holes.rs`.
 
 **Cost.** A second version of the origin, and a copy of those pages while the holes last.

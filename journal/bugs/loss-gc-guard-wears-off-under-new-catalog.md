@@ -12,3 +12,5 @@ cycle runs until a restore has overtaken it or the node is removed.
 **Test.** `a_catalog_from_the_past_collects_only_once_it_is_known_to_be_restored`, which now asks eight times.
 
 **Cost.** A new table, `collect_ahead`.
+
+<!-- area: storage -->

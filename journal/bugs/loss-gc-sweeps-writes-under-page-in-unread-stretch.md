@@ -4,4 +4,4 @@
 
 **Fix.** The node now says that it cannot read, and a cycle needs proof to pass over a page. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/loss-gc-sweeps-writes-under-page-in-unread-stretch.py`.
+**Test.** `cases/storage/loss-gc-sweeps-writes-under-page-in-unread-stretch.py`.

@@ -10,6 +10,6 @@ offer, and the old owner deleted the partition.
 **Not chosen.** Having the old owner keep such copies: the drain would still finish, and `node remove` would pass. Having the sender fail: one bad sector would
 hold back every chunk after it, and a sender of 0.6.0 would not do it.
 
-**Test.** `cases/loss-hand-over-deletes-copies-that-gave-read-errors.py`.
+**Test.** `cases/moves/loss-hand-over-deletes-copies-that-gave-read-errors.py`.
 
 **Cost.** If a chunk's only copy stays unreadable, rebalancing does not finish until that node is removed by force, or the chunk is written again or collected.

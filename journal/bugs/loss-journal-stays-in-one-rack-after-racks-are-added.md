@@ -6,4 +6,4 @@ Found by a tester (a model) of a running site. `status` was ok, and the loss of 
 
 **Fix.** That of [the same loss after a rack's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md).
 
-**Test.** [The case](../../cases/loss-journal-stays-in-one-rack-after-racks-are-added.py).
+**Test.** [The case](../../cases/disks/loss-journal-stays-in-one-rack-after-racks-are-added.py).

@@ -8,6 +8,6 @@
 
 **Fix.** One node dates the cuts, and the window counts only monotonic time between two stamps of one process. See [doubtful dates](../doubtful-dates.md).
 
-**Test.** `cases/loss-keep-within-shrinks-with-skewed-link-nodes.py`.
+**Test.** `cases/moves/loss-keep-within-shrinks-with-skewed-link-nodes.py`.
 
 **Cost.** One call within the site for each cut, which waits at most 0.4 s for a silent node.

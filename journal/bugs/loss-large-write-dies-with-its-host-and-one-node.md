@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. The host also stored chun
 
 **Fix.** Large writes are [journalled whole](../one-path-for-writes.md), which has the cost.
 
-**Test.** [The case](../../cases/loss-large-write-dies-with-its-host-and-one-node.py). In Rust, `a_stream_is_on_three_nodes_when_it_is_answered_and_opens_no_hold`.
+**Test.** [The case](../../cases/guests/loss-large-write-dies-with-its-host-and-one-node.py). In Rust, `a_stream_is_on_three_nodes_when_it_is_answered_and_opens_no_hold`.

@@ -6,3 +6,5 @@
 [get no journal](loss-last-releases-host-writes-on-after-restore.md) from upgraded storage nodes. Storage nodes still on 0.6.0 make one for any member.
 
 **Test.** The case of this name, expected to fail. Its control upgrades the node before it starts, and passes.
+
+<!-- area: catalog -->

@@ -16,3 +16,5 @@ its first entries with no further call.
 **Cost.** In a site that was ever restored, a host on 0.6.0 waits up to a heartbeat's period for its first segment on each storage node, and gets none from a node that cannot call the leader,
 even [through another voter](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md).
 A leader that runs 0.6.0 too took [another fix](loss-last-releases-leader-vouches-for-host-that-left.md).
+
+<!-- area: catalog -->

@@ -12,3 +12,5 @@ before the upgrade and returned after a restore. That host and the flock's new o
 **Wrong guess.** That the segment's ticket could decide, if a restore drew new ones. A rightful writer whose journal was repaired learns its new ticket only by making a segment under the old.
 
 **Cost.** A host that leaves the restored catalog still shows as up for a while, which took [another fix](loss-last-releases-host-leaves-restored-catalog.md).
+
+<!-- area: catalog -->

@@ -13,3 +13,5 @@ relies on the node's news of who is up being under 1.5 s late, but 0.6.0 offers 
 **Test.** The case of this name, which also has the rightful host write on 0.6.0.
 
 **Cost.** In a site that was ever restored, while the leader runs 0.6.0, a host on 0.6.0 waits 5.5 s for its first segment on each upgraded storage node. In one run it wrote 7 s after its start.
+
+<!-- area: catalog -->

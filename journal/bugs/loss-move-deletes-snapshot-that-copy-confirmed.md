@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_copy_of_the_present_state_reuses_only_a_snapshot_that_lasts_and_can_be_promoted` in `crates/flock/src/protect/tests.rs`. `a_round_that_a_copy_brings_too_is_not_the_moves_to_delete` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** Such a copy makes one more snapshot, which counts against the quota and shares all its data.
+
+<!-- area: moves -->

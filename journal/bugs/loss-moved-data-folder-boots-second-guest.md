@@ -8,6 +8,6 @@
 
 **Fix.** The agent compares its run folder with the one in the catalog. Launches in an earlier folder stay there until they end, with their URIs, and those that were moved along with a folder are put back. If that fails, it serves nothing and says why. See [the design](../no-guesses-about-guests.md).
 
-**Test.** `cases/loss-moved-data-folder-boots-second-guest.py`, `cases/loss-changed-run-folder-strands-guests.py` and `a_launch_stays_where_it_began_however_the_run_folder_changes`.
+**Test.** `cases/guests/loss-moved-data-folder-boots-second-guest.py`, `cases/guests/loss-changed-run-folder-strands-guests.py` and `a_launch_stays_where_it_began_however_the_run_folder_changes`.
 
 **Cost.** A host's record lists such launches until its next start after their end.

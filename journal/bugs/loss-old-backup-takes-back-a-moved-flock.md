@@ -11,3 +11,5 @@ worst that leaves the flock a copy at both sites, for `promote`.
 **Test.** `a_move_that_was_taken_is_not_refused_once_its_record_is_pruned`, and `crates/flock/tests/restore_model.rs`.
 
 **Cost.** None.
+
+<!-- area: moves -->

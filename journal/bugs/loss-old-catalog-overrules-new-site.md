@@ -11,3 +11,5 @@ refuse a folder that holds another.
 **Test.** `a_data_folder_serves_no_later_site_of_the_same_name`.
 
 **Cost.** A folder of 0.6.0 gets the label at its node's first start, and is not protected before.
+
+<!-- area: catalog -->

@@ -11,3 +11,5 @@
 **Wrong guess.** The first fix trusted a copy whose snapshots were shared with the home alone. But so are those of a copy that was sent to the rebuilt site, and that its sender has since deleted.
 
 **Test.** `a_copy_that_an_earlier_release_made_of_a_copy_takes_no_site_for_its_home`.
+
+<!-- area: homes -->

@@ -11,3 +11,5 @@ Found by the `writers` tester, a model.
 **Test.** `cases/loss-old-link-node-cancels-copy-under-clones.py`, and `clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold_closes` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** While a transfer is arriving, such a node cannot list jobs, and one that falls to it waits until it is upgraded or stopped.
+
+<!-- area: moves -->

@@ -11,7 +11,7 @@ are away and have only run 0.6.0. If one of them has a record for the VM's socke
 
 **What lost.** A salt for every host at the upgrade, which would change every URI.
 
-**Test.** `cases/loss-older-host-name-admits-old-hypervisor.py`, which takes both roads. The rules of the hand-over and the journal
+**Test.** `cases/guests/loss-older-host-name-admits-old-hypervisor.py`, which takes both roads. The rules of the hand-over and the journal
 are untouched, so no model changed.
 
 **Cost.** A new table, `host_aliases`. A VM that was stopped by force on a host which has been away since 0.6.0 gets a new URI

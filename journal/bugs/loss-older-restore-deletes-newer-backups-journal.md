@@ -8,6 +8,6 @@ missing from the newer one.
 **Fix.** A restore records a reprieve, which the first cycle ends. Until then the janitor deletes nothing, and a fold
 leaves a backup's segments to the janitor.
 
-**Test.** `cases/loss-older-restore-deletes-newer-backups-journal.py`, and the model of a restored journal.
+**Test.** `cases/catalog/loss-older-restore-deletes-newer-backups-journal.py`, and the model of a restored journal.
 
 **Cost.** Those segments keep their space until `gc`.

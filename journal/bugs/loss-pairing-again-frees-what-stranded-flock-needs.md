@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. The destination gave its source up and 
 
 **Fix.** A job that ends without a report that the transfer is closed leaves a [need](../needs.md).
 
-**Test.** `cases/loss-pairing-again-frees-what-stranded-flock-needs.py`, and `crates/flock/src/transfer/needs_model.rs`.
+**Test.** `cases/homes/loss-pairing-again-frees-what-stranded-flock-needs.py`, and `crates/flock/src/transfer/needs_model.rs`.
 
 **Cost.** A question to the other site about once a second, while a need is open.

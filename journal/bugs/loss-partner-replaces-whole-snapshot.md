@@ -11,3 +11,5 @@
 **Left.** What belongs in a hole is taken on the partner's word, as all of a first copy is. A snapshot that has another shape here, and lacks chunks in just those spans, is mended only by [a copy of a shape that it once had](promise-copy-does-not-mend-reshaped-snapshot.md).
 
 **Tests.** `a_partner_changes_no_…` and `a_damaged_snapshot_is_mended_…` in `answer_tests.rs`, and `likeness_follows_the_bytes_and_not_the_shape`.
+
+<!-- area: homes -->

@@ -9,6 +9,6 @@ unknown.
 **Fix.** No error becomes zeros. An unread file is tried again whenever it is asked for, and until it reads the answer
 is a fault, so recovery waits for other copies.
 
-**Test.** `cases/loss-passing-read-error-deletes-journal-segments.py`.
+**Test.** `cases/disks/loss-passing-read-error-deletes-journal-segments.py`.
 
 **Cost.** If too few copies ever read again, the operator must delete the file that the error names.

@@ -12,4 +12,4 @@ a later start takes it back if it reads.
 
 **Cost.** After a longer fault on most voters, they need one more restart.
 
-A second reader found that the quick test covers only part of the cause, so `cases/loss-passing-read-error-discards-the-catalog.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/catalog/loss-passing-read-error-discards-the-catalog.py` stays too.

@@ -12,3 +12,5 @@ take it up. See [who may dial again](../who-may-dial-again.md).
 
 **Cost.** A small file for each connection. An agent of 0.6.0 kept no tickets, so a `--disks-only` VM that runs through
 the upgrade gets a new URI after its next stop.
+
+<!-- area: guests -->

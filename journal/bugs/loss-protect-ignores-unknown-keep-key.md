@@ -12,3 +12,5 @@ options take an empty body or a `request_id`.
 **Test.** `api_strictness::a_body_that_is_not_understood_whole_is_refused`.
 
 **Cost.** A JSON body is parsed twice. Not measured. Keys under a flattened or internally tagged type are still left to that type.
+
+<!-- area: homes -->

@@ -8,6 +8,6 @@
 
 **Fix.** `give_way` notes whether the last snapshot had reached the new home. The fence saves the state unless it had, and the promotion is not known to have left it out. Asking only when the fence ends would be too late, since a copy can finish once the link is back.
 
-**Test.** `cases/loss-prune-deletes-writes-of-copy-that-never-crossed.py`.
+**Test.** `cases/moves/loss-prune-deletes-writes-of-copy-that-never-crossed.py`.
 
 **Cost.** A `fenced-…` may repeat another snapshot. They share their chunks.

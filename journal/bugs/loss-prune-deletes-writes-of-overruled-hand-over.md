@@ -8,6 +8,6 @@
 
 **Fix.** `give_way` lists that snapshot again as `fenced-…` unless it had reached the new home, and records a `fence` job that names it. Promoting an earlier snapshot at the source likewise saves it as `before-promote-…`.
 
-**Test.** `cases/loss-prune-deletes-writes-of-overruled-hand-over.py`.
+**Test.** `cases/homes/loss-prune-deletes-writes-of-overruled-hand-over.py`.
 
 **Cost.** One more snapshot, also if the flock had gone on safely to a third site that is later restored.

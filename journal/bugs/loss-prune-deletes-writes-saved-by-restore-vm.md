@@ -11,3 +11,5 @@ Found by the `clients` tester, a model.
 **Test.** `one_vm_is_stopped_changed_and_restored_while_another_writes` in `crates/flockshift/tests/cluster/changes.rs`.
 
 **Cost.** An optional field in the job's record.
+
+<!-- area: disks -->

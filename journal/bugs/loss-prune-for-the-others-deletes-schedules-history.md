@@ -11,3 +11,5 @@ Found by the `newcomer` tester, a model.
 **Test.** `prune_leaves_a_schedules_snapshots_to_it_and_gives_them_no_place` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** To thin out a schedule's snapshots, change its rule or turn it off first.
+
+<!-- area: moves -->

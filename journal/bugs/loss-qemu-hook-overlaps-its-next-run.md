@@ -2,4 +2,4 @@
 
 **Fix.** Every hook holds its VM's lock, in a process that outlives the agent. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-qemu-hook-overlaps-its-next-run.py`.
+**Test.** `cases/guests/loss-qemu-hook-overlaps-its-next-run.py`.

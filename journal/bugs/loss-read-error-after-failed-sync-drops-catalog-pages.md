@@ -7,6 +7,6 @@ file failing at each restart. The catalog did not come back, in two runs of two.
 
 **Fix.** Each block is read by itself, and once more if that fails. All that were read are written back where the disk differs.
 
-**Test.** `cases/loss-read-error-after-failed-sync-drops-catalog-pages.py`, which needs root.
+**Test.** `cases/catalog/loss-read-error-after-failed-sync-drops-catalog-pages.py`, which needs root.
 
 **Cost.** One more system call for every 4 KiB of the file at a start. Not measured.

@@ -12,7 +12,7 @@ tried every 10 s. Once it reads, its chunks and raises are written again at the 
 seals. Since all owners may have missed the same raise, the node sweeps nothing until the bound has passed the generation that it
 started in, as one without its peers' stamps does.
 
-**Test.** `cases/loss-read-error-in-replay-drops-chunks.py`.
+**Test.** `cases/storage/loss-read-error-in-replay-drops-chunks.py`.
 
 **Not taken.** Refusing to start, which would keep a node down for one bad sector. Holding the checkpoint back, which would make
 each later start replay more.

@@ -8,6 +8,6 @@
 
 **Fix.** A later process's steps count from its first stamp.
 
-**Test.** `cases/loss-recorded-clock-step-prunes-days-from-before-a-restart.py`.
+**Test.** `cases/moves/loss-recorded-clock-step-prunes-days-from-before-a-restart.py`.
 
 **Cost.** None measured.

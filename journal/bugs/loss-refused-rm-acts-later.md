@@ -20,3 +20,5 @@ before they acted and not in the same transaction, which was [a bug of its own](
 
 **Cost.** A refusal is a catalog write, kept for a week. A program that repeats a refused request over HTTP needs a new
 id, or the `Flockshift-Asked` header.
+
+<!-- area: moves -->

@@ -13,4 +13,4 @@ of the project covers its call from the route.
 
 **Cost.** A removal lists the disks.
 
-A second reader found that the quick test covers only part of the cause, so `cases/loss-remove-drops-dead-hosts-journal.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/disks/loss-remove-drops-dead-hosts-journal.py` stays too.

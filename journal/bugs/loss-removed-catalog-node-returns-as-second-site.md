@@ -10,10 +10,10 @@ Storage nodes closed the old segments once, but made new ones for any member.
 a later one, or is refused as removed and stops. A request for a segment carries the term of the caller's leader, and a
 storage node refuses one from before the restore that it follows. It keeps that term in `restored.json`.
 
-**Test.** `cases/loss-removed-catalog-node-returns-as-second-site.py`. The journal's models were not extended.
+**Test.** `cases/catalog/loss-removed-catalog-node-returns-as-second-site.py`. The journal's models were not extended.
 
 **Failed attempt.** At first a rightful host was refused too, in about half the runs of
-`cases/loss-fenced-host-writes-on-after-restore.py`. Its leader was restored at the same address, so it never learnt the new
+`cases/guests/loss-fenced-host-writes-on-after-restore.py`. Its leader was restored at the same address, so it never learnt the new
 term. A node that sees a restore now looks for the leader until it has.
 
 **Not taken.** Judging by the segment's ticket. Tickets are random, and the old catalog's may be the backup's.

@@ -12,7 +12,7 @@ launches with its key. An agent that starts leaves those of another node whose a
 **What lost.** The node's name or data folder, which its successor may have too. One owner for the whole run folder,
 which is wrong while two nodes use it. A lock on the folder, which is not held while the successor restarts.
 
-**Test.** `cases/loss-removed-node-kills-successors-guests.py`.
+**Test.** `cases/guests/loss-removed-node-kills-successors-guests.py`.
 
 **Cost.** One small file for each launch. A launch that no agent of 0.7.0 has served names no owner. Its QEMU is known by
 its console's path, but one that a hook started [was left running](promise-removed-host-spares-hooked-guest-of-last-release.md). A member that is started while

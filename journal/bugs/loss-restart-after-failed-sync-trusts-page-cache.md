@@ -9,6 +9,6 @@ what it read from memory.
 
 **Fix.** Recovery drops a pack's cached pages after the sync, and so replays what the disk holds.
 
-**Test.** `cases/loss-restart-after-failed-sync-trusts-page-cache.py`, which needs root.
+**Test.** `cases/storage/loss-restart-after-failed-sync-trusts-page-cache.py`, which needs root.
 
 **Cost.** A start reads the tail of the log, up to 1 GiB a disk, from the disk. Not measured.

@@ -5,6 +5,6 @@ even if a snapshot keeps the disk. Recovery from a backup took any lost name for
 
 **Fix.** Recovery passes over a lost entry that later ones overwrite in full. A backup's journal ends at the last point at which every byte is known.
 
-**Test.** [The case](../../cases/loss-restore-drops-journal-after-overwritten-large-write.py).
+**Test.** [The case](../../cases/disks/loss-restore-drops-journal-after-overwritten-large-write.py).
 
 **Left.** If a collected write was overwritten only in part, the disk still goes back to just before it, as if the rest of its journal had been deleted.

@@ -9,8 +9,8 @@ restored catalog. Its copies of later snapshots were ended at the destination, t
 believed about that before its first `gc`, since the chunk may be on a node that has yet to join again. The destination
 asks with a new call, `flock.reprieved.v1`.
 
-**Test.** `cases/loss-restore-ends-copy-that-could-finish.py`. Its first copy could finish before the fault on a busy
-machine, so it now imports first and uses a slower link. `cases/restore-ends-copy-of-collected-data.py` shows that a copy
+**Test.** `cases/catalog/loss-restore-ends-copy-that-could-finish.py`. Its first copy could finish before the fault on a busy
+machine, so it now imports first and uses a slower link. `cases/storage/restore-ends-copy-of-collected-data.py` shows that a copy
 which cannot finish still ends.
 
 **Not taken.** Waiting for the stall to outlast a few answers of the source. A full destination, or storage nodes that

@@ -4,4 +4,4 @@
 
 **Fix.** A fence needs proof to call a block lost. Without it, `restore` sets the disks aside. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/loss-restore-gives-up-write-over-unreadable-block.py`.
+**Test.** `cases/disks/loss-restore-gives-up-write-over-unreadable-block.py`.

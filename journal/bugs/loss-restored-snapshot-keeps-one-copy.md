@@ -11,3 +11,5 @@ verified, the site was healthy, and one lost disk destroyed it.
 
 **Cost.** Garbage that some node still has is copied back too, until the next sweep. Each storage node keeps one more
 watch on the catalog.
+
+<!-- area: catalog -->

@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. The first `gc` after the restore took n
 
 **Fix.** It asks the same question as a [need](../needs.md) does, whose answer includes holes.
 
-**Test.** `cases/loss-restored-source-collects-what-salvaged-flock-is-fetching.py`, and `crates/flock/src/transfer/needs_model.rs`.
+**Test.** `cases/moves/loss-restored-source-collects-what-salvaged-flock-is-fetching.py`, and `crates/flock/src/transfer/needs_model.rs`.
 
 **Cost.** The restored site sweeps nothing until those holes are filled or deleted, unless it proves that it no longer has their maps.

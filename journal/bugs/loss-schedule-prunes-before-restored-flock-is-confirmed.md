@@ -8,6 +8,6 @@
 
 **Fix.** The restore records each flock's last snapshot. No schedule prunes up to that one until `gc`, or anything of an unconfirmed flock.
 
-**Test.** `cases/loss-schedule-prunes-before-restored-flock-is-confirmed.py`.
+**Test.** `cases/moves/loss-schedule-prunes-before-restored-flock-is-confirmed.py`.
 
 **Cost.** A restored standby keeps its old copies until `gc`.

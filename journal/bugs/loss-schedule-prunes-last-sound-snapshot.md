@@ -8,6 +8,6 @@
 
 **Fix.** Both go through `Pruning`. See [sound snapshots](../sound-snapshots.md).
 
-**Test.** `cases/loss-schedule-prunes-last-sound-snapshot.py`.
+**Test.** `cases/moves/loss-schedule-prunes-last-sound-snapshot.py`.
 
 **Cost.** Up to twice as many snapshots while a flock is damaged, and one more record read in each turn.

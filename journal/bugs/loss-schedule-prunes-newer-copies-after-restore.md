@@ -8,7 +8,7 @@ the later work.
 **Fix.** A confirmed flock's plan is set anew under its new term, so the standby takes it. Until the first `gc` the plan
 spares the snapshots of earlier terms, at both sites.
 
-**Test.** `cases/loss-schedule-prunes-newer-copies-after-restore.py`.
+**Test.** `cases/moves/loss-schedule-prunes-newer-copies-after-restore.py`.
 
 **Not taken.** Pausing schedules until `gc`, which would have left new work unprotected.
 

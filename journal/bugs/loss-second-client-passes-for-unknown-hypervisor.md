@@ -10,4 +10,4 @@ It takes a hypervisor whose process the agent does not know: one behind a relay,
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-second-client-passes-for-unknown-hypervisor.py`.
+**Test.** `cases/guests/loss-second-client-passes-for-unknown-hypervisor.py`.

@@ -9,3 +9,5 @@ A later write to part of the block replaced the chunk, and no site had it any mo
 Copying the chunks into the origin was not built, since nothing bounds their size.
 
 **Test.** `a_write_under_a_mask_that_never_came_outlasts_another_to_its_block` is the shrunk case.
+
+<!-- area: moves -->

@@ -14,3 +14,5 @@ answered from the old state.
 
 **Cost.** A second sync for each group of writes, at sites with one voter; not measured. A rollback of `--dir` along
 with the data still goes unnoticed.
+
+<!-- area: catalog -->

@@ -6,7 +6,7 @@ Found by a tester, a model. The guest had been launched on 0.6.0, and took 24 s 
 
 **Fix.** While no client has come since the agent started, the one that was connected is awaited for all of `--timeout`, and the stop then fails.
 
-**Test.** `cases/loss-slow-hooked-guest-is-fenced-after-upgrade.py`.
+**Test.** `cases/guests/loss-slow-hooked-guest-is-fenced-after-upgrade.py`.
 
 **Cost.** It made [the stop of an idle guest fail](wrong-failed-stop-leaves-hooked-guest-off-as-running.md), and left
 [the same loss after another client's visit](loss-stop-fences-absent-guest-after-a-probe.md).

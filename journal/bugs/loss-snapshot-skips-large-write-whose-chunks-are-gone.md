@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. Two nodes came back empty
 
 **Fix.** Large writes are [journalled whole](../one-path-for-writes.md), which has the cost. A fold stores all of its chunks.
 
-**Test.** [The case](../../cases/loss-snapshot-skips-large-write-whose-chunks-are-gone.py).
+**Test.** [The case](../../cases/disks/loss-snapshot-skips-large-write-whose-chunks-are-gone.py).

@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. The flock had been removed at the sourc
 
 **Fix.** The pin passes to a [need](../needs.md), which no deletion touches.
 
-**Test.** `cases/loss-source-drops-only-copy-when-it-hears-of-salvage.py`, and `crates/flock/src/transfer/needs_model.rs`.
+**Test.** `cases/moves/loss-source-drops-only-copy-when-it-hears-of-salvage.py`, and `crates/flock/src/transfer/needs_model.rs`.
 
 **Cost.** `rm` at the source frees that data only once the holes are filled or deleted.

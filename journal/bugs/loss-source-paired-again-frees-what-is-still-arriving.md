@@ -6,6 +6,6 @@ Found by a tester (a model) of the operator's tools. After `site unpair --force`
 
 **Fix.** The [need](../needs.md) of a site that was given up lasts as long as its snapshot, and holds again once the two are paired. If the snapshot went first, the pairing stops sweeps as a restore does.
 
-**Test.** `cases/loss-source-paired-again-frees-what-is-still-arriving.py`, and `crates/flock/src/transfer/needs_model.rs`.
+**Test.** `cases/moves/loss-source-paired-again-frees-what-is-still-arriving.py`, and `crates/flock/src/transfer/needs_model.rs`.
 
 **Cost.** Pairing with a site that was given up shows a short `confirm` job.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. A flock that was salvaged twice kept it
 
 **Fix.** A [need](../needs.md) pins the very maps that were sent. The first design deleted it at `site unpair --force`, which this case does, so it now lasts as long as the snapshot.
 
-**Test.** `cases/loss-source-that-fills-its-holes-drops-what-it-sent.py`, and `crates/flock/src/transfer/needs_model.rs`.
+**Test.** `cases/moves/loss-source-that-fills-its-holes-drops-what-it-sent.py`, and `crates/flock/src/transfer/needs_model.rs`.
 
 **Cost.** The old pages' space.

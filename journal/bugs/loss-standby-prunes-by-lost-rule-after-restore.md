@@ -12,4 +12,4 @@ Found by the `operator` tester, a model.
 
 **Cost.** The rule may keep more than was last asked for, until `protect` is run again.
 
-A second reader found that the quick test covers only part of the cause, so `cases/loss-standby-prunes-by-lost-rule-after-restore.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/homes/loss-standby-prunes-by-lost-rule-after-restore.py` stays too.

@@ -8,8 +8,8 @@ block. A plain `stop` then fenced a guest that needed 24 s to shut down, before 
 **Fix.** A client that only reads is no sign of the guest. A hypervisor that is known to run is awaited, QEMU or not. A client of
 0.6.0 gets a ticket, which outlasts further restarts. See [the design](../absent-guests.md).
 
-**Test.** `cases/loss-stop-fences-absent-guest-after-a-probe.py`, `cases/loss-stop-fences-upgraded-guest-after-a-probe.py` and
-`cases/loss-stop-fences-upgraded-qemu-after-a-probe.py`.
+**Test.** `cases/guests/loss-stop-fences-absent-guest-after-a-probe.py`, `cases/guests/loss-stop-fences-upgraded-guest-after-a-probe.py` and
+`cases/guests/loss-stop-fences-upgraded-qemu-after-a-probe.py`.
 
 **Cost.** One pass over `/proc` for each launch that is inherited from 0.6.0. If a guest behind a relay dials again, only reads, and ends
 before the `stop`, that `stop` fails.

@@ -6,4 +6,4 @@ Found by a tester of the fixes, a model. After an agent's restart, `stop` then g
 
 **Fix.** It replaces none that is absent and still runs, and its dialling is no sign of the guest.
 
-**Test.** `cases/loss-stop-fences-guest-after-a-read-only-appliance.py`.
+**Test.** `cases/guests/loss-stop-fences-guest-after-a-read-only-appliance.py`.

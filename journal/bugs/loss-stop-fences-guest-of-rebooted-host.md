@@ -4,4 +4,4 @@ Its host rebooted while the `stop` waited for another guest. Only the run folder
 
 **Fix.** The assignment counts shut-downs. See [the design](../guest-is-off-on-proof.md#the-proof-must-last).
 
-**Tests.** `cases/loss-stop-fences-guest-of-rebooted-host.py`, and `a_start_that_a_shut_down_has_overtaken_boots_nothing`.
+**Tests.** `cases/guests/loss-stop-fences-guest-of-rebooted-host.py`, and `a_start_that_a_shut_down_has_overtaken_boots_nothing`.

@@ -6,4 +6,4 @@ Found by a tester of the fixes, a model. The reader had been connected when the 
 
 **Fix.** If any process that was hung up on had ended already, or is unknown, the end of the others shows nothing.
 
-**Test.** `cases/loss-stop-fences-guest-once-an-earlier-reader-ends.py`.
+**Test.** `cases/guests/loss-stop-fences-guest-once-an-earlier-reader-ends.py`.

@@ -8,7 +8,7 @@ request, so nobody was.
 **Fix.** It also waits for any QEMU that still runs and has a ticket, up to `--timeout`. Other clients, and guests of 0.6.0, which kept no
 tickets, [are awaited too](loss-slow-hooked-guest-is-fenced-after-upgrade.md).
 
-**Test.** `cases/loss-stop-hook-is-not-awaited-after-agent-restart.py`.
+**Test.** `cases/guests/loss-stop-hook-is-not-awaited-after-agent-restart.py`.
 
 **Cost.** A QEMU that cannot
 reconnect, and so cannot shut down, now fails the stop until `--force`.

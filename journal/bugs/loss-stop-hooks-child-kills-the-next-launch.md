@@ -2,4 +2,4 @@
 
 **Fix.** Only the hook was killed. It now runs under a subreaper, which ends all below it. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-stop-hooks-child-kills-the-next-launch.py`.
+**Test.** `cases/guests/loss-stop-hooks-child-kills-the-next-launch.py`.

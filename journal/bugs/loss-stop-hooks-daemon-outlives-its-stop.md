@@ -2,4 +2,4 @@
 
 **Fix.** The hook's subreaper ends it when the agent's socket closes, or at the time limit. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/loss-stop-hooks-daemon-outlives-its-stop.py`.
+**Test.** `cases/guests/loss-stop-hooks-daemon-outlives-its-stop.py`.

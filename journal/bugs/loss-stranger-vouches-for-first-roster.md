@@ -9,3 +9,5 @@
 **Not at fault.** `Restore::judge` meets a member without a key only if that was silent at the fence, which had enough nodes without it.
 
 **Test.** `only_the_enrolled_machine_vouches_for_a_node_that_has_never_announced_itself`.
+
+<!-- area: tenants -->

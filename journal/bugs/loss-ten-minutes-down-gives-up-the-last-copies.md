@@ -15,3 +15,5 @@ A plain `node remove` refuses a storage node that was not drained, until its cop
 [neither is replaced by itself](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md).
 
 **What is left.** [An owner that was paused or cut off](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md) is not known to be behind.
+
+<!-- area: storage -->

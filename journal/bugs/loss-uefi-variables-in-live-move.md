@@ -12,7 +12,7 @@ writes over them, and sends the result with the last pages (`memory::SentFlash`)
 **Not done.** Failing the move if a variable was written, which would keep a busy guest from ever moving. Reading the
 flash through QEMU's monitor, which gives a status byte while the guest is programming it.
 
-**Test.** `memory::flash::tests`, and `cases/loss-uefi-variables-in-live-move.py` with real firmware.
+**Test.** `memory::flash::tests`, and `cases/guests/loss-uefi-variables-in-live-move.py` with real firmware.
 
 **Cost.** Up to three times the store's size in the agent's memory. A libvirt domain that keeps its variables in a local
 file is not covered, since the agent sees none of its writes.

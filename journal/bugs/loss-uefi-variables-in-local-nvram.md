@@ -13,7 +13,7 @@ The move then fails, and the guest goes on at the source.
 **What lost.** Reading the file, which is another user's. Exporting the drive over NBD, which would activate a disk that the
 migration has let go of. Failing at any write, which would keep a busy guest from ever moving. None was tried.
 
-**Test.** `cases/loss-uefi-variables-in-local-nvram.py`, on QEMU 7.2.
+**Test.** `cases/guests/loss-uefi-variables-in-local-nvram.py`, on QEMU 7.2.
 
 **Cost.** A longer pause for a guest that has set a variable during its move. It relies on the text of two commands of the human
 monitor. If that changes, such a move fails and loses nothing.

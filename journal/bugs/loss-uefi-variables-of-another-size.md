@@ -11,6 +11,6 @@ runs before every boot, before a move, and where a live move lands, and its mess
 
 **Not done.** Cutting a padded store to size at import. The importer cannot know which firmware the VM will meet.
 
-**Test.** `ability::tests`, and `cases/loss-uefi-variables-of-another-size.py` for the boot.
+**Test.** `ability::tests`, and `cases/guests/loss-uefi-variables-of-another-size.py` for the boot.
 
 **Cost.** A VM that ran with such a store, and kept nothing, is now refused.

@@ -8,7 +8,7 @@ hung at boot.
 **Fix.** The agent repeats such a write until it succeeds, and shows the VM as `stalled`. That covers a fence in a live
 move that then fails, since the write goes to the next launch's disk.
 
-**Test.** `agent::flash::tests`, and `cases/loss-uefi-variables-on-full-site.py`.
+**Test.** `agent::flash::tests`, and `cases/guests/loss-uefi-variables-on-full-site.py`.
 
 **Cost.** QEMU's monitor does not answer meanwhile, so only `stop --force` stops such a guest.
 

@@ -10,4 +10,4 @@ amends what it has sent, and only then did QEMU refuse a second stream.
 **What lost.** Asking QEMU whether it is sending, which two departures that begin together would both pass. Having the drain wait
 for the move, which a cut link can hold up for ever.
 
-**Test.** `cases/loss-uefi-variables-when-drain-meets-live-move.py`.
+**Test.** `cases/guests/loss-uefi-variables-when-drain-meets-live-move.py`.

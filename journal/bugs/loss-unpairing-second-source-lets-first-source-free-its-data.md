@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md), in 4 of 20 random runs.
 
 **Fix.** It follows each salvage's record to the holes that the flock was sent with, and wants those too.
 
-**Test.** `cases/loss-unpairing-second-source-lets-first-source-free-its-data.py`.
+**Test.** `cases/moves/loss-unpairing-second-source-lets-first-source-free-its-data.py`.
 
 **Cost.** One more catalog read for each origin, when a site is asked what it wants.

@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model, from another's lead. `import --update` 
 
 **Fix.** It compares with the disk's real length.
 
-**Test.** `cases/loss-update-drops-lengthened-last-sector.py`.
+**Test.** `cases/storage/loss-update-drops-lengthened-last-sector.py`.
 
 **Cost.** Importing the original image again over such a disk needs `--discard`.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md). Both sites were upgrade
 
 **Fix.** Such holes count for every job of their project that was salvaged without such a record.
 
-**Test.** `cases/loss-upgraded-source-drops-need-of-older-salvage.py`.
+**Test.** `cases/moves/loss-upgraded-source-drops-need-of-older-salvage.py`.
 
 **Cost.** That need lasts until all such holes of the project are closed, or the job's record is pruned.

@@ -11,3 +11,5 @@ Found by the tester "clients", a model. A 64 MiB VHD from VirtualBox or Azure im
 **Not chosen.** Refusing such files. The manual promises that a VHD imports.
 
 **Cost.** A VHD from such a maker now imports slightly larger than it did.
+
+<!-- area: disks -->

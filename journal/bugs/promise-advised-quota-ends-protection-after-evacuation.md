@@ -8,6 +8,6 @@
 
 **Fix.** A schedule with under two spare places clears ended moves' snapshots that a sound one has followed. Clearing them always was rejected, since a project with room has no reason to lose them.
 
-**Test.** `cases/promise-advised-quota-ends-protection-after-evacuation.py`.
+**Test.** `cases/homes/promise-advised-quota-ends-protection-after-evacuation.py`.
 
 **Cost.** Such a project loses those snapshots.

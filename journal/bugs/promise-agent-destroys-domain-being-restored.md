@@ -8,6 +8,6 @@
 
 **Fix.** A kill looks once, as in 0.8.0.
 
-**Test.** `cases/promise-agent-destroys-domain-being-restored.py`.
+**Test.** `cases/guests/promise-agent-destroys-domain-being-restored.py`.
 
 **Cost.** None. A restore that is quicker than that one look would still be destroyed, and can be repeated.

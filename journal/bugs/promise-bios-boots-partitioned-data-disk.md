@@ -11,3 +11,5 @@ Left open by [an earlier fix](promise-bios-skips-bootable-second-disk.md), and r
 **Test.** `code_that_only_starts_an_active_partition_needs_one`.
 
 **Cost.** Code of any other tool still counts, as does an active partition with no system in it.
+
+<!-- area: guests -->

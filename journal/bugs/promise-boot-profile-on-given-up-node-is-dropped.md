@@ -4,4 +4,4 @@
 
 **Fix.** It drops one only on proof. Until then the profile stays pinned, and transfers leave it out. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/promise-boot-profile-on-given-up-node-is-dropped.py`.
+**Test.** `cases/guests/promise-boot-profile-on-given-up-node-is-dropped.py`.

@@ -10,4 +10,6 @@ Found by the `link` tester, a model.
 
 **Fix.** The destination ends the job as its source has. Refusing the cancel on an old report of a clone was rejected: with the destination lost, the job could then never be ended.
 
-**Test.** `cases/wrong-cancel-undone.py`.
+**Test.** `cases/moves/wrong-cancel-undone.py`.
+
+<!-- area: moves -->

@@ -11,3 +11,5 @@ sites, and then acted on it.
 
 **Cost.** One more round trip for the first copy or move of a flock to a site, before any guest stops; not measured. A
 late offer of one snapshot is [a bug of its own](wrong-late-offer-revives-deleted-snapshot.md).
+
+<!-- area: moves -->

@@ -8,6 +8,6 @@ Found by the `link` tester, a model.
 
 **Fix.** A host stops when the hold closes. A link node already reads the hold whenever it records a transfer's counts, and now ends readers' tasks when it finds it closed. Refusing every task under a closed hold was rejected, since mending walks under one that was never opened.
 
-**Test.** `cases/promise-cancelled-move-goes-on-crossing.py`.
+**Test.** `cases/moves/promise-cancelled-move-goes-on-crossing.py`.
 
 **Cost.** One catalog watch for each host that prefetches. Not measured.

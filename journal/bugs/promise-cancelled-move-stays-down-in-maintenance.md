@@ -8,6 +8,6 @@ Found by the `operator` tester, a model.
 
 **Fix.** If no host is active, a move that ends early puts its VMs back on the hosts that they left, provided those are up.
 
-**Test.** `cases/promise-cancelled-move-stays-down-in-maintenance.py`.
+**Test.** `cases/moves/promise-cancelled-move-stays-down-in-maintenance.py`.
 
 **Cost.** None known. Speed was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A leftover is now any move's snapshot of the present term.
 
-**Test.** `cases/promise-cancelled-moves-pass-snapshot-quota-without-bound.py`.
+**Test.** `cases/tenants/promise-cancelled-moves-pass-snapshot-quota-without-bound.py`.
 
 **Cost.** None measured.

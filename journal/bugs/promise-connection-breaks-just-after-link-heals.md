@@ -12,3 +12,5 @@ UDP was then taken to be blocked, and every call on it failed.
 **Cost.** Blocked UDP is noticed one round trip later.
 
 **Found beside it,** by reading. Taking a connection from the pool counted as hearing its peer, so steady new calls could keep a paused node from being given up for 30 s. Only bytes that have come count now. No test shows it.
+
+<!-- area: moves -->

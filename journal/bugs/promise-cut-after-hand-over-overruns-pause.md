@@ -19,5 +19,5 @@ Asking once more just before would take that second off, and add a round trip to
 Before the hand-over, [every wait for a fold or for the other site is bounded](promise-slow-fold-overruns-live-pause.md). Going back still takes the source's catalog,
 since only that can rule a hand-over out, and the disks' journals.
 
-**Test.** `cases/promise-cut-after-hand-over-overruns-pause.py`, expected to fail. Cutting the emulated link missed, since the
+**Test.** `cases/moves/promise-cut-after-hand-over-overruns-pause.py`, expected to fail. Cutting the emulated link missed, since the
 letter that was on its way still arrived, so the case pauses the destination's link nodes.

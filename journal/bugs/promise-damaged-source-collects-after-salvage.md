@@ -4,4 +4,4 @@ A need that waited for every hole to fill would never end, and its pin on a dama
 
 **Cause and fix.** This is a further case for [the entry that has both](../needs.md).
 
-**Test.** [The case of this name](../../cases/promise-damaged-source-collects-after-salvage.py).
+**Test.** [The case of this name](../../cases/storage/promise-damaged-source-collects-after-salvage.py).

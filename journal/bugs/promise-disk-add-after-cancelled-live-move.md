@@ -7,6 +7,6 @@ cancel.
 
 **Fix.** `Guest::fit` waits until QEMU has given the stream up.
 
-**Test.** `cases/promise-disk-add-after-cancelled-live-move.py`.
+**Test.** `cases/moves/promise-disk-add-after-cancelled-live-move.py`.
 
 **Cost.** One more call to QEMU for each change.

@@ -8,6 +8,6 @@ never destroyed.
 **Fix.** `qemu::kill` says whether QEMU is known to be gone. If not, the folder stays and the kill is repeated every 2
 s, by the next agent if need be.
 
-**Test.** `cases/promise-domain-outlives-forced-move.py`.
+**Test.** `cases/guests/promise-domain-outlives-forced-move.py`.
 
 **Cost.** None.

@@ -7,4 +7,4 @@ Found by a tester, a model. The guest had written part of a block that had not a
 **Fix.** A drain gives those folds 2 s, and goes on whatever came of them (`vms::pass_on`). The next attachment takes the journal over, as after a host's death.
 A move between sites still waits for them, since it hands over roots.
 
-**Test.** `cases/promise-drain-pauses-arriving-guest-past-its-bound.py`. In one more run the drain succeeded with a pause of 2.5 s, and an export had all 42 of the guest's writes.
+**Test.** `cases/guests/promise-drain-pauses-arriving-guest-past-its-bound.py`. In one more run the drain succeeded with a pause of 2.5 s, and an export had all 42 of the guest's writes.

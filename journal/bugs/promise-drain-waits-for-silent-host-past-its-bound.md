@@ -8,3 +8,5 @@ A host that fell silent just then kept them paused for as long as a call may tak
 **Test.** `a_host_that_falls_silent_after_loading_the_guests_does_not_lengthen_their_pause`. The moment was not hit on a cluster.
 
 **Cost.** None.
+
+<!-- area: guests -->

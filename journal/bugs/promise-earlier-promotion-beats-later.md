@@ -16,7 +16,7 @@ in the cut link and arrived afterwards. The model also found a late hand-over th
 The second let any answer make a promotion final, and failed one run in five: a job's letter from before the cut was still
 waiting for its answer. Such a letter is now turned away until the knock has been answered.
 
-**Test.** `cases/promise-earlier-promotion-beats-later.py`. `crates/flock/tests/handover_model.rs` now deletes promoted flocks
+**Test.** `cases/homes/promise-earlier-promotion-beats-later.py`. `crates/flock/tests/handover_model.rs` now deletes promoted flocks
 and checks that a lone writer is never fenced. It catches the old rule as `NoRetraction`.
 
 **Not taken.** Having the other site ignore such a term, which would have left west refusing every later move. Having it

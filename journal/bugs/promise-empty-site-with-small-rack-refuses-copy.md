@@ -6,6 +6,6 @@ Found by a tester, a model. The fix of `promise-heavy-rack-takes-all-three-copie
 
 **Fix.** In a site with a heavy rack, room is judged by the shares that the weights give.
 
-**Test.** `cases/promise-empty-site-with-small-rack-refuses-copy.py`.
+**Test.** `cases/storage/promise-empty-site-with-small-rack-refuses-copy.py`.
 
 **Cost.** A fast copy can fill the small rack before the layout has changed. The site is degraded until it has.

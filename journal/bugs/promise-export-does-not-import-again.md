@@ -9,3 +9,5 @@ Found by the tester "clients", a model. An export left out `sector_size = 512` w
 **Test.** `an_export_imports_again_whatever_its_names_and_sectors` in `crates/flockshift/tests/cluster/import_downloads.rs`. It was not run without the fix, but the script that it replaces failed on 0.6.0.
 
 **Cost.** None.
+
+<!-- area: disks -->

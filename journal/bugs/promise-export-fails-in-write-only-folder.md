@@ -6,6 +6,6 @@ Found by the tester "edges", a model. The fix for `loss-export-to-full-share-rep
 
 **Fix.** The whole file system is synced instead. At first such a folder was left unsynced, so a power cut could lose the export's name.
 
-**Test.** `cases/promise-export-fails-in-write-only-folder.py`, which needs another account.
+**Test.** `cases/disks/promise-export-fails-in-write-only-folder.py`, which needs another account.
 
 **Cost.** Such an export waits for other programs' writes too.

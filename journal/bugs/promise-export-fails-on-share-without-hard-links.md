@@ -8,6 +8,6 @@ Found by a tester of the clients, a model. An export to sshfs without hard links
 
 **Not chosen.** Taking the name first with an empty file. A crash would leave an empty image under its final name.
 
-**Test.** `cases/promise-export-fails-on-share-without-hard-links.py`.
+**Test.** `cases/disks/promise-export-fails-on-share-without-hard-links.py`.
 
 **Cost.** On such a share, another program's file is replaced if it appears between the look and the rename. Another export's cannot.

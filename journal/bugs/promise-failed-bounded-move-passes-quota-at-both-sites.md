@@ -8,6 +8,6 @@
 
 **Fix.** Both sites keep eight rounds while a move is open, and one if it fails. Two were tried first, but three cases follow a move by its listed rounds, as a script may.
 
-**Test.** `cases/promise-failed-bounded-move-passes-quota-at-both-sites.py`.
+**Test.** `cases/tenants/promise-failed-bounded-move-passes-quota-at-both-sites.py`.
 
 **Cost.** None measured.

@@ -14,4 +14,4 @@
 
 **Cost.** One more small synced file at a founding.
 
-**Test.** `cases/promise-failed-founding-cannot-be-repeated.py`.
+**Test.** `cases/disks/promise-failed-founding-cannot-be-repeated.py`.

@@ -12,3 +12,5 @@ failure.
 **Test.** `api_strictness::a_command_whose_job_fails_prints_a_code_and_an_error`.
 
 **Cost.** An optional field in jobs.
+
+<!-- area: moves -->

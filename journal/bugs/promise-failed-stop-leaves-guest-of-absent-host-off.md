@@ -8,6 +8,6 @@ Left open by [the fix for failed stops](promise-failed-stop-leaves-guests-off.md
 boots a guest that was asked to go and is reprieved (`agent/reprieves.rs`). It reads the mark from the catalog in the VM's turn,
 so an old one cannot undo a later stop.
 
-**Test.** `cases/promise-failed-stop-leaves-guest-of-absent-host-off.py`.
+**Test.** `cases/guests/promise-failed-stop-leaves-guest-of-absent-host-off.py`.
 
 **Cost.** An optional field, and one more transaction in a failed stop and in the next.

@@ -9,4 +9,4 @@ Found by a tester, a model, with no fault. The guest obeyed, `stop` failed for t
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/promise-failed-stop-leaves-guest-off-beside-a-reader.py`.
+**Test.** `cases/guests/promise-failed-stop-leaves-guest-off-beside-a-reader.py`.

@@ -9,7 +9,7 @@ timeout, and the guest that had shut down stayed off.
 restarts the marked ones (`host.power.v1`). The wait for a late power-off is a mark too, so it outlasts the agent.
 
 **Test.** `a_failed_shut_down_boots_what_an_earlier_attempt_shut_down` in `crates/host/tests/agent`, and
-`cases/promise-failed-stop-leaves-guests-off.py`.
+`cases/guests/promise-failed-stop-leaves-guests-off.py`.
 
 **Cost.** A new call. A guest whose host is away until the job has given up stays off until `launch`. A drain or live
 move still forgets the wait for a late power-off.

@@ -12,4 +12,4 @@ Found by the tester "link", a model. Of 32 chunks with a block whose hash equall
 guests' reads use it during an upgrade. Between a node of 0.6.0 and a later one no hash matches, so such chunks cross
 whole, once.
 
-`cases/promise-false-block-match-sends-chunk-twice.py` runs the whole path.
+`cases/storage/promise-false-block-match-sends-chunk-twice.py` runs the whole path.

@@ -8,6 +8,6 @@
 
 **Fix.** Both go through `Agent::restore_order`. The agent remembers which launches were fenced, since a job's request may take one on again before the agent itself does.
 
-**Test.** `cases/promise-fenced-host-boots-guests-out-of-order.py`.
+**Test.** `cases/guests/promise-fenced-host-boots-guests-out-of-order.py`.
 
 **Cost.** Such a guest waits for a link node to give it its turn.

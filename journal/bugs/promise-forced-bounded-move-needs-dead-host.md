@@ -9,6 +9,6 @@ VMs keep their assignments, so they go on or boot if their host returns and the 
 
 **What lost.** Withdrawing those VMs, which would leave them off after a failed move. Launching them on other hosts, only to stop them again.
 
-**Test.** `cases/promise-forced-bounded-move-needs-dead-host.py`.
+**Test.** `cases/moves/promise-forced-bounded-move-needs-dead-host.py`.
 
 **Cost.** A host that was only cut off ends its guests when it finds their disks fenced, and [boots them again](wrong-guest-of-fenced-host-stays-starting.md).

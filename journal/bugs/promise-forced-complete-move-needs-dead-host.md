@@ -8,6 +8,6 @@ Found by the `moves` tester, a model.
 
 **Fix.** With a host down, a forced move's round is the disks as last folded. That is not one cut, so it is sent as a preview and is no snapshot. The last state is taken after the disks are fenced, as before.
 
-**Test.** `cases/promise-forced-complete-move-needs-dead-host.py`.
+**Test.** `cases/moves/promise-forced-complete-move-needs-dead-host.py`.
 
 **Cost.** Such rounds do not count against `job limits --copies`.

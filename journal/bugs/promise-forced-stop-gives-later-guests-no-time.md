@@ -7,6 +7,6 @@ of the later steps' shares.
 
 **Fix.** Only the last step has slack.
 
-**Test.** `cases/promise-forced-stop-gives-later-guests-no-time.py`.
+**Test.** `cases/guests/promise-forced-stop-gives-later-guests-no-time.py`.
 
 **Cost.** None.

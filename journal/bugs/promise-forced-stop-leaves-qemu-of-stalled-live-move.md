@@ -9,6 +9,6 @@ Found by a tester, a model. With the link cut, the QEMU stayed, paused, and `lau
 **What lost.** Giving up only the berths. After a `launch` the move would have made new ones, and sent other guests' memory into
 the QEMUs that the destination had half filled.
 
-**Test.** `cases/promise-forced-stop-leaves-qemu-of-stalled-live-move.py`.
+**Test.** `cases/guests/promise-forced-stop-leaves-qemu-of-stalled-live-move.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ the first.
 [repeated](promise-domain-outlives-forced-move.md). A new agent that looks for its guests waits out a lack of
 descriptors too.
 
-**Test.** `cases/promise-forced-stop-leaves-qemu-without-descriptors.py`.
+**Test.** `cases/guests/promise-forced-stop-leaves-qemu-without-descriptors.py`.
 
 **Cost.** None.

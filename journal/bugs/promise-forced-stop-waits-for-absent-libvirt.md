@@ -8,6 +8,6 @@
 
 **Fix.** A kill fails at once, and the agent repeats it in the background.
 
-**Test.** `cases/promise-forced-stop-waits-for-absent-libvirt.py`.
+**Test.** `cases/guests/promise-forced-stop-waits-for-absent-libvirt.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ Suspected by a model that read the code. It waited behind a `stop --timeout 1h`.
 **Fix.** Any forced stop of the whole flock does. Its requests to the guests have a limit of their own, since on the host they queue behind
 those of the job that was overridden.
 
-**Test.** `cases/promise-forced-stop-with-timeout-waits-for-job.py`.
+**Test.** `cases/moves/promise-forced-stop-with-timeout-waits-for-job.py`.
 
 **Cost.** None.

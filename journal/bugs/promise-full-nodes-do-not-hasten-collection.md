@@ -8,6 +8,6 @@ Found by a tester, a model.
 
 **Fix.** Both go by the fullest node.
 
-**Test.** `cases/promise-full-nodes-do-not-hasten-collection.py`.
+**Test.** `cases/storage/promise-full-nodes-do-not-hasten-collection.py`.
 
 **Cost.** One question to each storage node every 90 s, and the metric `node_capacity_bytes`.

@@ -11,3 +11,5 @@ Found by the tester "storage", a model.
 **Test.** `a_store_that_is_short_of_room_gives_back_a_sixth_of_each_pack` in `crates/store/tests/store/collection.rs`.
 
 **Cost.** More rewriting on disks that are over about half full. Not measured.
+
+<!-- area: storage -->

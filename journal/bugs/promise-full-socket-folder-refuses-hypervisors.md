@@ -11,3 +11,5 @@ refused.
 **Test.** `a_client_that_cannot_be_recorded_is_served_and_its_socket_is_retired`, in the host crate.
 
 **Cost.** The next stop retires that socket.
+
+<!-- area: guests -->

@@ -15,3 +15,5 @@ of its loss, so the cycle takes the page for unsent and marks nothing below it.
 The model restates this rule, so no test fails if the worker's second round is removed. A case would have to hold up one call to a node while that node's repair goes on.
 
 **Cost.** One more call to each denier for each batch, and only if some node did not answer the search.
+
+<!-- area: storage -->

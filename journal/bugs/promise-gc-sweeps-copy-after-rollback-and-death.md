@@ -10,7 +10,7 @@ not arrived, and deleted the chunks below it, which would have had to cross agai
 **Fix.** The walk takes an absence from fewer than all nodes only if the page's owners had caught up from every other owner when the
 cycle began. Otherwise it waits for the rest, and the cycle fails.
 
-**Test.** `cases/promise-gc-sweeps-copy-after-rollback-and-death.py`.
+**Test.** `cases/storage/promise-gc-sweeps-copy-after-rollback-and-death.py`.
 
 **What was left.** Owners do not catch up from stand-ins, which took [another fix](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md).
 

@@ -4,4 +4,4 @@
 
 **Fix.** One node that cannot read makes a look-up unknown. [Proof of absence](../proof-of-absence.md) has the design.
 
-**Test.** `cases/promise-gc-sweeps-copy-whose-page-is-in-unread-stretch.py`.
+**Test.** `cases/storage/promise-gc-sweeps-copy-whose-page-is-in-unread-stretch.py`.

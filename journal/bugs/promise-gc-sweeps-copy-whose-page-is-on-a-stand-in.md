@@ -10,7 +10,7 @@ order of roles. Cycles took the page for one that had not arrived, and freed 5 M
 **Fix.** [The catalog records that the site is unsettled](../unsettled.md) after any storage node's start or change of layout. Until that
 is over, a cycle passes over a page only if every member of the layout is up and the page is certainly absent.
 
-**Test.** `cases/promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.py`, also with `--swap`. `ballot_model.rs` has the setting `Settling`,
+**Test.** `cases/storage/promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.py`, also with `--swap`. `ballot_model.rs` has the setting `Settling`,
 and misses the page under the old rule (`SettleAmongOwners`), or if the site settles again during the search (`TakeAnySettlementForTheSame`).
 The first version of the fix had that second flaw.
 

@@ -11,3 +11,5 @@ Found by the `lineage` tester, a model.
 **Test.** `each_site_hears_of_a_deletion_at_the_other` in `crates/flockshift/tests/cluster/protect.rs`.
 
 **Cost.** An optional field in the plan.
+
+<!-- area: moves -->

@@ -9,4 +9,4 @@ boots the guest, which first dials after the hook has ended. If it powers off wi
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/promise-guest-behind-relay-is-booted-once-too-often.py`.
+**Test.** `cases/guests/promise-guest-behind-relay-is-booted-once-too-often.py`.

@@ -11,7 +11,7 @@ that a rack takes two copies at most.
 planner looks every 10 s at how full this makes them. Over three quarters it goes back to the weights, and under half to the limit.
 Which holds is read from the layout's table, so no record changed.
 
-**Test.** `cases/promise-heavy-rack-takes-all-three-copies.py`, `cases/promise-small-rack-is-not-overfilled.py` and
+**Test.** `cases/storage/promise-heavy-rack-takes-all-three-copies.py`, `cases/storage/promise-small-rack-is-not-overfilled.py` and
 `a_heavy_rack_keeps_two_copies_at_most_or_else_its_share`.
 
 **Not taken.** A fixed limit. The first node of a second rack would be given a third of the site, fill, and hold the move open for good.

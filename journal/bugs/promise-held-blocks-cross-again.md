@@ -11,7 +11,7 @@ The case's second disk costs 1% of its size.
 almost never meet, while the search's samples grow with what it has sent.
 
 **What is left.** A site with many disks may have the blocks in a fifth, or in one that the source lacks. What crosses before the first find is not saved, and boot sets and guests' reads are not searched.
-`cases/promise-blocks-that-only-the-destination-holds-cross-again.py` shows the second.
+`cases/moves/promise-blocks-that-only-the-destination-holds-cross-again.py` shows the second.
 
 **Test.** The case, and `crates/link/tests/held.rs`, which also takes the path of a fast link.
 

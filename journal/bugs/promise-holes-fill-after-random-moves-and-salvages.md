@@ -4,4 +4,4 @@ It mixes them with deletions, unpairing, a restore and collection. `SEED` picks 
 
 **Cause and fix.** This is a further case for [the entry that has both](../needs.md).
 
-**Test.** [The case of this name](../../cases/promise-holes-fill-after-random-moves-and-salvages.py).
+**Test.** [The case of this name](../../cases/moves/promise-holes-fill-after-random-moves-and-salvages.py).

@@ -8,6 +8,6 @@ Found by the tester "storage", a model.
 
 **Fix.** The first does both. The simulation's imports relied on a firm hold, and now pin their pages as real ones do.
 
-**Test.** `cases/promise-killed-import-stops-all-collection.py`.
+**Test.** `cases/disks/promise-killed-import-stops-all-collection.py`.
 
 **Cost.** None.

@@ -10,3 +10,5 @@ later, which is worse. The time of arrival does not tell them apart either, sinc
 **What changed.** The error now says that it is the id's first answer, so its cause no longer reads as present.
 
 **Test.** The case of this name, which is expected to fail.
+
+<!-- area: catalog -->

@@ -7,3 +7,5 @@
 **Why it is not fixed.** 0.5.0 cannot be changed. The site would have to rewrite each such map for it, which is code only for an old program. Nothing was tried.
 
 **Test.** `cases/promise-last-releases-export-fails.py`, expected to fail.
+
+<!-- area: disks -->

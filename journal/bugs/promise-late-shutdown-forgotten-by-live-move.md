@@ -8,6 +8,6 @@ before it had looked for it.
 **Fix.** The job asks the source how long each wait has left (`host.move.lateness.v1`), and the time goes with the landing berth into
 the new assignment. A launch looks for its guest first.
 
-**Test.** `cases/promise-late-shutdown-forgotten-by-live-move.py`.
+**Test.** `cases/guests/promise-late-shutdown-forgotten-by-live-move.py`.
 
 **Cost.** One more call before the pause, and a letter if any guest is late. A host of 0.6.0 at either end forgets the wait as before.

@@ -9,6 +9,6 @@ launch.
 **Fix.** One watcher serves both kinds (`agent/vm/reprieve.rs`). Under hooks it runs the start hook once the hypervisor
 has been gone for a second. `launch` runs that hook again for any VM whose hypervisor has hung up.
 
-**Test.** `cases/promise-late-shutdown-under-hooks.py`.
+**Test.** `cases/guests/promise-late-shutdown-under-hooks.py`.
 
 **Cost.** The start hook may run more often. It always had to be safe to repeat.

@@ -12,4 +12,4 @@ which disk holds UEFI variables.
 
 **Cost.** A field in `show`, a variable for hooks, and an option of `libvirt` that reads it.
 
-`cases/promise-libvirt-rejects-disk-name.py` runs the whole path.
+`cases/guests/promise-libvirt-rejects-disk-name.py` runs the whole path.

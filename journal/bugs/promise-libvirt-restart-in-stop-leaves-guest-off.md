@@ -8,6 +8,6 @@
 
 **Fix.** After a failed stop the agent asks until the status hook answers, and goes on from there. The packaged stop hook outlasts the restart.
 
-**Test.** `cases/promise-libvirt-restart-in-stop-leaves-guest-off.py`.
+**Test.** `cases/guests/promise-libvirt-restart-in-stop-leaves-guest-off.py`.
 
 **Cost.** VMs that come after such a guest wait for that answer too.

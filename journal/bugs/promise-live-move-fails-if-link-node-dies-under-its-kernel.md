@@ -9,3 +9,5 @@
 **Test.** `a_kernel_is_read_again_only_while_its_site_is_out_of_reach`. The one that showed it rarely meets the moment. Three cases were tried that killed link nodes during the move, once, for 12 s and 16 times over. None failed without the fix, so none was kept.
 
 **Cost.** None.
+
+<!-- area: moves -->

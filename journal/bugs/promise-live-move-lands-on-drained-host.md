@@ -9,6 +9,6 @@ Found by the tester "guests", a model.
 **Fix.** A host's VMs include those in berths at either end of a move. `drain --wait`, `ok-to-stop` and `remove` then fail and say
 so. The guest still lands there, and a second drain moves it on.
 
-**Test.** `cases/promise-live-move-lands-on-drained-host.py`.
+**Test.** `cases/guests/promise-live-move-lands-on-drained-host.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ the guest.
 **Fix.** `Guest::hindrance` looks in each round and before the pause. The agent leaves such a guest untouched, so it is
 still suspended when the source takes it back.
 
-**Test.** `cases/promise-live-move-resumes-suspended-domain.py`.
+**Test.** `cases/guests/promise-live-move-resumes-suspended-domain.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** An adopted QEMU is given that wish, as under a new agent.
 
-**Test.** `cases/promise-live-move-resumes-suspended-restored-domain.py`.
+**Test.** `cases/guests/promise-live-move-resumes-suspended-restored-domain.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ records their launch.
 
 **What lost.** Choosing another host, which means sending all memory again. Failing the move, which a drain at the other site should not do.
 
-**Test.** `cases/promise-live-move-stays-on-draining-host.py`.
+**Test.** `cases/guests/promise-live-move-stays-on-draining-host.py`.
 
 **Cost.** The guest pauses twice. `drain --wait` still fails while it is on its way.

@@ -11,3 +11,5 @@ Found by the tester "storage", a model.
 **Test.** `damage::a_lost_chunk_comes_from_a_pair_that_has_it_under_another_map`.
 
 **Cost.** A new call, `link.wan.lend.v1`. It is outside the link's cap, with at most 2 MiB in flight.
+
+<!-- area: storage -->

@@ -11,3 +11,5 @@ Found by the tester "crashes", a model.
 **Test.** `node_retiring::maintenance_does_not_call_a_drain_off`.
 
 **Cost.** None.
+
+<!-- area: storage -->

@@ -8,6 +8,6 @@ Found by the `writers` tester, a model.
 
 **Fix.** A move with `--max-pause` does not fall back on them. It fails with the other guests running, as in 0.6.0.
 
-**Test.** `cases/promise-max-pause-ignored-with-host-down.py`.
+**Test.** `cases/guests/promise-max-pause-ignored-with-host-down.py`.
 
 **Cost.** That move needs `stop --force` first, or no bound.

@@ -11,4 +11,4 @@ the guest never booted.
 
 **Cost.** None.
 
-`cases/promise-move-ignores-other-firmware.py` runs the whole path.
+`cases/guests/promise-move-ignores-other-firmware.py` runs the whole path.

@@ -9,6 +9,6 @@ then could not launch.
 The transaction that takes the flock checks too, and a refusal there resumes the guests at the source. After it, a
 paused guest is never refused.
 
-**Test.** `cases/promise-move-loses-guest-to-network-revoked-meanwhile.py`.
+**Test.** `cases/tenants/promise-move-loses-guest-to-network-revoked-meanwhile.py`.
 
 **Cost.** A change of network restarts the walks of the moves that are expected. Not measured.

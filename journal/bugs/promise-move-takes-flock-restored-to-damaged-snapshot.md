@@ -8,6 +8,6 @@
 
 **Fix.** `restore`, `restore --vm` and `promote` mark the present state in their own transaction.
 
-**Test.** `cases/promise-move-takes-flock-restored-to-damaged-snapshot.py`.
+**Test.** `cases/moves/promise-move-takes-flock-restored-to-damaged-snapshot.py`.
 
 **Cost.** Such a restore starts a survey.

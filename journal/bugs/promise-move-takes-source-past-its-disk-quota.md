@@ -8,6 +8,6 @@
 
 **Fix.** The snapshots that a flock leaves behind count for no more than its disks did.
 
-**Test.** `cases/promise-move-takes-source-past-its-disk-quota.py`.
+**Test.** `cases/tenants/promise-move-takes-source-past-its-disk-quota.py`.
 
 **Cost.** None measured.

@@ -11,3 +11,5 @@ Found by the tester "reports", a model. Ordinary words of Hindi, Thai and Tamil,
 **Not chosen.** Normalising names. A name is kept as it was typed, so composed and decomposed spellings are two names.
 
 **Cost.** A node of 0.6.0 cannot read a record with such a name, so use one only once both sites are upgraded.
+
+<!-- area: catalog -->

@@ -11,3 +11,5 @@ it.
 **Test.** `every_write_before_a_request_to_disconnect_is_made`, in the NBD crate.
 
 **Cost.** None but that of [the ordering](loss-dead-clients-write-overwrites-flushed-write.md).
+
+<!-- area: disks -->

@@ -10,3 +10,5 @@ the flock. Both sites went on confirming writes, where two sites on 0.6.0 would 
 **Test.** The case of this name.
 
 **Cost.** If such a letter has been waiting at the promoted site since before the link was lost, deleting the flock no longer takes the promotion back. It never did in 0.6.0.
+
+<!-- area: moves -->

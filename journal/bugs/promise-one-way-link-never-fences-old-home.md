@@ -6,6 +6,6 @@ Found by a tester of the restore fixes, a model. West could not dial east, and p
 
 **Fix.** The answer now asks for a new notice. The old home sends one, which makes the promotion final, and is fenced by its answer.
 
-**Test.** `cases/promise-one-way-link-never-fences-old-home.py`.
+**Test.** `cases/homes/promise-one-way-link-never-fences-old-home.py`.
 
 **Cost.** One more round trip. An old home that runs 0.6.0 sends no such notice, and needed [a fix of its own](promise-one-way-link-never-fences-last-release.md).

@@ -7,6 +7,6 @@ override, and the overridden job did not look at its lock while it waited.
 
 **Fix.** A graceful halt ends as soon as its job has lost the flock's lock, and undoes nothing.
 
-**Test.** `cases/promise-overridden-stop-reboots-guests-of-forced-stop.py`.
+**Test.** `cases/guests/promise-overridden-stop-reboots-guests-of-forced-stop.py`.
 
 **Cost.** One more read of the catalog, beside each graceful halt.

@@ -12,3 +12,5 @@ everything.
 **Test.** `api_strictness::padding_in_a_packed_chunk_is_not_stored`.
 
 **Cost.** None for the command line, which sends no such chunk.
+
+<!-- area: tenants -->

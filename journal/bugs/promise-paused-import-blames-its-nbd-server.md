@@ -8,3 +8,5 @@ twice a second, which is how a suspended process sees time pass.
 **Fix.** It is sixty waits of a second, so a pause uses up only one.
 
 **Test.** That of `crates/image/src/source/remote.rs`.
+
+<!-- area: disks -->

@@ -7,6 +7,6 @@ the flock that the operator had just promoted.
 
 **Fix.** At a restored site it starts from the restore's floor, as every other counter does.
 
-**Test.** `cases/promise-promote-after-restore-is-undone.py`.
+**Test.** `cases/homes/promise-promote-after-restore-is-undone.py`.
 
 **Cost.** A promotion elsewhere outranks that one only if its site has heard of it, or was restored later.

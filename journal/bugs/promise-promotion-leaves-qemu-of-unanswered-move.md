@@ -7,6 +7,6 @@ kept its memory until the other site answered, and under libvirt its domain's na
 
 **Fix.** The promotion gives up that move's berths. Under the later term, no answer could bring those guests back.
 
-**Test.** `cases/promise-promotion-leaves-qemu-of-unanswered-move.py`.
+**Test.** `cases/homes/promise-promotion-leaves-qemu-of-unanswered-move.py`.
 
 **Cost.** None.

@@ -11,3 +11,5 @@ Found by the `newcomer` tester, a model.
 **Test.** `a_schedule_goes_on_while_a_move_is_queued` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** A move whose turn comes during a scheduled cut waits for that cut.
+
+<!-- area: moves -->

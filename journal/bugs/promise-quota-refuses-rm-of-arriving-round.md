@@ -6,6 +6,6 @@ Found by a tester of the core, a model. `rm` of the round that a move was bringi
 
 **Fix.** `rm` and `prune` do not check it.
 
-**Test.** `cases/promise-quota-refuses-rm-of-arriving-round.py`.
+**Test.** `cases/tenants/promise-quota-refuses-rm-of-arriving-round.py`.
 
 **Cost.** None.

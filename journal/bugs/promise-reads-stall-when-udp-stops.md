@@ -13,4 +13,4 @@ read took 2.4 s in one run.
 
 **Cost.** A timer and an allocation for each call on QUIC. Not measured.
 
-`cases/promise-reads-stall-when-udp-stops.py` runs the whole path.
+`cases/guests/promise-reads-stall-when-udp-stops.py` runs the whole path.

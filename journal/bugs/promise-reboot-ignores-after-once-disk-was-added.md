@@ -7,6 +7,6 @@ also done when the guest had gone with its host, which booted it at once.
 
 **Fix.** The agent first looks for the paused guest. If there is none, the VM boots in its turn, with the new disks.
 
-**Test.** `cases/promise-reboot-ignores-after-once-disk-was-added.py`.
+**Test.** `cases/guests/promise-reboot-ignores-after-once-disk-was-added.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by the `link` tester, a model.
 
 **Fix.** Room is reserved before anything else is fetched, and [the prefetch ends with the job](promise-cancelled-move-goes-on-crossing.md).
 
-**Test.** `cases/promise-refused-move-fills-the-destination.py`.
+**Test.** `cases/moves/promise-refused-move-fills-the-destination.py`.
 
 **Cost.** The boot set starts one catalog transaction later, or after the measuring on a site that is short of room. Not measured.

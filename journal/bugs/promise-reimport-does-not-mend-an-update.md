@@ -13,3 +13,5 @@ this way.
 **Test.** `damage::a_clone_of_damage_is_named_and_a_fresh_import_mends_an_update`.
 
 **Cost.** While damage lasts, up to 16 reads from each such disk, once.
+
+<!-- area: disks -->

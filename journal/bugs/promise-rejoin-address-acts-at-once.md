@@ -13,3 +13,5 @@ three voters still changes its `--address` at once, since it may lose the old on
 **Test.** `node_retiring::most_voters_get_new_addresses_at_their_next_start_and_no_sooner`.
 
 **Cost.** An optional field in the join request.
+
+<!-- area: catalog -->

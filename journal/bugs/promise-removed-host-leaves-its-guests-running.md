@@ -7,6 +7,6 @@ removed, and exited. Its old guest ran on beside the new one.
 
 **Fix.** A host that learns of its removal kills all its guests before it exits, and tries for ten minutes.
 
-**Test.** `cases/promise-removed-host-leaves-its-guests-running.py`.
+**Test.** `cases/guests/promise-removed-host-leaves-its-guests-running.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Left open by [an earlier fix](loss-removed-node-kills-successors-guests.md), and
 
 **Fix.** A removed host also ends a hooked launch that names no owner, if no agent listens on its disks' socket, now or 20 s later.
 
-**Test.** `cases/promise-removed-host-spares-hooked-guest-of-last-release.py`. Started straight after its removal, the host had ended the guest even without the fix, so the case waits first.
+**Test.** `cases/guests/promise-removed-host-spares-hooked-guest-of-last-release.py`. Started straight after its removal, the host had ended the guest even without the fix, so the case waits first.
 
 **Cost.** Such a host exits 20 s later. It would end the hooked guests of a successor on 0.6.0 that has its run folder, if that agent were down at both looks.

@@ -9,6 +9,6 @@ that it could not find.
 
 **Fix.** No profile is dropped between a restore and the first `gc`. A missing one counted as damage until then, [which misled](wrong-restore-tells-operator-to-remove-a-sound-flock.md).
 
-**Test.** `cases/promise-restore-drops-intact-boot-profiles.py`.
+**Test.** `cases/guests/promise-restore-drops-intact-boot-profiles.py`.
 
 **Cost.** In that time a profile that is really lost keeps its flock from moving.

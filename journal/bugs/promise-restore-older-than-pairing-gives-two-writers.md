@@ -8,7 +8,7 @@ away, and both sites took writes.
 **Fix.** Every node reports. If a late report names an unknown site, the flocks that were confirmed without it are
 stopped and get their old terms back, so that they cannot fence that site.
 
-**Test.** `cases/promise-restore-older-than-pairing-gives-two-writers.py`.
+**Test.** `cases/homes/promise-restore-older-than-pairing-gives-two-writers.py`.
 
 **Cost.** A flock that is launched before any node that saw the pairing has started runs until one does. No record at
 the site could prevent that.

@@ -8,6 +8,6 @@ site's.
 **Fix.** An unconfirmed flock passes over later terms that name its own site, which also covers a move away and back. It
 is confirmed only once no paired site has a move of it to settle, since that site might take it back.
 
-**Test.** `cases/promise-restore-twice-strands-flocks.py`, and `crates/flock/tests/restore_model.rs`.
+**Test.** `cases/catalog/promise-restore-twice-strands-flocks.py`, and `crates/flock/tests/restore_model.rs`.
 
 **Cost.** An optional field in the answer to a letter.

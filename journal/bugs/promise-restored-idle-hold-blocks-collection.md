@@ -6,4 +6,4 @@ Found by a tester (a model) of restores. The backup was taken while an idle disk
 
 **Fix.** Large writes [open no hold](../one-path-for-writes.md). A restore drops one that a backup of 0.8.0 has without a segment.
 
-**Test.** [The case](../../cases/promise-restored-idle-hold-blocks-collection.py).
+**Test.** [The case](../../cases/storage/promise-restored-idle-hold-blocks-collection.py).

@@ -13,3 +13,5 @@ disconnect, or was a QEMU that has ended. See [who may dial again](../who-may-di
 
 **Cost.** URIs change more often: after every forced stop of a disk that was used, and after a client other than QEMU
 was killed or closed its socket without `NBD_CMD_DISC`. The socket's record has a new optional field.
+
+<!-- area: guests -->

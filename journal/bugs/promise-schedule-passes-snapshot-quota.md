@@ -8,7 +8,7 @@
 
 **Fix.** Stamps do, so a schedule's later snapshot replaces the earlier. The waiver stays for doubts that stamps cannot settle, since protection would otherwise end. See [doubtful dates](../doubtful-dates.md).
 
-**Test.** `cases/promise-schedule-passes-snapshot-quota.py`.
+**Test.** `cases/tenants/promise-schedule-passes-snapshot-quota.py`.
 
 **Cost.** None measured.
 

@@ -6,6 +6,6 @@ Found by a tester, a model. The move blamed the guests' writes.
 
 **Fix.** The move tries again after its first overrun, and fails at the second.
 
-**Test.** `cases/promise-short-link-cut-fails-bounded-move.py`.
+**Test.** `cases/moves/promise-short-link-cut-fails-bounded-move.py`.
 
 **Cost.** An optional field. Guests that always write too much as they stop are booted twice before the move fails.

@@ -10,7 +10,7 @@ the second time. An overrun with the destination silent does not count.
 **What lost.** Handing over without the last changes, which `--when complete` rules out. Giving up at the bound itself, which would
 cost a second stop for an overrun of a moment.
 
-**Test.** `cases/promise-shutdown-burst-overruns-pause.py`.
+**Test.** `cases/moves/promise-shutdown-burst-overruns-pause.py`.
 
 **Cost.** A move that used to succeed late now fails, after two boots at the source. The pause can still pass the bound by 2 s, and by
 one more if the destination is silent.

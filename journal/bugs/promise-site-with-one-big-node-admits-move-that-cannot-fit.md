@@ -7,6 +7,6 @@ over that on a big node was counted for nobody.
 
 **Fix.** The shares come from the layout that the planner would make.
 
-**Test.** `cases/promise-site-with-one-big-node-admits-move-that-cannot-fit.py`.
+**Test.** `cases/moves/promise-site-with-one-big-node-admits-move-that-cannot-fit.py`.
 
 **Cost.** A site whose heavy rack is capped plans a layout for each check of room.

@@ -8,6 +8,6 @@
 
 **Fix.** Every hook's limit starts with its turn, as a start hook's did.
 
-**Test.** `cases/promise-slow-status-hook-is-killed-early.py`.
+**Test.** `cases/guests/promise-slow-status-hook-is-killed-early.py`.
 
 **Cost.** One look can take twice the limit.

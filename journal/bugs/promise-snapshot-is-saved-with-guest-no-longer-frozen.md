@@ -8,6 +8,6 @@
 
 **Fix.** The guest must thaw as many file systems as it froze. A failed or unanswered thaw proves nothing, which covers Windows ending a freeze after 10 s. The exception is a guest whose own hook fails once a lasting freeze is thawed. The status alone would not do, since an agent says `frozen` after something else has thawed its guest.
 
-**Test.** `cases/promise-snapshot-is-saved-with-guest-no-longer-frozen.py`, and `a_freeze_that_the_guest_has_ended_has_not_lasted`.
+**Test.** `cases/guests/promise-snapshot-is-saved-with-guest-no-longer-frozen.py`, and `a_freeze_that_the_guest_has_ended_has_not_lasted`.
 
 **Cost.** One more call to each guest's agent while it is frozen. A snapshot fails if a guest dies before its thaw, or takes over 5 s for it.

@@ -8,6 +8,6 @@ Found by the `newcomer` tester, a model.
 
 **Fix.** The transaction that lists a scheduled snapshot also prunes, before the quota is checked. Pruning ahead of the cut was rejected, since a cut that fails would leave fewer than the rule keeps.
 
-**Test.** `cases/promise-snapshots-stop-at-advised-quota.py`.
+**Test.** `cases/tenants/promise-snapshots-stop-at-advised-quota.py`.
 
 **Cost.** None known. Speed was not measured.

@@ -11,3 +11,5 @@ Found by the tester "reports", a model. A gzip file with padding or a signature 
 **Not chosen.** Ignoring any trailing bytes, as `gzip -d` does with a warning. A second member with a damaged header looks the same, and the disk would import short.
 
 **Cost.** A signed gzip file must still be unpacked by hand.
+
+<!-- area: storage -->

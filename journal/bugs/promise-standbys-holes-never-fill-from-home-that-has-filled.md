@@ -6,6 +6,6 @@ Found by a tester (a model) of the record of requests. The home had that very sn
 
 **Fix.** A site that sends holes gathers a [stand-in](../needs.md#holes-that-are-passed-on) for them, from which the other site fills by offset.
 
-**Test.** `cases/promise-standbys-holes-never-fill-from-home-that-has-filled.py`, and `crates/tree/tests/holes.rs`.
+**Test.** `cases/homes/promise-standbys-holes-never-fill-from-home-that-has-filled.py`, and `crates/tree/tests/holes.rs`.
 
 **Cost.** The sender fetches all that the origin names, even what its own guests have overwritten, while the other site has holes.

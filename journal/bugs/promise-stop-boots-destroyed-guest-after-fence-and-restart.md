@@ -8,4 +8,4 @@ Found by a tester, a model, in [the fix that expects fenced clients back](loss-s
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/promise-stop-boots-destroyed-guest-after-fence-and-restart.py`.
+**Test.** `cases/guests/promise-stop-boots-destroyed-guest-after-fence-and-restart.py`.

@@ -7,4 +7,4 @@ agent that has restarted. A later `stop` waits for all of `--timeout` and fails.
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/promise-stop-fails-for-hypervisor-that-ended-unseen.py`.
+**Test.** `cases/guests/promise-stop-fails-for-hypervisor-that-ended-unseen.py`.

@@ -7,4 +7,4 @@ without dialling again. `stop` fails at `--timeout`, the start hook boots the gu
 
 **Fix.** The agent no longer guesses which client is the hypervisor, and asks the status hook, which the case now has. See [the design](../guest-is-off-on-proof.md).
 
-**Test.** `cases/promise-stop-fails-for-idle-guest-behind-relay.py`.
+**Test.** `cases/guests/promise-stop-fails-for-idle-guest-behind-relay.py`.

@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. The guest had dialled a restarted agent
 
 **Fix.** So is a flush, a trim or write-zeroes.
 
-**Test.** `cases/promise-stop-fails-for-relayed-guest-that-only-flushes.py`.
+**Test.** `cases/guests/promise-stop-fails-for-relayed-guest-that-only-flushes.py`.
 
 **Cost.** A reader that flushes [passes for an unknown hypervisor](loss-second-client-passes-for-unknown-hypervisor.md).

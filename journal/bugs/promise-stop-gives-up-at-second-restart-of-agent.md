@@ -8,6 +8,6 @@
 
 **Fix.** It begins again whenever every host has answered, until the timeout.
 
-**Test.** `cases/promise-stop-gives-up-at-second-restart-of-agent.py`.
+**Test.** `cases/guests/promise-stop-gives-up-at-second-restart-of-agent.py`.
 
 **Cost.** One more call to the hosts before each retry.

@@ -9,6 +9,6 @@ Found by a tester, a model. With web after app after db, and app stopped, db was
 
 **What lost.** Storing each VM's `after` with all that it implies, which grows with the square of a chain's length.
 
-**Test.** `cases/promise-stop-order-lost-across-stopped-vm.py`.
+**Test.** `cases/guests/promise-stop-order-lost-across-stopped-vm.py`.
 
 **Cost.** An optional field. A rebooted host has only the direct order for VMs that 0.6.0 launched.

@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. After an agent's restart every `stop` f
 
 **Fix.** One that is no QEMU is known for the hypervisor only if no other process was hung up on.
 
-**Test.** `cases/promise-stop-waits-for-start-hooks-sidecar.py`.
+**Test.** `cases/guests/promise-stop-waits-for-start-hooks-sidecar.py`.
 
 **Cost.** Beside such a monitor the hypervisor is unknown, so [a second writer can pass for it](loss-second-client-passes-for-unknown-hypervisor.md), and an idle one's first `stop` fails.

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_stopped_flock_moves_as_it_was_last_launched` in `crates/flock/src/transfer/outgoing.rs`.
 
 **Cost.** An optional field. A flock that an earlier release stopped is not known to have been served only.
+
+<!-- area: guests -->

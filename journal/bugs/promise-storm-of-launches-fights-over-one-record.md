@@ -11,3 +11,5 @@ Found by the `link` tester, a model.
 **Test.** `clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold_closes` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** A new table, `job_dependent`. A job that an earlier release opened keeps its list, since that release's nodes would not see the records. A commit takes one transaction for every 16 clones.
+
+<!-- area: guests -->

@@ -8,6 +8,6 @@ Found by the `moves` tester, a model.
 
 **Fix.** The runner notes each real answer. With none in the last second it asks, and starts the guests again if that fails.
 
-**Test.** `cases/promise-takeover-hands-over-across-cut-link.py`.
+**Test.** `cases/moves/promise-takeover-hands-over-across-cut-link.py`.
 
 **Cost.** One more round trip of downtime after a takeover, or after waiting for the flock's lock.

@@ -13,3 +13,5 @@ session tickets are still fatal.
 **Test.** `the_peer_is_told_why_its_records_are_no_longer_read` in `crates/rpc/src/records/tests.rs`.
 
 **Cost.** None.
+
+<!-- area: tenants -->

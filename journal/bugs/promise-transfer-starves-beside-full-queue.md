@@ -14,3 +14,5 @@ would take half of the link from a lone rival. Neither was built.
 The simulated rival gives way at once. The packet link was not run again.
 
 **Cost.** Other traffic has competition for a few seconds in each minute that it keeps the queue full.
+
+<!-- area: moves -->

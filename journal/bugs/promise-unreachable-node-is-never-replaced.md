@@ -14,3 +14,5 @@ stops while none can. Two must have tried, or one node that cannot dial out woul
 
 **Cost.** A new call, `node.dial-back.v1`, and one TLS handshake for each node every 10 s. Nodes of 0.6.0 do not answer
 it, and count as no witness.
+
+<!-- area: storage -->

@@ -22,3 +22,5 @@ So do these:
 A rule that kept the socket in the first row of a table would keep it in the second, and let two hypervisors write one
 disk. So the new agent retires it, once. Stopping the flock before its host is upgraded keeps its URIs, and domains that
 the hooks start need nothing.
+
+<!-- area: guests -->

@@ -9,3 +9,5 @@ Found by the tester "edges", a model. The fix for `wrong-vmdk-extents-are-skippe
 **Test.** `a_vmdk_that_is_its_own_extent_may_be_marked_read_only` in `crates/image/tests/images.rs`, which does what the tester's failing script did.
 
 **Cost.** None.
+
+<!-- area: disks -->

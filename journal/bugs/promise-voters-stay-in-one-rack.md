@@ -11,3 +11,5 @@ has caught up. Of equals the leader goes last.
 **Test.** `seats_change_hands_until_they_are_spread_over_the_racks`.
 
 **Cost.** One copy of the catalog for each seat that moves.
+
+<!-- area: catalog -->

@@ -12,4 +12,4 @@ Found by the `moves` tester, a model.
 
 **Cost.** Such a flock lands incomplete, as the manual says.
 
-A second reader found that the quick test covers only part of the cause, so `cases/promise-within-keeps-guests-down-for-a-whole-round.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/moves/promise-within-keeps-guests-down-for-a-whole-round.py` stays too.

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_move_whose_deadline_has_come_does_not_wait_for_its_boot_set` in `crates/flock/src/transfer/outgoing.rs`.
 
 **Cost.** Those guests boot while their boot set crosses.
+
+<!-- area: guests -->

@@ -12,3 +12,5 @@ so the letter cannot arrive, however slow the test is. Five other cuts in the te
 **What lost.** A longer round trip only makes the race rarer. Accepting a `resume` at a site that has the flock would pass without testing the latch there.
 
 **Cost.** None in the product.
+
+<!-- area: guests -->

@@ -17,3 +17,5 @@ At first a silent site had a line of its own, which came before the job was mark
 waiting. An older test caught that under load, so silence now counts as a stall. The new tests were not run against the old page.
 
 **Cost.** While a job waits for another site, `status` makes one call across the link, and waits up to 2 s for it.
+
+<!-- area: tenants -->

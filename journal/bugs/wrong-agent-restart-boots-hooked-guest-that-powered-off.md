@@ -8,6 +8,6 @@
 
 **Fix.** Under the QEMU hook, a guest that has gone since the machine's boot is off. A fence, which also ends the QEMU, now records that a boot is owed.
 
-**Test.** `cases/wrong-agent-restart-boots-hooked-guest-that-powered-off.py`.
+**Test.** `cases/guests/wrong-agent-restart-boots-hooked-guest-that-powered-off.py`.
 
 **Cost.** A hooked QEMU that is killed while its agent is down stays off until `launch`, as it does with the agent up.

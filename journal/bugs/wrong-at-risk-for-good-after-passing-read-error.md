@@ -6,6 +6,6 @@ Found by the tester "edges", a model. After a few seconds of EIO on all three ow
 
 **Fix.** The store's own thread retries such copies every 10 s, and a node stops reporting a chunk as lost once it holds it again.
 
-**Test.** `cases/wrong-at-risk-for-good-after-passing-read-error.py`.
+**Test.** `cases/storage/wrong-at-risk-for-good-after-passing-read-error.py`.
 
 **Cost.** Up to three failing reads every 10 s on a disk with copies that nothing can replace.

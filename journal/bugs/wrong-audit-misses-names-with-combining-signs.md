@@ -6,6 +6,6 @@ Found by a tester of the clients, a model. Two Thai names that differ in a tone 
 
 **Fix.** The log asks `Name` what a name may hold. No other copy of the rule was found.
 
-**Test.** `cases/wrong-audit-misses-names-with-combining-signs.py`.
+**Test.** `cases/tenants/wrong-audit-misses-names-with-combining-signs.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by the `link` tester, a model.
 
 **Fix.** Chunks that a guest's read brings, and second tries, are not subtracted. The walk accounts for them when it comes to them.
 
-**Test.** `cases/wrong-bytes-remaining-falls-to-nothing.py`.
+**Test.** `cases/moves/wrong-bytes-remaining-falls-to-nothing.py`.
 
 **Cost.** The figure is higher than the truth by what guests have fetched ahead of the walk.

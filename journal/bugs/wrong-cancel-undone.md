@@ -12,7 +12,7 @@ fast link the last data outruns the source's next letter.
 **What lost.** Refusing the cancel, or leaving it pending, while the link is cut: the manual promises that it works, and with the destination lost the job
 could never end. Concluding at the destination at once: `job wait` would return while clones still depend on the link.
 
-**Test.** `cases/wrong-cancel-undone.py`, and `a_cancelled_copy_stays_cancelled_though_it_got_through`.
+**Test.** `cases/moves/wrong-cancel-undone.py`, and `a_cancelled_copy_stays_cancelled_though_it_got_through`.
 
 **Cost.** One more round trip at the end of each copy, or 3 s if the source has just gone silent. A copy that finished before the
 destination could be told took [another fix](wrong-copy-is-done-there-and-cancelled-here.md).

@@ -8,7 +8,7 @@ without an earlier one.
 **Fix.** One instant cannot be rebuilt, so the flock is marked as mixed, named in `status`, and refused to every command
 that uses its present state. Its disks are saved as `salvaged-…`, which `restore` accepts.
 
-**Test.** `cases/wrong-catalog-restore-mixes-cuts.py` and `cases/restore-of-a-busy-site.py`.
+**Test.** `cases/catalog/wrong-catalog-restore-mixes-cuts.py` and `cases/catalog/restore-of-a-busy-site.py`.
 
 **Not taken.** Marking only flocks of which a journal is gone. A disk that had no journal at the backup may have been
 written since, and nothing is left to show it.

@@ -10,3 +10,5 @@ It was not shown on a real site. Collection presumes nothing during a move, so i
 **Test.** `Moving` now has both kinds of reader. The table test works each sound verdict out without the ballot, and once nobody is left to hear it demands that verdict too.
 
 **Cost.** With an owner and a receiver down, a read of an absent chunk waits, as it does with an owner and a stand-in down.
+
+<!-- area: storage -->

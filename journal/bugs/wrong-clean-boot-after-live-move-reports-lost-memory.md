@@ -8,6 +8,6 @@ Found by a tester, a model. A guest moved live and later powered itself off. Aft
 
 **What lost.** Going by `Mark::Off` alone, which is also set when a QEMU dies in its berth.
 
-**Test.** `cases/wrong-clean-boot-after-live-move-reports-lost-memory.py`.
+**Test.** `cases/guests/wrong-clean-boot-after-live-move-reports-lost-memory.py`.
 
 **Cost.** A guest that had powered off under 0.6.0 has no such mark, and gets the message for one boot.

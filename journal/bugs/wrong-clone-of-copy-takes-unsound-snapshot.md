@@ -8,6 +8,6 @@
 
 **Fix.** In place of an overruled snapshot it takes what `promote` would. It still takes one that is damaged or has holes, whose reads fail, since these commands have no way to say that they went back in time.
 
-**Test.** `cases/wrong-clone-of-copy-takes-unsound-snapshot.py`.
+**Test.** `cases/disks/wrong-clone-of-copy-takes-unsound-snapshot.py`.
 
 **Cost.** None measured.

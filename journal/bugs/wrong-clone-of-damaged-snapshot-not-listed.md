@@ -12,3 +12,5 @@ last look are surveyed too, before any record is dropped.
 **Test.** `damage::a_clone_of_damage_is_named_and_a_fresh_import_mends_an_update`.
 
 **Cost.** While damage lasts, each new flock is surveyed once.
+
+<!-- area: disks -->

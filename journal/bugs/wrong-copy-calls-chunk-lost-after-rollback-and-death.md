@@ -10,7 +10,7 @@ sends a caller to the other site. Only `Missing` says that no good copy is left,
 
 **Failed attempt.** Certainty for every read [stalled guests with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md).
 
-**Test.** `cases/wrong-copy-calls-chunk-lost-after-rollback-and-death.py`, and `assert_not_called_absent` in `crates/site/src/tests/stand_ins.rs`.
+**Test.** `cases/storage/wrong-copy-calls-chunk-lost-after-rollback-and-death.py`, and `assert_not_called_absent` in `crates/site/src/tests/stand_ins.rs`.
 
 **Cost.** A disk whose last writes lie over a chunk that really is lost counts as damaged only once that chunk's nodes are all up or
 replaced. Until then its `stop` is unavailable. Fences and imports wait up to 2 s for a slow node before they call a chunk unfound.

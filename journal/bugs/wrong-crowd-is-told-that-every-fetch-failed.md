@@ -14,3 +14,5 @@ rounds without passing over a dead or paused holder.
 **Wrong guess.** The 300 ms that a guest waits for its claim played no part in these failures.
 
 **Cost.** Such a crowd sends a claim for each reader, where it sent one for each round. This was not measured.
+
+<!-- area: storage -->

@@ -6,6 +6,6 @@ sound nodes, and `ok-to-stop` took them for stopped already. One cut-off node wa
 **Fix.** A node with heartbeats and no report is `unreached` if another node can dial it and this one cannot. It is `up`, the site
 is `degraded` and not `healthy`, and `ok-to-stop` refuses whatever would rest on its copies.
 
-**Test.** `cases/wrong-cut-off-link-node-calls-storage-down.py`.
+**Test.** `cases/storage/wrong-cut-off-link-node-calls-storage-down.py`.
 
 **Cost.** Up to 2 s more for a `status` while a node with heartbeats is silent.

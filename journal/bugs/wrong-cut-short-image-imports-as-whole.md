@@ -11,3 +11,5 @@ Found by the tester "clients", a model. A qcow2 cut within its last table, a spl
 **Not chosen.** Requiring a compressed qcow2 cluster's sectors to lie within the file. A sound file may end within the last sector, so that cluster is unpacked instead.
 
 **Cost.** Opening an image reads its tables once more. Not measured.
+
+<!-- area: disks -->

@@ -11,3 +11,5 @@ Found by the tester "access", a model.
 **Test.** `api_strictness::the_default_projects_own_credential_may_use_every_network`.
 
 **Cost.** None.
+
+<!-- area: tenants -->

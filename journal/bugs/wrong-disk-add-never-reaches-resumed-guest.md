@@ -8,6 +8,6 @@ disk.
 
 **Fix.** `Vm::refit` first lets such a guest go on, and then gives it the disks.
 
-**Test.** `cases/wrong-disk-add-never-reaches-resumed-guest.py`.
+**Test.** `cases/guests/wrong-disk-add-never-reaches-resumed-guest.py`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ that an earlier attempt had given another host.
 **Fix.** The drain records which VMs it moved, with its verdict, and looks only at those. A VM that failed to boot on the
 drained host itself no longer keeps the flock's other guests from leaving.
 
-**Test.** `cases/wrong-drain-boots-other-vm-and-reports-it-lost.py`.
+**Test.** `cases/guests/wrong-drain-boots-other-vm-and-reports-it-lost.py`.
 
 **Cost.** An optional field in the job.

@@ -7,3 +7,5 @@
 **Test.** `a_drain_that_an_earlier_release_began_ends_only_on_the_nodes_word`.
 
 **Cost.** A node that 0.7.0 drained, and that was switched off but not removed, keeps `rebalancing` true until it is started or removed.
+
+<!-- area: storage -->

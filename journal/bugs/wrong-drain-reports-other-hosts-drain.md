@@ -6,6 +6,6 @@ Suspected by a model that read the code. The command waited for every drain in t
 
 **Fix.** It does, as `host`, and the command looks only at its own.
 
-**Test.** `cases/wrong-drain-reports-other-hosts-drain.py`.
+**Test.** `cases/guests/wrong-drain-reports-other-hosts-drain.py`.
 
 **Cost.** An optional field in the API. Against a link node of 0.6.0 the command behaves as before.

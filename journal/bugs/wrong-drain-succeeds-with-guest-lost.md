@@ -8,7 +8,7 @@ QEMU was left.
 **Fix.** The drain then launches those guests as a move does, on another host if theirs stays away. If one booted, the
 job fails and names it.
 
-**Test.** `cases/wrong-drain-succeeds-with-guest-lost.py`.
+**Test.** `cases/guests/wrong-drain-succeeds-with-guest-lost.py`.
 
 **Cost.** One more call to the flock's hosts, after the pause.
 

@@ -6,6 +6,6 @@ Found by a tester (a model) of plans and protection. The site was switched off o
 
 **Fix.** It also waits for each [need](../needs.md) of its flocks, and for the jobs that stand in for lost ones. It does not wait for holes that this site cannot fill either.
 
-**Test.** `cases/wrong-evacuation-is-done-while-holes-need-the-site.py`.
+**Test.** `cases/moves/wrong-evacuation-is-done-while-holes-need-the-site.py`.
 
 **Cost.** An evacuation waits for a destination that is down, until that returns or is given up.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the [needs](../needs.md). The site was switched o
 
 **Fix.** It also waits while the holes' source is paired, or another site answers, until a pass gains nothing from them.
 
-**Test.** `cases/wrong-evacuation-of-middle-site-is-done-while-it-relays.py`.
+**Test.** `cases/homes/wrong-evacuation-of-middle-site-is-done-while-it-relays.py`.
 
 **Cost.** A first source that is lost must be given up with `site unpair --force` before such an evacuation ends.

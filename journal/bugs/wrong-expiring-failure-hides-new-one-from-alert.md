@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model, from another's lead, with Prometheus an
 
 **Fix.** A new gauge counts the jobs that failed in the last 30 minutes, and the alert reads that.
 
-**Test.** `cases/wrong-expiring-failure-hides-new-one-from-alert.py`.
+**Test.** `cases/tenants/wrong-expiring-failure-hides-new-one-from-alert.py`.
 
 **Cost.** The new rule is silent for a site that still runs 0.6.0, so install the rules after the upgrade.

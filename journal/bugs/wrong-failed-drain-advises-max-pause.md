@@ -9,3 +9,5 @@ Found by a model. A drain has no such option.
 **Test.** `a_failed_drain_advises_no_option_of_a_move`, which checks the wording and runs no drain.
 
 **Cost.** None.
+
+<!-- area: guests -->

@@ -6,6 +6,6 @@ Found by a tester, a model. On a full site the stop took the VMs away and failed
 
 **Fix.** A stop that fails with only its folds left counts its VMs as stopped, as one that is overtaken does.
 
-**Test.** `cases/wrong-failed-move-relaunches-flock-stopped-by-force.py`.
+**Test.** `cases/moves/wrong-failed-move-relaunches-flock-stopped-by-force.py`.
 
 **Cost.** A move that then succeeds leaves them stopped too, unless a second `stop` has finished first.

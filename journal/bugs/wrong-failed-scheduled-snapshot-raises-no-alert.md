@@ -11,3 +11,5 @@ Found by the `newcomer` tester, a model.
 **Test.** `a_failed_snapshot_is_listed_only_if_a_schedule_took_it` in `crates/flock/src/commands/jobs.rs`.
 
 **Cost.** None known. Speed was not measured.
+
+<!-- area: moves -->

@@ -8,6 +8,6 @@
 
 **Fix.** The socket opens whenever the VM is no longer wanted off.
 
-**Test.** `cases/wrong-failed-stop-leaves-socket-refusing-clients.py`.
+**Test.** `cases/guests/wrong-failed-stop-leaves-socket-refusing-clients.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** `Flock::has_work_until` counts an overruled snapshot from the one that was promoted. See [sound snapshots](../sound-snapshots.md).
 
-**Test.** `cases/wrong-failover-back-understates-work-lost.py`.
+**Test.** `cases/homes/wrong-failover-back-understates-work-lost.py`.
 
 **Cost.** None measured.

@@ -9,3 +9,5 @@ Found by a model. The API documents `full`, but a `stop`, `snapshot` or `export`
 **Test.** `a_full_site_is_still_that_when_a_host_reports_it` in `crates/flock/src/error.rs`.
 
 **Cost.** None.
+
+<!-- area: storage -->

@@ -11,3 +11,5 @@ Found by the tester "storage", a model.
 **Test.** `chunks_that_only_absent_nodes_have_are_not_called_lost` in `crates/collect/tests/cluster/promises.rs`.
 
 **Cost.** While a holder is down, a cycle does not report a real loss in its partitions.
+
+<!-- area: storage -->

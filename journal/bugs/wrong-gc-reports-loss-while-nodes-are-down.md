@@ -9,6 +9,6 @@ Found by a tester, a model.
 **Fix.** That of [`wrong-gc-reports-loss-on-full-disks`](wrong-gc-reports-loss-on-full-disks.md): every owner must have looked. The case stayed
 marked as open by mistake.
 
-**Test.** `cases/wrong-gc-reports-loss-while-nodes-are-down.py`, which shows the bug on 0.6.0 in 3 runs of 3.
+**Test.** `cases/storage/wrong-gc-reports-loss-while-nodes-are-down.py`, which shows the bug on 0.6.0 in 3 runs of 3.
 
 **Cost.** None.

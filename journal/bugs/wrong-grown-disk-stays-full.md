@@ -6,6 +6,6 @@ Found by the tester "operator", a model. File systems were grown under running n
 
 **Fix.** Capacity and slack come from the same `statvfs` as the free space. Only the length of packs is fixed at the start.
 
-**Test.** `cases/wrong-grown-disk-stays-full.py`, which needs a real file system, and fails on 0.6.0.
+**Test.** `cases/storage/wrong-grown-disk-stays-full.py`, which needs a real file system, and fails on 0.6.0.
 
 **Cost.** None.

@@ -9,6 +9,6 @@ back and ended its guests. They stayed off, and `show` called them `starting`.
 
 **What lost.** Showing them as `off`: a cancelled move must leave its flock running.
 
-**Test.** `cases/wrong-guest-of-fenced-host-stays-starting.py`.
+**Test.** `cases/guests/wrong-guest-of-fenced-host-stays-starting.py`.
 
 **Cost.** Each guest boots once its own fence is noticed, and so not in `after` order. If the move goes on, it stops them again.

@@ -6,6 +6,6 @@ Found by a tester (a model) of storage and live disks. A node was back from its 
 
 **Fix.** A node in maintenance [counts for journals](loss-journal-stays-in-two-racks-after-a-racks-restart.md). It is chosen after others that would serve as well.
 
-**Test.** [The case](../../cases/wrong-healthy-while-maintenance-keeps-journal-short.py).
+**Test.** [The case](../../cases/disks/wrong-healthy-while-maintenance-keeps-journal-short.py).
 
 **Cost.** Writers that need the node pause briefly when it stops.

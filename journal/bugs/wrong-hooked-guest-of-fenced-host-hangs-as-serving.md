@@ -6,4 +6,4 @@ Found by a tester of the fixes, a model. A forced move had fenced its paused hos
 
 **Fix.** While such a connection is open, the VM's `error` says to destroy the guest and `launch` it. Hanging up on it lost: a QEMU that has paused on a disk error stays paused.
 
-**Test.** `cases/wrong-hooked-guest-of-fenced-host-hangs-as-serving.py`.
+**Test.** `cases/guests/wrong-hooked-guest-of-fenced-host-hangs-as-serving.py`.

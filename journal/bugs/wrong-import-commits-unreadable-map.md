@@ -13,3 +13,5 @@ still does not compare lengths.
 **Test.** `api_strictness::a_map_must_fit_its_chunks_and_its_disk`.
 
 **Cost.** An import reads, inside the site, each held chunk of a leaf that the site lacks. Not measured.
+
+<!-- area: disks -->

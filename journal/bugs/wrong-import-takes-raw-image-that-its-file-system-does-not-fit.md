@@ -11,3 +11,5 @@ Left by [the check of partitions](wrong-import-takes-disk-that-its-partitions-do
 **Cost.** Such an image that was shrunk on purpose needs `format = "raw"`.
 
 **Left.** Other contents, such as FAT, LVM or LUKS. For contents that state no length no fix is possible, since the cut file is a sound image of a smaller disk.
+
+<!-- area: disks -->

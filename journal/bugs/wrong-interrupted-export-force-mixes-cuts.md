@@ -11,3 +11,5 @@ Found by the tester "clients", a model. After one Ctrl-C, a folder held 32 disks
 **Not chosen.** Exporting into a new folder and swapping the two. The folder may be a mount point, or hold other files.
 
 **Cost.** A crash during the renames leaves images with no flock file.
+
+<!-- area: disks -->

@@ -10,3 +10,5 @@ Found by a tester, a model, with [the stall itself](hang-upgrade-stalls-arriving
 
 **A second cause.** On a busy machine, 1 look of 40 said only that a stream broke. One refused request breaks the stream for those beside it, and any of them may be the one that is reported.
 While a node refuses requests, a broken stream now gives that as its cause. Only the case covers this, and it rarely meets the race.
+
+<!-- area: moves -->

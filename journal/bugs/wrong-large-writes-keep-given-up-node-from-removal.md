@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. `node remove` said that a
 
 **Fix.** Large writes are [journalled whole](../one-path-for-writes.md), which has the cost. They open no hold.
 
-**Test.** [The case](../../cases/wrong-large-writes-keep-given-up-node-from-removal.py).
+**Test.** [The case](../../cases/storage/wrong-large-writes-keep-given-up-node-from-removal.py).

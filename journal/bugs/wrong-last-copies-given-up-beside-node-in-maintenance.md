@@ -15,3 +15,5 @@ that it has no chunks. Being up would not do, since a node that has just returne
 
 **Cost.** While anything is damaged or a lost node's copies are being made again, a node that was drained and then stopped must be started
 before a plain `node remove` takes it.
+
+<!-- area: storage -->

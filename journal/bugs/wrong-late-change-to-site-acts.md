@@ -14,3 +14,5 @@ live copies would keep failing each other.
 **Test.** The tests in `crates/api/src/server/once.rs`.
 
 **Cost.** One more read for each such transaction, and a table `api_acting`. A link node of 0.6.0 makes no such check.
+
+<!-- area: moves -->

@@ -9,3 +9,5 @@ Found by a model, while fixing [the same fault for whole flocks](promise-cancell
 **Test.** `an_offer_alone_brings_no_deleted_snapshot_back`.
 
 **Cost.** One more round trip for such an offer.
+
+<!-- area: moves -->

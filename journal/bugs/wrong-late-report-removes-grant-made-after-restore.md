@@ -7,6 +7,6 @@ granted the network again.
 
 **Fix.** A grant or pairing in a restored catalog records that restore's number. A withdrawal with a lower one leaves it.
 
-**Test.** `cases/wrong-late-report-removes-grant-made-after-restore.py`. Pairings share the code, and have no test of this.
+**Test.** `cases/tenants/wrong-late-report-removes-grant-made-after-restore.py`. Pairings share the code, and have no test of this.
 
 **Cost.** One record for each right that is given in a restored catalog.

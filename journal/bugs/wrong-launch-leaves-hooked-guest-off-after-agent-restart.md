@@ -7,6 +7,6 @@ Found by a tester, a model. The QEMU ended without having dialled the new agent.
 **Fix.** `launch` runs the start hook whenever a client has come and none is connected. The agent also takes a hypervisor for
 gone once its tickets are void, which the wait for a late shut-down relies on.
 
-**Test.** `cases/wrong-launch-leaves-hooked-guest-off-after-agent-restart.py`.
+**Test.** `cases/guests/wrong-launch-leaves-hooked-guest-off-after-agent-restart.py`.
 
 **Cost.** The start hook may run for a guest that is about to reconnect. It always had to do nothing then.

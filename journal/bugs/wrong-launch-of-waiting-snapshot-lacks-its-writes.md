@@ -6,6 +6,6 @@ Found by a tester (a model) of [open cuts](../open-cuts.md), which had brought i
 
 **Fix.** It is refused until they are, as a clone and a restore were.
 
-**Test.** `cases/wrong-launch-of-waiting-snapshot-lacks-its-writes.py`.
+**Test.** `cases/disks/wrong-launch-of-waiting-snapshot-lacks-its-writes.py`.
 
 **Cost.** One catalog read, if the snapshot is arriving.

@@ -8,6 +8,6 @@
 
 **Fix.** It passes the first as QEMU's `-smbios type=1,uuid=`, and the second as `<genid>`. `<uuid>` was rejected, since libvirt refuses two domains with one, and a clone has its snapshot's. A guest that booted with no generation id is given none when it moves live.
 
-**Test.** `cases/wrong-libvirt-guest-does-not-get-its-uuid.py`.
+**Test.** `cases/guests/wrong-libvirt-guest-does-not-get-its-uuid.py`.
 
 **Cost.** libvirt marks the domain of a VM with a `uuid` as `custom-argv`.

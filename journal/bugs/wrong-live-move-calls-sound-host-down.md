@@ -8,6 +8,6 @@
 
 **Fix.** The destination compares the guests that are leaving with those that it expects, and says that the flock changed during its move, as the check before the pause does.
 
-**Test.** `cases/wrong-live-move-calls-sound-host-down.py`.
+**Test.** `cases/guests/wrong-live-move-calls-sound-host-down.py`.
 
 **Cost.** None. The move still fails, now before any memory crosses, and the guests run on.

@@ -8,6 +8,6 @@
 
 **Fix.** A fork records its home too.
 
-**Test.** `cases/wrong-loser-of-two-promotions-is-not-overruled.py`.
+**Test.** `cases/homes/wrong-loser-of-two-promotions-is-not-overruled.py`.
 
 **Cost.** None measured.

@@ -7,6 +7,6 @@ other loop had mended the flock, deleted the record and gone to sleep.
 
 **Fix.** A look is saved only over the record that it began with, and the mending loop wakes when a record appears.
 
-**Test.** `cases/wrong-mended-flock-is-marked-damaged-for-good.py`.
+**Test.** `cases/storage/wrong-mended-flock-is-marked-damaged-for-good.py`.
 
 **Cost.** One more catalog read for each damaged flock.

@@ -12,6 +12,6 @@ so that its socket stays. A failed `stop` no longer boots such a guest either.
 **What lost.** Taking any hang-up for a power-off. A backup tool that looked at the disk would then have kept the VM from
 starting at the destination, which is worse than the bug.
 
-**Test.** `cases/wrong-move-boots-powered-off-vm-under-hooks.py`.
+**Test.** `cases/guests/wrong-move-boots-powered-off-vm-under-hooks.py`.
 
 **Cost.** A hypervisor that is no QEMU, and connects only after its hook has exited, is still taken to be on.

@@ -7,7 +7,7 @@ A live move refused the flock.
 
 **Fix.** Before it halts the guests or sends their memory, a move records those that powered off unasked as stopped.
 
-**Test.** `cases/wrong-move-boots-powered-off-vm.py`.
+**Test.** `cases/guests/wrong-move-boots-powered-off-vm.py`.
 
 **Cost.** Such a VM shows as `stopped` from then on, also if the move fails. If every guest is off, the flock is still
 launched at the destination, as a stopped one is.

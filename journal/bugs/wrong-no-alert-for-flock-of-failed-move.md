@@ -8,6 +8,6 @@ Found by the `operator` tester, a model.
 
 **Fix.** The destination reports whether any flock's disks need the rest. A job says that in `depends_on_source` at both sites, whatever its outcome, and has a field `stalled`. Metrics keep such a job.
 
-**Test.** `cases/wrong-no-alert-for-flock-of-failed-move.py`.
+**Test.** `cases/moves/wrong-no-alert-for-flock-of-failed-move.py`.
 
 **Cost.** A small catalog read with each report of progress, and a new field in the API. Not measured.

@@ -10,7 +10,7 @@ every node up.
 **Fix.** It counts if it can look up its own name, and the asking node can open a new connection to it by that name. A witness
 now dials before it tests the name, so that a slow look-up is not taken for a missing name.
 
-**Test.** `cases/wrong-node-whose-name-is-gone-counts-as-up.py`.
+**Test.** `cases/storage/wrong-node-whose-name-is-gone-counts-as-up.py`.
 
 **Cost.** The witness's own name proved [too little](hang-dns-outage-spares-only-catalog-nodes.md), and [some have none](wrong-only-named-node-counts-as-up.md).
 Other nodes' names have replaced it.

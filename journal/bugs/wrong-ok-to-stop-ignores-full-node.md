@@ -6,7 +6,7 @@ Found by the tester "operator", a model. With one of three storage nodes full, `
 
 **Fix.** It refuses a node that is one of the last two with room. A node that is full itself may stop, since writes do not depend on it.
 
-**Test.** `cases/wrong-ok-to-stop-ignores-full-node.py`, which needs a real full disk, and fails on 0.6.0.
+**Test.** `cases/storage/wrong-ok-to-stop-ignores-full-node.py`, which needs a real full disk, and fails on 0.6.0.
 
 **Not chosen.** Refusing whenever any node that shares its chunks is full. A wholly full site could then never be upgraded.
 

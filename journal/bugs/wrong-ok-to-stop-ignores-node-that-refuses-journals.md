@@ -6,6 +6,6 @@ Found by a tester (a model) of storage and live disks. It passed, and guests' wr
 
 **Fix.** It asks each node's journal service, which answers by the test that it applies to a new segment.
 
-**Test.** [The case](../../cases/wrong-ok-to-stop-ignores-node-that-refuses-journals.py).
+**Test.** [The case](../../cases/catalog/wrong-ok-to-stop-ignores-node-that-refuses-journals.py).
 
 **Cost.** One more call to each storage node for each `ok-to-stop`.

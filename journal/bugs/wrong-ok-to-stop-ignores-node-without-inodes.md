@@ -6,4 +6,4 @@ Found by a tester (a model) of the room for journals. It passed, and guests' wri
 
 **Fix.** It counts inodes too, also for `status`.
 
-**Test.** [The case](../../cases/wrong-ok-to-stop-ignores-node-without-inodes.py).
+**Test.** [The case](../../cases/storage/wrong-ok-to-stop-ignores-node-without-inodes.py).

@@ -6,6 +6,6 @@ Found by a tester, a model. The host could not reach the catalog's leader, and i
 
 **Fix.** They are counted on any host.
 
-**Test.** `cases/wrong-ok-to-stop-passes-host-that-shows-as-down.py`.
+**Test.** `cases/catalog/wrong-ok-to-stop-passes-host-that-shows-as-down.py`.
 
 **Cost.** A host that is really dead is refused too, until `launch` or `stop --force` has taken its VMs from it.

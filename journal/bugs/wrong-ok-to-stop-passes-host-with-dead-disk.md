@@ -12,4 +12,4 @@ its jobs.
 
 **Cost.** An optional field in a node's record, which nodes of 0.6.0 ignore.
 
-A second reader found that the quick test covers only part of the cause, so `cases/wrong-ok-to-stop-passes-host-with-dead-disk.py` stays too.
+A second reader found that the quick test covers only part of the cause, so `cases/guests/wrong-ok-to-stop-passes-host-with-dead-disk.py` stays too.

@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. A firewall lets the second link node di
 
 **Fix.** It also asks the other site which of this one's link nodes answer its probes. `node remove` shares the check.
 
-**Test.** `cases/wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.py`.
+**Test.** `cases/catalog/wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.py`.
 
 **Cost.** A new call between sites, which a site of 0.6.0 does not answer. With the link cut, the check can take 8 s for each paired site.

@@ -7,6 +7,6 @@ on its source, beside "0 B left" and "Nothing is arriving".
 
 **Fix.** They share one test, which also asks `depends_on_source`. The row says that the flock still reads from its source, and whether that is stalled.
 
-**Test.** `cases/wrong-page-shows-nothing-left-of-failed-move.py`.
+**Test.** `cases/moves/wrong-page-shows-nothing-left-of-failed-move.py`.
 
 **Cost.** Such a job counts both as failed and as under way.

@@ -11,3 +11,5 @@ Found by the `assumptions` tester, a model.
 **Test.** `a_snapshot_comes_after_a_deleted_one_whose_clock_was_ahead` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** An optional field in the flock's record.
+
+<!-- area: homes -->

@@ -11,3 +11,5 @@ Found by the `lineage` tester, a model.
 **Test.** `a_copy_of_the_present_state_reuses_no_snapshot_that_the_other_site_may_have_a_later_of` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** One more snapshot in those cases.
+
+<!-- area: homes -->

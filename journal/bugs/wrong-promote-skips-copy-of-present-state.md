@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_copy_of_the_present_state_reuses_only_a_snapshot_that_lasts_and_can_be_promoted` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** One more snapshot in that case.
+
+<!-- area: homes -->

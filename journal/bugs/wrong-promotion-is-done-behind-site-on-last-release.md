@@ -9,3 +9,5 @@ Found by a tester of [the canvass](../canvass.md), a model.
 **Test.** The case of this name. The model has no earlier releases.
 
 **Cost.** The job also waits if the site on 0.6.0 is itself the old home, which is fenced all the same.
+
+<!-- area: homes -->

@@ -6,6 +6,6 @@ Found by a tester of the restore fixes, a model. A chunk was lost at both sites 
 
 **Fix.** A copy that the home refused, for damage or a quota, is tried again within ten seconds of that passing.
 
-**Test.** `cases/wrong-protection-disowns-mended-copy.py`.
+**Test.** `cases/homes/wrong-protection-disowns-mended-copy.py`.
 
 **Cost.** Such a schedule reads the catalog every ten seconds.

@@ -9,7 +9,7 @@ Found by a tester, a model. The standby was restored from a backup older than th
 lists those that it has. The home unmarks the rest, and the schedule sends its newest snapshot again at once. A standby
 with a notice on its way leaves the matter to that, so an `rm` there is still not undone before the next interval.
 
-**Test.** `cases/wrong-protection-names-copy-that-restored-standby-lost.py`, also with `--replace`.
+**Test.** `cases/homes/wrong-protection-names-copy-that-restored-standby-lost.py`, also with `--replace`.
 
 **Not taken.** Unmarking everything on news of a restore or a new pairing. That takes two triggers, each of which must act
 once, and it forgets true copies that later ones are coded against.

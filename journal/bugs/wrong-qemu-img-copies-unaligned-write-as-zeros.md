@@ -6,4 +6,4 @@ Found by a tester (a model) of storage and live disks. The write was flushed, an
 
 **Fix.** Data is rounded outward to whole sectors, after writes and trims alike.
 
-**Test.** [The case](../../cases/wrong-qemu-img-copies-unaligned-write-as-zeros.py). In Rust, `unaligned_writes_show_in_the_length_and_as_whole_sectors_of_data`.
+**Test.** [The case](../../cases/disks/wrong-qemu-img-copies-unaligned-write-as-zeros.py). In Rust, `unaligned_writes_show_in_the_length_and_as_whole_sectors_of_data`.

@@ -8,6 +8,6 @@
 
 **Fix.** That answer asks them too.
 
-**Test.** `cases/wrong-repeated-disk-add-succeeds-with-host-dead.py`.
+**Test.** `cases/guests/wrong-repeated-disk-add-succeeds-with-host-dead.py`.
 
 **Cost.** None measured.

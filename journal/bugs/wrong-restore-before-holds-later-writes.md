@@ -8,6 +8,6 @@
 
 **Fix.** A snapshot's stamp is taken after its cut, and that must be before the time.
 
-**Test.** `cases/wrong-restore-before-holds-later-writes.py`.
+**Test.** `cases/disks/wrong-restore-before-holds-later-writes.py`.
 
 **Cost.** A snapshot that was still being stored at the time is passed over.

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only if the clock has come back to an earlier setting.
 
-**Test.** `cases/wrong-restore-before-ignores-order-while-clock-stays-behind.py`.
+**Test.** `cases/disks/wrong-restore-before-ignores-order-while-clock-stays-behind.py`.
 
 **Cost.** After a clock is set back for good, it goes back further by that step while snapshots from before it remain.

@@ -8,6 +8,6 @@
 
 **Fix.** It takes a sound one, and names the others in `passed_over`. See [sound snapshots](../sound-snapshots.md).
 
-**Test.** `cases/wrong-restore-before-picks-damaged-snapshot.py`.
+**Test.** `cases/disks/wrong-restore-before-picks-damaged-snapshot.py`.
 
 **Cost.** None measured.

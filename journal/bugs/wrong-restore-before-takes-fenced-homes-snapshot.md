@@ -8,6 +8,6 @@
 
 **Fix.** A promotion records a `Fork`, which bulletins carry. What it left out is passed over for any later time. See [sound snapshots](../sound-snapshots.md).
 
-**Test.** `cases/wrong-restore-before-takes-fenced-homes-snapshot.py`.
+**Test.** `cases/homes/wrong-restore-before-takes-fenced-homes-snapshot.py`.
 
 **Cost.** None measured.

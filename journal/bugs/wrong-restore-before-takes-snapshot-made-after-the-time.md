@@ -8,6 +8,6 @@
 
 **Fix.** `Clocks::is_before` checks a date against the earlier snapshots and the link nodes' clocks. See [doubtful dates](../doubtful-dates.md).
 
-**Test.** `cases/wrong-restore-before-takes-snapshot-made-after-the-time.py`.
+**Test.** `cases/disks/wrong-restore-before-takes-snapshot-made-after-the-time.py`.
 
 **Cost.** One call to each link node.

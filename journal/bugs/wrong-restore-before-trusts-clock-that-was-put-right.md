@@ -8,6 +8,6 @@
 
 **Fix.** After a restart, a later step forward counts against the date.
 
-**Test.** `cases/wrong-restore-before-trusts-clock-that-was-put-right.py`.
+**Test.** `cases/disks/wrong-restore-before-trusts-clock-that-was-put-right.py`.
 
 **Cost.** None measured.

@@ -12,3 +12,5 @@ at the next survey, and so does the refusal of a disk that has been written to s
 **Test.** `damage::what_is_made_from_a_damaged_snapshot_cannot_be_sent`.
 
 **Cost.** An optional field in the record of damage.
+
+<!-- area: disks -->

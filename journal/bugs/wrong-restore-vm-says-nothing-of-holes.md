@@ -8,6 +8,6 @@
 
 **Fix.** It gives `missing_bytes` for the VMs that it put back.
 
-**Test.** `cases/wrong-restore-vm-says-nothing-of-holes.py`.
+**Test.** `cases/disks/wrong-restore-vm-says-nothing-of-holes.py`.
 
 **Cost.** None measured.

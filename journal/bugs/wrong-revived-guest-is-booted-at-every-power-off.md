@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. It had been booted again already, and w
 
 **Fix.** The debt is paid once the hook leaves a client connected where there was none, or runs after the guest was seen to leave.
 
-**Test.** `cases/wrong-revived-guest-is-booted-at-every-power-off.py`.
+**Test.** `cases/guests/wrong-revived-guest-is-booted-at-every-power-off.py`.
 
 **Cost.** A hypervisor that first dials after its hook has ended can get [one boot too many](promise-guest-behind-relay-is-booted-once-too-often.md).

@@ -8,6 +8,6 @@
 
 **Fix.** While a guest of the QEMU hook is off, the agent tries its monitor every second and before each stop or launch, and adopts a QEMU that answers. A guest that had ended and is seen on counts as begun.
 
-**Test.** `cases/wrong-saved-and-restored-domain-shows-as-off.py`.
+**Test.** `cases/guests/wrong-saved-and-restored-domain-shows-as-off.py`.
 
 **Cost.** One attempt to connect each second for each such VM.

@@ -11,3 +11,5 @@ Found by the `leads` tester, a model.
 **Test.** `a_fenced_homes_snapshot_comes_before_the_new_homes_however_late_it_was_made` and `a_promoted_site_takes_neither_plan_nor_protection_from_the_fenced_one` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** A label has the optional field `term`. See [the order of snapshots](../snapshot-order.md). After a promotion, `protection.snapshot` is null until the first copy.
+
+<!-- area: homes -->

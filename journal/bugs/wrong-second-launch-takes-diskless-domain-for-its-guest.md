@@ -8,6 +8,6 @@
 
 **Fix.** Only a start hook's success makes someone else's guest begun. The drain does not depend on that.
 
-**Test.** `cases/wrong-second-launch-takes-diskless-domain-for-its-guest.py`.
+**Test.** `cases/guests/wrong-second-launch-takes-diskless-domain-for-its-guest.py`.
 
 **Cost.** As in 0.8.0, a guest that runs though its start hook failed is still owed a start, so it boots again if it powers off and its agent restarts.

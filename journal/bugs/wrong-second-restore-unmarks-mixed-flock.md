@@ -9,6 +9,6 @@ A node's late report of a pairing has a flock confirmed twice, and led to the sa
 **Fix.** A salvaged snapshot vouches for nothing. A flock that was being fenced at the backup is now marked too, so that
 its disks are saved as `salvaged-…` and not as `fenced-…`.
 
-**Test.** `cases/wrong-second-restore-unmarks-mixed-flock.py`.
+**Test.** `cases/catalog/wrong-second-restore-unmarks-mixed-flock.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. It was cut only when the link healed, a
 
 **Fix.** A cut waits a second, and then [stores what it lacks](../open-cuts.md) and gives up the lock.
 
-**Test.** `cases/wrong-second-snapshot-of-arriving-flock-is-cut-late.py`, and `cases/promise-waiting-snapshots-keep-their-own-sectors.py`.
+**Test.** `cases/disks/wrong-second-snapshot-of-arriving-flock-is-cut-late.py`, and `cases/storage/promise-waiting-snapshots-keep-their-own-sectors.py`.
 
 **Cost.** The second cut can still be late by that second.

@@ -12,3 +12,5 @@ lacks the site.
 
 **Cost.** A playbook that moves the credential file away must name its new place, or skip `site init`. A node of 0.6.0
 writes `place.json` at its first start.
+
+<!-- area: catalog -->

@@ -8,6 +8,6 @@ not be read.
 **Fix.** It records a loss, so every snapshot and present state is surveyed, and `status` is not healthy until that is
 done.
 
-**Test.** `cases/wrong-snapshot-after-restore-unreadable.py`.
+**Test.** `cases/catalog/wrong-snapshot-after-restore-unreadable.py`.
 
 **Cost.** One survey of the site after each restore; not measured.

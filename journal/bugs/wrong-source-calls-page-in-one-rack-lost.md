@@ -6,6 +6,6 @@ Found by a tester, a model. The fix of `hang-gc-fails-with-a-rack-down-and-a-cop
 
 **Fix.** No read of data presumes that. Only a cycle's walk of a transfer's own pins does.
 
-**Test.** `cases/wrong-source-calls-page-in-one-rack-lost.py`.
+**Test.** `cases/storage/wrong-source-calls-page-in-one-rack-lost.py`.
 
 **Cost.** None.

@@ -11,3 +11,5 @@ Found by the tester "clients", a model. A 16 MiB sparse disk imported as 131 kB 
 **Not chosen.** Decoding the three sparse versions here. The `tar` crate reads only the GNU form.
 
 **Cost.** None.
+
+<!-- area: disks -->

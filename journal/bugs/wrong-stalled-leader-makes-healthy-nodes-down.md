@@ -9,7 +9,7 @@ and watches from memory, and idle nodes never left it.
 **Fix.** `track_leader` asks the core a question every second. After 2 s without an answer the node names no leader,
 which ends its polls and refuses heartbeats.
 
-**Test.** `cases/wrong-stalled-leader-makes-healthy-nodes-down.py`.
+**Test.** `cases/catalog/wrong-stalled-leader-makes-healthy-nodes-down.py`.
 
 **Not taken.** Requiring a recent quorum. That would also have stopped a sound leader from reporting who is up while
 most voters are down.

@@ -9,3 +9,5 @@ Found by a model, with a new test. A stand-in's copy gave read errors for a whil
 **Test.** `a_stand_in_keeps_a_chunk_that_it_cannot_read_and_hands_over_those_after_it` in `crates/site/src/tests/stand_ins.rs`.
 
 **Cost.** None.
+
+<!-- area: storage -->

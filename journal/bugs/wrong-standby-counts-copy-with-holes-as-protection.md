@@ -8,6 +8,6 @@
 
 **Fix.** Both ask `Flock::graded`. See [sound snapshots](../sound-snapshots.md).
 
-**Test.** `cases/wrong-standby-counts-copy-with-holes-as-protection.py`.
+**Test.** `cases/homes/wrong-standby-counts-copy-with-holes-as-protection.py`.
 
 **Cost.** A salvaged flock counts as unprotected until its holes are closed.

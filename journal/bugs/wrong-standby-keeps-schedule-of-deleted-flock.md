@@ -11,3 +11,5 @@ Found by the `newcomer` tester, a model.
 **Test.** `each_site_hears_of_a_deletion_at_the_other` in `crates/flockshift/tests/cluster/protect.rs`.
 
 **Cost.** A new table, `flock_notice`, and an optional field in letters. One letter for each `rm` or `prune` that another site may care about.
+
+<!-- area: homes -->

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `a_fenced_homes_snapshot_comes_before_the_new_homes_however_late_it_was_made` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** A label has the optional field `term`. See [the order of snapshots](../snapshot-order.md).
+
+<!-- area: homes -->

@@ -6,4 +6,4 @@ Found by a tester (a model) of a running site. With one node full and one down, 
 
 **Fix.** Each node reports whom it owes copies. An owner that is owed some, or has comparisons due, does not count if it has too little room for a fetch.
 
-**Test.** [The case](../../cases/wrong-status-counts-copies-that-full-node-lacks.py).
+**Test.** [The case](../../cases/storage/wrong-status-counts-copies-that-full-node-lacks.py).

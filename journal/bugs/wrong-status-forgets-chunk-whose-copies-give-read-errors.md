@@ -10,6 +10,6 @@ snapshot whole and cleared what `verify` had noted.
 **Fix.** A copy that gave an I/O error counts only if it reads again, whatever the floor. Its stamp is still raised first, so
 collection keeps it.
 
-**Test.** `cases/wrong-status-forgets-chunk-whose-copies-give-read-errors.py`.
+**Test.** `cases/storage/wrong-status-forgets-chunk-whose-copies-give-read-errors.py`.
 
 **Cost.** Each such question about a copy on a bad sector tries that sector again.

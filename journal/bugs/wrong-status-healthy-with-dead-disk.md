@@ -9,7 +9,7 @@ said healthy, and `ok-to-stop` let a second node go, which stopped writes.
 2 s, and asks the store about failed syncs and a damaged index. Status, `ok-to-stop`, journals and replacement then
 treat it as any dead node.
 
-**Test.** `cases/wrong-status-healthy-with-dead-disk.py`, and `a_node_whose_index_is_damaged_goes_down`.
+**Test.** `cases/catalog/wrong-status-healthy-with-dead-disk.py`, and `a_node_whose_index_is_damaged_goes_down`.
 
 **Not taken.** A field for the fault in the storage node's report. Every reader of the list of live nodes would have
 needed to consult it too.

@@ -22,3 +22,5 @@ A fetch is given up after 15 s without headway, and its chunks are asked for by 
 
 **Cost.** `status` lists the damage twice, and reads each damaged flock's record. So does one link node, every 2 s or more while there is damage,
 and that loop makes a survey of its own after each loss.
+
+<!-- area: storage -->

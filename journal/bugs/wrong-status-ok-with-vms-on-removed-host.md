@@ -7,6 +7,6 @@ VMs ran nowhere and their snapshots failed.
 
 **Fix.** It names each flock that has VMs on a removed host, says to `launch` it, and calls the site degraded.
 
-**Test.** `cases/wrong-status-ok-with-vms-on-removed-host.py`.
+**Test.** `cases/guests/wrong-status-ok-with-vms-on-removed-host.py`.
 
 **Cost.** Status reads the list of VMs by host once more. Not measured.

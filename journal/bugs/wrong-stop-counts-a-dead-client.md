@@ -11,3 +11,5 @@ too, but for writes, which must be made.
 **Test.** `a_client_that_hangs_up_is_let_go_however_many_of_its_requests_wait`, in the NBD crate.
 
 **Cost.** One more descriptor for each socket that has had a client.
+
+<!-- area: disks -->

@@ -17,3 +17,5 @@ wrong answer if the reader presumes (`PresumeOfAForgetfulDisk`).
 A cycle presumes too, for the pages of an open transfer, [with a guard of its own](promise-gc-sweeps-copy-after-rollback-and-death.md).
 
 **Cost.** A chunk that really is lost is named and mended only once its owners and stand-ins are all up, or have been replaced.
+
+<!-- area: storage -->

@@ -11,3 +11,5 @@ Found by the `operator` tester, a model.
 **Test.** `no_snapshot_stands_in_for_the_present_state_of_a_restored_flock` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** Until the flock is confirmed or promoted, those commands need a snapshot's name.
+
+<!-- area: disks -->

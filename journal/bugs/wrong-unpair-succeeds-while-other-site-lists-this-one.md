@@ -11,3 +11,5 @@ It was known in 0.8.0 (K51).
 **What stays.** If the agreement's answer is lost for good, the command fails, and the other site ends the pairing alone. No exchange can rule out both.
 
 **Cost.** One more round trip, and two commits.
+
+<!-- area: homes -->

@@ -7,3 +7,5 @@
 **Fix.** A guest that was obeying such a stop waits for its turn, and no turns are given while a stop, a drain or a move's halt has the flock's lock. If the stop was given up, the guest gets its turn.
 
 **Test.** `a_guest_that_obeyed_an_earlier_releases_stop_boots_only_once_it_is_wanted` covers the host. The link node's half has none.
+
+<!-- area: guests -->

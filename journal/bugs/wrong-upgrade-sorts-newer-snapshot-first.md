@@ -11,3 +11,5 @@ Found by the `lineage` tester, a model.
 **Test.** `a_later_snapshot_whose_term_an_earlier_release_dropped_is_still_the_later` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** What a fenced home made under 0.6.0 is still sorted by its time.
+
+<!-- area: homes -->

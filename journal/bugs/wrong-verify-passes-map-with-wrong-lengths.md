@@ -10,3 +10,5 @@ and its disk is named as damaged.
 **Test.** `flock_commands::verify_refuses_a_map_that_gives_a_wrong_length_for_a_good_chunk`.
 
 **Cost.** A new kind of question, which is asked only once every storage node runs 0.7.0.
+
+<!-- area: storage -->

@@ -6,6 +6,6 @@ Found by a tester of the fixes, a model. 0.6.0 has it too.
 
 **Fix.** It searches for such chunks for 2 s. If they are found, the answer is `unavailable`.
 
-**Test.** `cases/wrong-verify-reports-loss-after-catalog-restart.py`.
+**Test.** `cases/storage/wrong-verify-reports-loss-after-catalog-restart.py`.
 
 **Cost.** With several nodes really down, each batch that lacks a chunk takes 2 s longer.

@@ -11,3 +11,5 @@ Found by the tester "reports", a model. With a `ZERO`, `RDONLY` or `NOACCESS` ex
 **Not chosen.** Writing a tidied descriptor for QEMU. A VMDK that is another's parent is opened by QEMU from the name in its child, so the whole chain would need rewriting.
 
 **Cost.** These disks are refused, where a full reader could import most of them.
+
+<!-- area: disks -->

@@ -11,3 +11,5 @@ Found by the tester "reports", a model. A VMDK that names its parent only by id 
 **Not chosen.** Searching nearby folders for the id. The import would then open files that nothing names.
 
 **Cost.** None.
+
+<!-- area: disks -->

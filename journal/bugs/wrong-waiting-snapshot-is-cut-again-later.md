@@ -6,6 +6,6 @@ Found by a tester (a model) of the link. After its runner died, or a salvage, it
 
 **Fix.** The snapshot is [listed at once, with those writes beside it](../open-cuts.md).
 
-**Test.** `cases/wrong-waiting-snapshot-is-cut-again-later.py`, and `cases/promise-waiting-snapshots-keep-their-own-sectors.py`.
+**Test.** `cases/moves/wrong-waiting-snapshot-is-cut-again-later.py`, and `cases/storage/promise-waiting-snapshots-keep-their-own-sectors.py`.
 
 **Cost.** One more read when a transfer commits. Until those blocks come, a clone or a restore of that snapshot is refused.

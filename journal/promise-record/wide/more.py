@@ -1,5 +1,5 @@
 """Trials for promises that the first run did not reach. Some only run the project's own cases, and record how they ended."""
-import fcntl, pathlib
+import fcntl, glob, pathlib
 REPO = pathlib.Path(__file__).resolve().parents[3]
 def register(names):
     globals().update({k: v for k, v in names.items() if not k.startswith("__") and k != "register"})
@@ -14,7 +14,7 @@ def project(s, ids, *command):
     s.rec("case", command=command, status=done.returncode, said=said); need(lambda: done.returncode < 2, 0, f"{command}: {said}"); s.rule(ids, done.returncode == 0, f"{command[-1]}: {said}")
 def cases(s, ids, *names):
     s.home.chmod(0o755)
-    for name in names: project(s, ids, sys.executable, f"cases/{name}.py")
+    for name in names: project(s, ids, sys.executable, *glob.glob(f"{REPO}/cases/*/{name}.py"))
 def dns_cases(s): cases(s, "U7", "hang-site-cannot-restart-while-dns-is-out", "hang-dns-outage-takes-the-whole-site-down")
 def held_blocks_case(s): cases(s, "B7 B8", "promise-blocks-that-only-the-destination-holds-cross-again")
 def slowing_cases(s): cases(s, "L4", "promise-newer-qemu-does-not-slow-a-fast-guest")
