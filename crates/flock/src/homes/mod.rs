@@ -1,5 +1,6 @@
 //! Which site is a flock's home when a hand-over did not settle it: after a promotion, a failover or a restore.
 
+pub mod fail_over;
 pub mod inquiry;
 pub mod probe;
 pub mod promote;

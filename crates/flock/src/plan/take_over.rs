@@ -9,8 +9,7 @@ use jiff::Timestamp;
 use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
 use super::{Draft, FailoverRequest, site};
-use crate::commands::unfolded::Unfoldable;
-use crate::homes::third_sites;
+use crate::homes::fail_over::{self, Attempt, Decision, Permit};
 use crate::homes::vigil::Vigil;
 use crate::records::{Flock, Outcome, Schedule};
 use crate::{Error, Flocks, Result};
@@ -148,29 +147,23 @@ pub async fn run(turn: &Turn) -> Result<End> {
     }
 }
 
-/// Meets the `need`, if it is still the flock's. A promotion first needs the other sites' silence or answers.
+/// Meets the `need`, if it is still the flock's.
 async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     let (flocks, PlanTask { from, even_if_up, .. }) = (turn.flocks(), &turn.plan.task);
-    let mut vigil = None;
-    if *need == Need::Promotion && !even_if_up {
-        let vigil = vigil.insert(Vigil::over(flocks, from).await?);
-        if !vigil.is_down().await? {
-            return Err(vigil.refusal(&flocks.name));
+    let mut permit = None;
+    if *need == Need::Promotion {
+        let attempt = Attempt::Run { even_if_up: *even_if_up };
+        match fail_over::may_take(flocks, &turn.item().flock, from, attempt).await? {
+            Decision::Take(it) => permit = Some(it),
+            Decision::LivesAt(home) => {
+                return Err(Error::Conflict(format!("it lives at site {home} by now")));
+            }
         }
     }
-    let unfoldable = &flocks.fold_for_promotion(&turn.item().flock).await?;
-    if let Some(copy) = turn.flock().await?.filter(|flock| !flock.standing.live) {
-        let silent = third_sites::consult(flocks, &copy, from).await?;
-        third_sites::require_no_stranger(flocks, &copy, from).await?;
-        let doubt = |site| {
-            format!("site {site} did not answer, and is not known to have been paired with {from}")
-        };
-        turn.note(|item| item.note = silent.first().map(doubt));
-    }
-    let vigil = &vigil;
+    let permit = permit.as_deref();
     turn.begin(|tx, item| async move {
-        let acted = act(turn, &tx, item, need, unfoldable).await?;
-        vigil.iter().try_for_each(Vigil::require_down).map(|()| acted)
+        let acted = act(turn, &tx, item, need, permit).await?;
+        permit.into_iter().try_for_each(Permit::require_current).map(|()| acted)
     })
     .await
 }
@@ -198,41 +191,18 @@ async fn act(
     tx: &Txn,
     mut item: Item,
     need: &Need,
-    unfoldable: &Unfoldable,
+    permit: Option<&Permit>,
 ) -> Result<(Item, Option<String>)> {
     let flocks = turn.flocks();
     let (now, found) = look(turn, tx, &item).await?;
-    let Some((mut flock, schedule)) = found.filter(|_| now == *need) else {
+    let Some((mut flock, _)) = found.filter(|_| now == *need) else {
         return Err(Error::Unavailable("it has just changed".into()));
     };
-    if *need == Need::Promotion {
-        let displaced_from = flock.displacement().after(&turn.plan.task.from, &flocks.name);
-        let owed_there = flock.bulletin.as_ref().map(|it| it.owed_vms.clone()).unwrap_or_default();
-        let term = flock.standing.term.clone();
-        let taken = Box::pin(flocks.take_flock(tx, flock.clone(), term, None, unfoldable)).await?;
-        let name = Name::new(taken.snapshot)?;
-        let label = &flock.entry(&name)?.label;
-        let unchanged = schedule.and_then(|it| it.unchanged);
-        let as_of = flock.has_work_until(label, unchanged.as_ref(), &flocks.name);
-        let age_s = as_of.map(|it| asked(turn).duration_since(it).as_secs_f64().max(0.));
-        (item.figures.snapshot, item.figures.work_lost_s) = (Some(name), age_s);
-        if taken.missing_bytes > 0 {
-            item.note =
-                Some(format!("its copy has holes: {} bytes are missing", taken.missing_bytes));
-        } else if let Some(later) = taken.passed_over.first() {
-            item.note = Some(format!("a later snapshot was passed over: {later}"));
-        }
-
-        flock = Flock::load(tx, &item.flock).await?;
-        if flock.before_promotion.is_none() {
-            item.note = Some("its copy does not say whether it ran; `launch` it if it did".into());
-        }
-        flock.failed_over_from = Some(turn.plan.task.from.clone());
-        flock.displaced_from = displaced_from;
-        let vms = flock.disks.iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
-        let ran = |vm: &Name| flock.before_promotion.as_ref().is_some_and(|it| it.runs(vm));
-        flock.owed_vms = Some(vms.filter(|vm| ran(vm) || owed_there.contains(vm)).collect());
-        flock.save(tx);
+    if let Some(permit) = permit {
+        let promoted = fail_over::promote(flocks, tx, flock, None, permit).await?;
+        let age_s = promoted.as_of.map(|it| asked(turn).duration_since(it).as_secs_f64().max(0.));
+        (item.figures.snapshot, item.figures.work_lost_s) = (Some(promoted.snapshot), age_s);
+        (flock, item.note) = (promoted.flock, promoted.note);
     }
     let job = flocks.launch_unstarted(tx, flock).await?;
     item.was_running |= job.is_some();

@@ -1,6 +1,7 @@
 //! Dry runs of plans.
 
 use format::Name;
+use futures::future::join_all;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -9,7 +10,7 @@ use super::foresight::{self, Costs, Rehearsed};
 use super::order;
 use super::record::{Action, End, Item, PlanTask, Purpose};
 use super::{Draft, PlanCommand};
-use crate::homes::third_sites;
+use crate::homes::fail_over::{self, Attempt};
 use crate::homes::vigil::Vigil;
 use crate::records::Outcome;
 use crate::{Error, Flocks, Priority, Result};
@@ -118,23 +119,10 @@ impl Flocks {
             let paths = open.iter().map(|item| item.flock.path()).collect();
             let unready = self.readiness(&task.from, Some(&paths)).await?;
             let mut found = Vec::from_iter(unready.into_iter().map(|it| (it.flock, it.cause)));
-            for Item { flock: key, .. } in &open {
-                let copy = self.flock(key).await?;
-                let doubt = third_sites::require_no_stranger(self, &copy, &task.from).await;
-                found.extend(doubt.err().map(|cause| (key.path(), cause.to_string())));
-            }
-            let circles = &third_sites::circles::Known::read(self).await?;
-            for site in &third_sites::silent(self, &task.from).await? {
-                for Item { flock: key, .. } in &open {
-                    let doubt = third_sites::rule_out(
-                        self,
-                        circles,
-                        &self.flock(key).await?,
-                        &task.from,
-                        site,
-                    );
-                    found.extend(doubt.err().map(|cause| (key.path(), cause.to_string())));
-                }
+            let ask = |key| fail_over::may_take(self, key, &task.from, Attempt::DryRun);
+            let decisions = join_all(Vec::from_iter(open.iter().map(|it| ask(&it.flock)))).await;
+            for (item, decision) in open.iter().zip(decisions) {
+                found.extend(decision.err().map(|cause| (item.flock.path(), cause.to_string())));
             }
             return Ok(found);
         }
