@@ -15,7 +15,7 @@ pub use collect::Report as Collected;
 pub use config::{Access, Config, ConfigError, SiteConfig};
 pub use credential::{Credential, Role, Token};
 pub use problem::{Code, Problem};
-pub use server::{Enrol, Server, openapi, serve};
+pub use server::{Enrol, Server, openapi, routes, serve};
 
 /// The header that says when a client first sent a change.
 const ASKED: &str = "flockshift-asked";

@@ -52,20 +52,30 @@ pub struct Joined {
 
 /// Enrols a node and writes its folder. Repeating it applies changed options and nothing else.
 pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
+    let client = access.client()?;
+    join_by(access, options, async |request| client.enrol(&request).await).await
+}
+
+/// As [`join`], with `enrol` to carry the request to the site's API.
+pub async fn join_by(
+    access: &Access,
+    options: Options,
+    enrol: impl AsyncFn(Value) -> Result<Value, api::ClientError>,
+) -> anyhow::Result<Joined> {
     let folder = Folder::new(&options.dir);
     let earlier = folder.settings()?;
     let (settings, node) = options.resolve(access.site.parse()?, earlier.as_ref())?;
     data::check(&settings, &access.ca_pem)?;
-    let client = access.client()?;
     let request = |key: NodeKey| {
         serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
     };
-    let welcome: Welcome = match client.enrol(&request(folder.key()?)?).await {
+    let welcome = match enrol(request(folder.key()?)?).await {
         Err(error) if error.code() == Code::KeyRevoked => {
-            client.enrol(&request(folder.new_key()?)?).await?
+            enrol(request(folder.new_key()?)?).await?
         }
         welcome => welcome?,
     };
+    let welcome: Welcome = serde_json::from_value(welcome)?;
     // Only now, so that a join that was refused can be tried under another name.
     data::claim(&settings, &access.ca_pem)?;
     folder.save_roll(&welcome.roll)?;

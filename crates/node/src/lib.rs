@@ -29,11 +29,11 @@ mod usage;
 
 pub use admission::admit;
 pub use data::{DataFolder, mount_point};
-pub use enrol::{Joined, join};
+pub use enrol::{Joined, join, join_by};
 pub use folder::Folder;
 pub use found::{init, init_from_backup};
 pub use logs::Dropped;
 pub use recover::{Recovery, recover};
 pub use restore::{Losses, Restoration, restore};
-pub use run::Removed;
+pub use run::{Removed, Simulator, run_simulated};
 pub use settings::{Options, Settings};

@@ -36,23 +36,42 @@ impl std::fmt::Display for Removed {
 
 impl std::error::Error for Removed {}
 
-/// Runs until a signal asks the node to stop, or one of its roles fails.
-pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
+/// Stands in for the process of a node that runs in a simulation, on its thread and its network.
+pub trait Simulator: Send + Sync {
+    fn adjust(&self, host: &mut host::Config);
+    /// The router's handlers keep the node's files open, so a crash must clear it.
+    fn clear_at_crash(&self, router: &Router);
+    /// Takes the place of the API's socket.
+    fn serve_api(&self, server: api::Server, stop: &CancellationToken);
+}
+
+/// As `node run`, until it is dropped.
+pub async fn run_simulated(folder: Folder, simulator: Arc<dyn Simulator>) -> anyhow::Result<()> {
+    let (_running, settings, endpoint) = open(&folder)?;
+    serve(folder, settings, endpoint, &OnceLock::new(), Some(simulator)).await
+}
+
+/// The file is the lock on the folder.
+fn open(folder: &Folder) -> anyhow::Result<(std::fs::File, Settings, Endpoint)> {
     folder.required_settings()?;
-    let _running = folder.lock_to_run()?;
+    let running = folder.lock_to_run()?;
     // A recovery that had the folder may have changed them.
     let settings = folder.required_settings()?;
     let identity = folder.identity(&settings)?;
     data::claim(&settings, &identity.ca_pem)?;
+    Ok((running, settings, Endpoint::new(identity)?))
+}
 
-    let endpoint = Endpoint::new(identity)?;
+/// Runs until a signal asks the node to stop, or one of its roles fails.
+pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
+    let (_running, settings, endpoint) = open(&folder)?;
     let mut terminate = signal(SignalKind::terminate())?;
     let journals = OnceLock::new();
     let ended = tokio::select! {
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
         () = endpoint.revoked() => Err(leave(&settings, &endpoint).await.into()),
-        failed = serve(folder, settings.clone(), endpoint.clone(), &journals) => failed,
+        failed = serve(folder, settings.clone(), endpoint.clone(), &journals, None) => failed,
     };
     if let Some(journals) = journals.into_inner() {
         journals.close().await;
@@ -83,6 +102,7 @@ struct Node {
     stop: CancellationToken,
     /// Tasks that the node cannot do without.
     vital: JoinSet<anyhow::Result<()>>,
+    simulator: Option<Arc<dyn Simulator>>,
 }
 
 async fn serve(
@@ -90,9 +110,11 @@ async fn serve(
     settings: Settings,
     endpoint: Endpoint,
     journals: &OnceLock<disk::journal::Service>,
+    simulator: Option<Arc<dyn Simulator>>,
 ) -> anyhow::Result<()> {
     let (identity, seeds, refused) = (endpoint.identity(), folder.seeds()?, folder.refused()?);
     let router = Router::new();
+    simulator.iter().for_each(|it| it.clear_at_crash(&router));
     endpoint.set_revoked(refused.here);
     let stop = CancellationToken::new();
     // The host agent must not take the connections that an exit drops for clients that have left.
@@ -119,7 +141,7 @@ async fn serve(
     tokio::spawn(doorman.clone().introduce_when_refused());
     let unwritten = remember::start(&folder, &catalog, doorman.clone(), settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
-    let mut node = Node { settings, site, doorman, router, stop, vital };
+    let mut node = Node { settings, site, doorman, router, stop, vital, simulator };
 
     let presented = Arc::new(Presented::new(&identity)?);
     let disks =
@@ -242,11 +264,11 @@ impl Node {
     ) -> anyhow::Result<fitness::Disks> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
+        let (capacity_bytes, has_threads) = (settings.capacity_bytes, self.simulator.is_none());
         let options =
-            store::Options { capacity_bytes: settings.capacity_bytes, ..Default::default() };
-        let store = tokio::task::block_in_place(|| {
-            Store::open_across(&data::store_dirs(settings), options)
-        })?;
+            store::Options { capacity_bytes, upkeep_thread: has_threads, ..Default::default() };
+        let open = || Store::open_across(&data::store_dirs(settings), options);
+        let store = if has_threads { tokio::task::block_in_place(open) } else { open() }?;
         let journals = dir.join("journal");
         let service =
             disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
@@ -266,14 +288,15 @@ impl Node {
         link: Link,
         certificate: Arc<Presented>,
     ) -> anyhow::Result<Endpoint> {
-        let Self { settings, site, doorman, router, stop, vital } = self;
+        let Self { settings, site, doorman, router, stop, vital, simulator } = self;
         let (api_address, wan_address) = link_addresses(settings)?;
-        let listener = bind(api_address)?;
+        let listener = simulator.is_none().then(|| bind(api_address)).transpose()?;
         let wan = Endpoint::between_sites(site.catalog().endpoint().identity())?;
         wan.set_revoked(folder.refused()?.anywhere);
         let stop = stop.child_token();
         let on_failure = stop.clone().drop_guard();
         let (me, wan_router) = (&settings.name, Router::new());
+        simulator.iter().for_each(|it| it.clear_at_crash(&wan_router));
         let guard = partners::guard(doorman, &wan, &wan_router);
         tokio::spawn(stop.clone().run_until_cancelled_owned(guard));
         link::start(
@@ -300,8 +323,6 @@ impl Node {
         let [catalog, records] = [(); 2].map(|()| site.catalog().clone());
         let folder = folder.clone();
         let server = api::Server {
-            listener,
-            certificate,
             name: settings.site.clone(),
             ca_pem: wan.identity().ca_pem,
             site: site.clone(),
@@ -312,8 +333,12 @@ impl Node {
             }),
             remember: Arc::new(move || Box::pin(memory::spread(records.clone()))),
         };
-        let served = api::serve(server, stop.clone());
-        vital.spawn(async move { served.await.context("the API has stopped") });
+        if let Some(listener) = listener {
+            let served = api::serve(server, listener, certificate, stop.clone());
+            vital.spawn(async move { served.await.context("the API has stopped") });
+        } else if let Some(simulator) = simulator {
+            simulator.serve_api(server, &stop);
+        }
         on_failure.disarm();
         Ok(wan)
     }
@@ -323,6 +348,7 @@ impl Node {
         let (mut config, dir) = (settings.host.clone(), data::host_dir(settings));
         config.node_folders.push(folder.path().into());
         config.node_folders.extend(settings.data_folders().into_iter().map(|it| it.data_dir));
+        self.simulator.iter().for_each(|it| it.adjust(&mut config));
         let me = settings.name.clone();
         Ok(host::start(config, &dir, me, site.clone(), link, router, stop.clone()).await?)
     }

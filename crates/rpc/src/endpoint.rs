@@ -66,6 +66,10 @@ struct Inner {
 impl Endpoint {
     /// On TCP, trusting only the identity's own site.
     pub fn new(identity: Identity) -> Result<Self, CertificateError> {
+        #[cfg(feature = "sim")]
+        if turmoil::in_simulation() {
+            return Self::on(Arc::new(crate::sim::Simulated), identity);
+        }
         Self::on(Arc::new(Tcp), identity)
     }
 
@@ -76,6 +80,10 @@ impl Endpoint {
     /// peer sees that as a second connection. [`Self::connect`] gives TCP alone, which takes a
     /// quarter of the processor time for each byte.
     pub fn between_sites(identity: Identity) -> Result<Self, CertificateError> {
+        #[cfg(feature = "sim")]
+        if turmoil::in_simulation() {
+            return Self::new(identity);
+        }
         Self::build(Arc::new(LongTcp), true, identity)
     }
 

@@ -1,7 +1,7 @@
 //! The network of a turmoil simulation. Addresses are `HOST:PORT` with turmoil's host names.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
 use async_trait::async_trait;
 use turmoil::net::{TcpListener, TcpStream};
@@ -16,9 +16,10 @@ impl Network for Simulated {
         Ok(Box::new(TcpStream::connect(address).await?))
     }
 
-    /// Turmoil binds only the unspecified address, so pass `0.0.0.0:PORT`.
+    /// Only the port counts, since turmoil binds only the unspecified address.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        Ok(Box::new(TcpListener::bind(address).await?))
+        let port = address.parse::<SocketAddr>().map_err(io::Error::other)?.port();
+        Ok(Box::new(TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).await?))
     }
 }
 

@@ -70,9 +70,6 @@ pub type Enrol = Arc<dyn Fn(Value) -> BoxFuture<'static, Result<Value, Problem>>
 pub type Remember = Arc<dyn Fn() -> BoxFuture<'static, Result<(), Problem>> + Send + Sync>;
 
 pub struct Server {
-    pub listener: std::net::TcpListener,
-    /// Asked at each handshake, so a renewed certificate takes effect at once.
-    pub certificate: Arc<dyn ResolvesServerCert>,
     /// The site's name.
     pub name: Name,
     pub ca_pem: String,
@@ -119,12 +116,13 @@ impl Deref for Api {
     }
 }
 
-/// Serves until `stop`, then drops its connections: clients carry on at another node.
-pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
-    let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol, remember } =
-        server;
-    // Rayon starts its threads at first use, and panics if the system has none to give by then.
-    rayon::spawn(|| ());
+/// The API without a socket, as the simulation calls it. Each request needs its client's `ConnectInfo`.
+pub fn routes(server: Server, stop: &CancellationToken) -> axum::Router {
+    router(start(server, stop))
+}
+
+fn start(server: Server, stop: &CancellationToken) -> Api {
+    let Server { name, ca_pem, site, link, flocks, enrol, remember } = server;
     tokio::spawn(stop.clone().run_until_cancelled_owned(history::record(site.catalog().clone())));
     let api = Api(Arc::new(Shared {
         audit: audit::writer::Writer::start(site.catalog().clone()),
@@ -143,7 +141,21 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         exports: Recent::default(),
     }));
     tokio::spawn(stop.clone().run_until_cancelled_owned(night::problems::watch(api.clone())));
+    api
+}
 
+/// Serves until `stop`, then drops its connections: clients carry on at another node.
+///
+/// The certificate is asked for at each handshake, so a renewed one takes effect at once.
+pub async fn serve(
+    server: Server,
+    listener: std::net::TcpListener,
+    certificate: Arc<dyn ResolvesServerCert>,
+    stop: CancellationToken,
+) -> io::Result<()> {
+    // Rayon starts its threads at first use, and panics if the system has none to give by then.
+    rayon::spawn(|| ());
+    let api = start(server, &stop);
     let tls = rustls::ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .map_err(io::Error::other)?
