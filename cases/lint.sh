@@ -1,12 +1,11 @@
 #!/bin/bash
-# Lints the cases, and type-checks what runs them. The generated lists must be up to date.
+# Lints the cases. The generated lists must be up to date.
 # The manual's links and runbooks are checked with them.
 set -euo pipefail
 cd "$(dirname "$0")"
 tools=$(../scripts/python-tools.sh)
 "$tools/ruff" format --check .
 "$tools/ruff" check .
-"$tools/mypy" --strict --cache-dir ../.cache/mypy --explicit-package-bases run.py lists.py
 "$tools/mypy" --strict --cache-dir ../.cache/mypy ../scripts/check-docs.py
 ../scripts/check-docs.py
 ./lists.py --check

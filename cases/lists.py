@@ -7,9 +7,9 @@ import re
 import sys
 from pathlib import Path
 
-from areas import AREAS, HERE, OPEN, Case, every_case
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from suite.cases import AREAS, OPEN, ROOT, Case, every_case
 
-ROOT = HERE.parent
 BUGS = ROOT / "journal/bugs"
 KINDS = {
     "loss": "Data can be lost, or two sites can run one flock",

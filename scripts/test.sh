@@ -1,22 +1,16 @@
 #!/usr/bin/env bash
-# Installs what the tests need, then runs them. Arguments go to `cargo nextest run`.
+# Installs what the tests need, then runs them all, or those that the arguments name. See docs/testing.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 scripts/install-test-tools.sh
-tests=(cargo nextest run --locked --workspace --all-features)
-if (($#)); then exec "${tests[@]}" "$@"; fi
+cargo fetch --locked
 
-"${tests[@]}" --no-run
-binary=target/debug/flockshift
-scripts/stages.sh $(($(nproc) / 6 + 1)) \
-  "${tests[*]}" \
-  "checker/run.sh $binary --seed 1" \
-  "FLOCKSHIFT_TIGHT=1 checker/run.sh $binary --seed 2" \
-  "checker/run.sh $binary --halfway --seed 3" \
-  "checker/run.sh $binary --restores 2 --seed 4" \
-  "checker/run.sh $binary --plans --seed 5" \
-  "scripts/check-manual.sh $binary" \
-  "scripts/check-bridge.sh $binary" \
-  "scripts/check-page.sh $binary" \
-  scripts/test-full-disk.sh
+# Dozens of clusters would all wait for one disk's syncs. Checks that need a real file system make one.
+as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
+TMPDIR=$(mktemp -d /tmp/XXX)
+export TMPDIR
+as_root mount -t tmpfs none "$TMPDIR"
+trap 'as_root umount --lazy "$TMPDIR"; rmdir "$TMPDIR"' EXIT
+
+python3 -B -m suite "$@"

@@ -15,6 +15,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from kept_logs import keep_logs
+
 Vms = dict[str, dict[str, Path]]  # VM -> disk -> image
 
 
@@ -119,6 +121,7 @@ def cluster(*flags: object) -> Iterator[Cluster]:
             running.dev("up", *flags)
             yield running
         finally:
+            keep_logs(running.home)
             running.dev("down")
 
 

@@ -16,6 +16,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from cluster import binary
+from kept_logs import keep_logs
 from verdict import (
     CONTROL,
     Refused,
@@ -310,6 +311,7 @@ class Sites:
 
     def close(self) -> None:
         self.stop(*self.nodes)
+        keep_logs(self.home)
         if os.environ.get("KEEP"):
             print("kept", self.home, file=sys.stderr)
         else:

@@ -149,6 +149,15 @@ impl Drop for Lab {
         if !down.as_std_mut().stdout(Stdio::null()).status().is_ok_and(|status| status.success()) {
             eprintln!("cannot stop the cluster in {}", self.dir().display());
         }
+        // The test queue names a folder, which it keeps if the test fails.
+        if let Some(kept) = std::env::var_os("KEPT_LOGS") {
+            let cluster = self.dir().file_name().unwrap_or_default().display();
+            for node in self.dir().read_dir().into_iter().flatten().flatten() {
+                let name = format!("{}-{cluster}.log", node.file_name().display());
+                let _or_it_has_none =
+                    std::fs::copy(node.path().join("log"), Path::new(&kept).join(name));
+            }
+        }
     }
 }
 
