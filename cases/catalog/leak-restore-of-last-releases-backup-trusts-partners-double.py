@@ -1,22 +1,25 @@
 """A site that is made from a stolen backup is refused by the real one's partner, also after the partner has restored
-a backup of the last release. In the control it restores one of this release."""
+a backup of 0.8.0. In the control it restores one of this release."""
 
 import os
 
 from impostors import double, own_config
-from last_release import last_release
-from sites_by_hand import Sites, main
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from upgraded_sites import upgrade
-from verdict import need, until
+from verdict import CONTROL, need, until
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> None:
     s.found_pair()
     s.run("site", "backup", "west", "older")
+
+
+def after(s: Sites, _: Facts) -> tuple[bool, str]:
     upgrade(s)
     need(lambda: "partner_keys" in str(s.records("west", "seen.json")), 60, "east's keys", 1)
     s.run("site", "backup", "west", "newer")
-    s.restart_restored("w1", s.home / ("newer" if control else "older"))
+    s.restart_restored("w1", s.home / ("newer" if CONTROL else "older"))
 
     s.records("east", "copy.json")
     real = s.config.read_text()
@@ -30,4 +33,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return not has_come, f"west took the double's copy: {has_come}"
 
 
-main(trial, last_release())
+main(before, after, control_is_stored=True)

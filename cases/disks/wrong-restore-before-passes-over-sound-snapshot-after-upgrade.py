@@ -1,24 +1,22 @@
 """After an upgrade, `restore --before` still takes the snapshot from just before that time, if no promotion
 overruled it.
 
-Under the last release the flock is copied, snapshotted, and copied again. It fails over to that last copy and
+Under 0.8.0 the flock is copied, snapshotted, and copied again. It fails over to that last copy and
 back, and the copy is deleted, as a schedule would. In the control the upgrade comes first."""
 
 import os
 import time
 from datetime import UTC, datetime
 
-from last_release import last_release
 from partitioned_sites import get, jobs_end, put
-from sites_by_hand import Sites, main
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from upgraded_sites import upgrade
 from verdict import need
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> Facts:
     s.found_pair()
-    if control:
-        upgrade(s)
     s.load("east", "shop", {"vm": os.urandom(1 << 20)})
     s.run("launch", "east:shop", "--disks-only")
     for day in "monday", "tuesday":
@@ -44,6 +42,11 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.run("stop", "east:shop")
     s.run("rm", "east:shop@wednesday", "--yes")
 
+    return {"moment": moment}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    moment = facts["moment"]
     upgrade(s)
     is_done, reply = s.attempt("restore", "east:shop", "--before", moment)
     if not is_done:
@@ -53,4 +56,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return text == "tuesday", f"the flock held 'tuesday'; the restore put back {text!r}: {reply}"
 
 
-main(trial, last_release())
+main(before, after)

@@ -1,4 +1,4 @@
-"""`restore --before` does not put back what an overruled site wrote, though the last release made the failover.
+"""`restore --before` does not put back what an overruled site wrote, though 0.8.0 made the failover.
 
 West takes over while east is cut off and goes on writing. The failover ends, both sites are upgraded, and the
 flock fails back. In the control the upgrade comes first."""
@@ -7,26 +7,25 @@ import os
 import time
 from datetime import UTC, datetime
 
-from last_release import last_release
 from partitioned_sites import get, jobs_end, put
-from sites_by_hand import Sites, main
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from upgraded_sites import upgrade
 from verdict import need
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def is_served(s: Sites, flock: str) -> bool:
+    return s.run("show", flock)["vms"][0]["state"] == "serving"
+
+
+def before(s: Sites) -> Facts:
     def run_only(site: str, node: str) -> None:
         """The two sites take turns, so neither hears the other."""
         s.stop("e1", "w1")
         s.start(node)
         need(lambda: s.run("show", f"{site}:shop"), 60, f"{site} to start")
 
-    def is_served(flock: str) -> bool:
-        return s.run("show", flock)["vms"][0]["state"] == "serving"
-
     s.found_pair()
-    if control:
-        upgrade(s)
     s.load("east", "shop", {"vm": os.urandom(1 << 20)})
     s.run("launch", "east:shop", "--disks-only")
     put(s, "east:shop", "copied")
@@ -38,7 +37,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     put(s, "west:shop", "real work")
     s.run("snapshot", "west:shop@real")
     run_only("east", "e1")
-    need(lambda: is_served("east:shop"), 60, "east to serve its disk")
+    need(lambda: is_served(s, "east:shop"), 60, "east to serve its disk")
     put(s, "east:shop", "overruled")
     s.run("snapshot", "east:shop@overruled")
     time.sleep(2)
@@ -48,8 +47,13 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     jobs_end(s, "east")
     jobs_end(s, "west")
 
+    return {"moment": moment}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    moment = facts["moment"]
     upgrade(s)
-    need(lambda: is_served("west:shop"), 60, "west to serve its disk")
+    need(lambda: is_served(s, "west:shop"), 60, "west to serve its disk")
     need(lambda: s.run("site", "failback", "west", "east", "--dry-run"), 90, "east", 1)
     s.run("site", "failback", "west", "east")
     s.run("stop", "east:shop")
@@ -63,4 +67,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     )
 
 
-main(trial, last_release())
+main(before, after)

@@ -7,23 +7,21 @@ import os
 import subprocess
 import time
 
-from last_release import last_release
 from partitioned_sites import jobs_end
 from salvaged import BLOCK, MIB, connect, write
-from sites_by_hand import Sites, main
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from upgraded_sites import upgrade
 from verdict import need
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> Facts:
     def snapshot_job() -> dict:
         jobs = s.run("job", "ls", "west")["jobs"]
         return next((job for job in jobs if job["kind"] == "snapshot"), {})
 
     truth = bytearray(os.urandom(16 * MIB))
     s.found_pair()
-    if control:
-        upgrade(s)
     s.load("east", "shop", {"a": bytes(truth)})
     s.run("launch", "east:shop", "--disks-only")
     s.run("link", "cap", "east", "west", "100kbit")
@@ -40,15 +38,21 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
             job = need(snapshot_job, 30, "the snapshot's job")["job"]
             time.sleep(8)
             write(s, "west:shop", truth, 0, BLOCK)
-            upgrade(s)
-            s.run("link", "cap", "east", "west", "off")
-            jobs_end(s, "west", 90)
+            s.stop(*s.nodes)
         finally:
             client.kill()
+    return {"job": job, "asked": asked, "truth": truth}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    job, asked, truth = facts["job"], facts["asked"], facts["truth"]
+    upgrade(s)
+    s.run("link", "cap", "east", "west", "off")
+    jobs_end(s, "west", 90)
     if (state := s.run("job", "show", job)["state"]) != "done":
         return True, f"the snapshot is {state}"
     image = s.export("west:shop@before")["a"]
     return image == asked, f"the snapshot is done; it has a write made 8 s later: {image == truth}"
 
 
-main(trial, last_release())
+main(before, after)

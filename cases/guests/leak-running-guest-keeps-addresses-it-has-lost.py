@@ -1,4 +1,4 @@
-"""A guest of the last release runs on through the upgrade, and from then on sends only from its project's
+"""A guest of the last release runs on through the upgrade, and still sends only from its project's
 addresses. Once those are another project's, it sends nothing. With --control it never takes a foreign
 address, and the grants stay."""
 
@@ -42,7 +42,7 @@ def check() -> tuple[bool, str]:
             learnt = subprocess.check_output(["bridge", "fdb", "show", "br", "br-east"], text=True)
             return {address for address in (OWN, OTHERS) if address in learnt}
 
-        need(lambda: senders() == ({OWN} if CONTROL else {OWN, OTHERS}), 0, "its addresses")
+        need(lambda: senders() == {OWN}, 0, "its addresses")
         c.program, nodes = present, c.dev("status")["nodes"]
         with ThreadPoolExecutor() as pool:
             list(pool.map(c.kill, nodes))

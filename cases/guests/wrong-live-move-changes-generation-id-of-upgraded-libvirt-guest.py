@@ -1,5 +1,5 @@
 """A libvirt guest keeps its generation id through a live move, also if the last release's hooks started it
-with the `<genid>` of its XML. The changelog has that change only at its next boot.
+with the `<genid>` of its XML.
 
 The control begins on this release."""
 
@@ -8,20 +8,20 @@ import subprocess
 from pathlib import Path
 
 from cluster import cluster
+from last_release import last_release_commit
 from own_libvirt import Libvirt, at_both_sites
 from real_guests import load, shown, vm
 from upgraded_cluster import begin_on_last_release, upgrade
 from verdict import CONTROL, conclude, need
 
 GENID = "<genid>43dc0cf8-809b-4adb-9bea-a9abb5f3d90d</genid>"
-LAST_RELEASE = "363d1411"
 
 
 def install(host: Libvirt, program: Path, is_old: bool) -> None:
     """Does what installing that release's package does."""
     for hook in "libvirt-qemu", "libvirt-start":
         file = f"packaging/{hook}.sh"
-        show = ["git", "show", f"{LAST_RELEASE}:{file}"]
+        show = ["git", "show", f"{last_release_commit()}:{file}"]
         (host.home / hook).unlink()
         (host.home / hook).write_bytes(
             subprocess.check_output(show) if is_old else Path(file).read_bytes()

@@ -1,24 +1,23 @@
 """Two upgraded sites that have long been paired move flocks, though a third is down or not yet upgraded.
 
-Only a new pairing waits for the destination's other partners. West was once restored under the last release,
+Only a new pairing waits for the destination's other partners. West was once restored under 0.8.0,
 and north has a copy of the flock. In the control west was never restored."""
 
 import os
 
-from cluster import binary
 from failed_over import run_plan
-from last_release import last_release
 from partitioned_sites import ALL, jobs_end
-from sites_by_hand import Sites, main
-from verdict import need
+from sites_by_hand import Sites
+from stored_sites import Facts, main
+from verdict import CONTROL, need
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> None:
     s.found_pair()
     s.site("north", {"n1": ALL})
     for site in "east", "west":
         s.run("site", "pair", site, "north")
-    if not control:
+    if not CONTROL:
         s.run("site", "backup", "west", "backup.json")
         s.restart_restored("w1", s.home / "backup.json")
         jobs_end(s, "west")
@@ -29,8 +28,8 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         s.run("copy", "east:shop", site)
     jobs_end(s, "east")
 
-    s.stop("e1", "w1", "n1")
-    s.program = binary()
+
+def after(s: Sites, _: Facts) -> tuple[bool, str]:
     for node in "e1", "w1":
         s.start(node)
     need(lambda: s.status("east") and s.status("west"), 60, "the sites to start")
@@ -40,4 +39,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return report["state"] == "done", f"the evacuation is {report['state']}: {errors}"
 
 
-main(trial, last_release())
+main(before, after)

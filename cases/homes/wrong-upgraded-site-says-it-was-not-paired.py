@@ -3,21 +3,16 @@ and that a flock may be running at both.
 
 They have been paired from the start. In the control both were upgraded before the partner went down."""
 
-from cluster import binary
-from last_release import last_release
-from sites_by_hand import Sites, main
-from upgraded_sites import upgrade
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from verdict import need
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> None:
     s.found_pair()
-    if control:
-        upgrade(s)
-        s.settle("east")
-        s.stop("w1")
-    s.stop("e1")
-    s.program = binary()
+
+
+def after(s: Sites, _: Facts) -> tuple[bool, str]:
     s.start("e1")
 
     def of_west() -> list[str]:
@@ -27,4 +22,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return not any("not paired" in it for it in problems), f"east says {problems}"
 
 
-main(trial, last_release())
+main(before, after)

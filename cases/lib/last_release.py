@@ -7,3 +7,7 @@ from pathlib import Path
 def last_release() -> Path:
     """Its binary, which `run.py` has built by the time that a case asks."""
     return Path(subprocess.check_output(["scripts/old-release.sh"], text=True).strip())
+
+
+def last_release_commit() -> str:
+    return last_release().parent.name.removeprefix("release-")

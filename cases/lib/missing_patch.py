@@ -4,7 +4,6 @@ import os
 import random
 import time
 
-from cluster import binary
 from nbd import NbdError
 from partitioned_sites import jobs_end
 from salvaged import BLOCK, MIB, connect, write
@@ -52,9 +51,8 @@ def salvage(s: Sites) -> int:
     return holes
 
 
-def upgrade_west(s: Sites) -> None:
+def restart_west(s: Sites) -> None:
     s.stop("w1")
-    s.program = binary()
     s.start("w1")
     need(lambda: s.run("show", "west:shop")["vms"][0]["state"] == "serving", 60, "west to start")
 

@@ -1,23 +1,21 @@
 """A plain `stop` ends the wait of a moved flock whose hosts filled during its move, and it can be launched later.
 
-This release takes such a flock only by a race, so the last one takes it, and the sites are upgraded.
+This release takes such a flock only by a race, so 0.8.0 took it, and the sites are upgraded.
 In the control the stop is forced."""
 
 import os
 import resource
 import time
 
-from cluster import binary, uris
+from cluster import uris
 from full_host import await_stall, full
-from last_release import last_release
 from nbd import Disk
-from sites_by_hand import Sites, main
-from verdict import need
+from sites_by_hand import Sites
+from stored_sites import Facts, main
+from verdict import CONTROL, need
 
 
 def upgrade_with_full_host(s: Sites) -> None:
-    s.stop(*s.nodes)
-    s.program = binary()
     for node in "e", "c1", "c2", "h":
         s.start(node)
     need(lambda: s.listens("h"), 60, "the host to start")
@@ -29,7 +27,7 @@ def upgrade_with_full_host(s: Sites) -> None:
     s.start("w")
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> Facts:
     image = os.urandom(8 << 20)
     s.site("east", {"e": "catalog,link,storage,host"})
     s.site("west", {"w": "catalog,link,storage", "c1": "catalog", "c2": "catalog", "h": "host"})
@@ -42,9 +40,14 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         s.run("link", "cap", "east", "west", "1gbit")
         await_stall(s, "west")
         s.stop("w")
+    return {"job": job, "image": image}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    job, image = facts["job"], facts["image"]
     upgrade_with_full_host(s)
     await_stall(s, "west")
-    has_stopped, answer = s.attempt("stop", "west:f", *["--force"] * control, timeout=40)
+    has_stopped, answer = s.attempt("stop", "west:f", *["--force"] * CONTROL, timeout=40)
     if not has_stopped:
         return False, f"stop: {answer}"
     is_done, answer = s.attempt("job", "wait", job, timeout=60)
@@ -57,4 +60,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return disk.read(0, 4096) == image[:4096], f"the move said {answer}"
 
 
-main(trial, last_release())
+main(before, after, control_is_stored=True)

@@ -1,4 +1,4 @@
-"""A flock that the last release salvaged twice gets all its data, if the operator keeps every snapshot.
+"""A flock that 0.8.0 salvaged twice gets all its data, if the operator keeps every snapshot.
 
 It moves from east to west and on to north, and is salvaged at each. West hears of north's salvage. All sites
 are upgraded, with north's outage the longest. Meanwhile west fills the holes of the snapshot that it sent, and
@@ -7,13 +7,11 @@ collects. Nobody deletes or unpairs anything. In the control the upgrade comes f
 import os
 
 from chained_sites import mesh
-from cluster import binary
-from last_release import last_release
 from nbd import NbdError
 from partitioned_sites import jobs_end
 from salvaged import BLOCK, MIB, connect, write
-from sites_by_hand import Sites, main
-from upgraded_sites import upgrade
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from verdict import need, until
 
 SIZE = 12 * MIB
@@ -39,11 +37,9 @@ def move_and_salvage(s: Sites, source: str, target: str) -> str:
     return job
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> Facts:
     truth = bytearray(os.urandom(SIZE))
     mesh(s, "east", "west", "north")
-    if control:
-        upgrade(s)
     s.load("east", "shop", {"a": bytes(truth)})
     s.run("launch", "east:shop", "--disks-only")
     move_and_salvage(s, "east", "west")
@@ -53,8 +49,11 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     start(s, "west")
     need(lambda: s.run("job", "show", job)["ended"], 60, "west to hear of the salvage")
 
-    s.stop("west1", "north1")
-    s.program = binary()
+    return {"truth": truth}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    truth = facts["truth"]
     start(s, "east")
     start(s, "west")
     s.run("link", "cap", "east", "west", "off")
@@ -77,4 +76,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return is_right, f"all holes were filled; the disk reads right: {is_right}"
 
 
-main(trial, last_release())
+main(before, after)

@@ -1,4 +1,4 @@
-"""Holes that the last release passed on to a third site fill after the upgrade, if every snapshot is kept.
+"""Holes that 0.8.0 passed on to a third site fill after the upgrade, if every snapshot is kept.
 
 West salvages a flock from east, and moves it whole to north, which is paired only with west. All are upgraded, north
 last. Meanwhile west fills its own snapshots, and collects. In the control the upgrade comes first."""
@@ -7,27 +7,15 @@ import os
 import time
 
 from chained_sites import chain, pass_on
-from cluster import binary
-from last_release import last_release
 from salvaged import BLOCK, MIB, write
-from sites_by_hand import Sites, main
-from upgraded_sites import upgrade
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from verdict import need, until
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
-    def missing(site: str) -> int:
-        shown = s.run("show", f"{site}:shop")
-        return max(state["missing_bytes"] for state in [shown, *shown["snapshots"]])
-
-    def start(site: str) -> None:
-        s.start(f"{site}1")
-        need(lambda: s.status(site), 60, f"{site} to start")
-
+def before(s: Sites) -> Facts:
     truth = bytearray(os.urandom(12 * MIB))
     chain(s, "east", "west", "north")
-    if control:
-        upgrade(s)
     s.load("east", "shop", {"a": bytes(truth)})
     s.run("launch", "east:shop", "--disks-only")
     for at in range(0, len(truth), MIB):
@@ -41,8 +29,19 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     need(lambda: s.run("salvage", "west:shop", "--force")["incomplete"], 30, "holes")
     pass_on(s, "west", "north")
 
-    s.stop("west1", "north1")
-    s.program = binary()
+    return {"truth": truth}
+
+
+def after(s: Sites, facts: Facts) -> tuple[bool, str]:
+    def missing(site: str) -> int:
+        shown = s.run("show", f"{site}:shop")
+        return max(state["missing_bytes"] for state in [shown, *shown["snapshots"]])
+
+    def start(site: str) -> None:
+        s.start(f"{site}1")
+        need(lambda: s.status(site), 60, f"{site} to start")
+
+    truth = facts["truth"]
     start("east")
     start("west")
     s.run("link", "cap", "east", "west", "off")
@@ -55,4 +54,4 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return s.export("north:shop")["a"] == truth, "all holes were filled"
 
 
-main(trial, last_release())
+main(before, after)

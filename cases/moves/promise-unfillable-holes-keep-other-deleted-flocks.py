@@ -1,19 +1,20 @@
 """A deleted flock is freed once its destination has it all, whatever holes other flocks have.
 
-East has a flock `old` with holes from north, which is lost and given up. They were made by the last release or, with
+East has a flock `old` with holes from north, which is lost and given up. They were made by 0.8.0 or, with
 `--twice`, by two salvages. An unrelated flock moves to west, is salvaged there, fills completely, and is deleted
 at east. In the control `old` is deleted too."""
 
 import os
 import sys
 
+import sites_by_hand
 from chained_sites import mesh
-from last_release import last_release
 from passed_on_holes import cap, collect, fills, salvage_at_west, start_east
 from salvaged import write
-from sites_by_hand import Sites, main
+from sites_by_hand import Sites
+from stored_sites import Facts, main
 from upgraded_sites import upgrade
-from verdict import need
+from verdict import CONTROL, need
 
 TWICE = "--twice" in sys.argv
 
@@ -24,7 +25,7 @@ def salvage_old(s: Sites, source: str, target: str) -> None:
     need(lambda: s.run("salvage", f"{target}:old", "--force")["incomplete"], 30, "holes")
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def before(s: Sites) -> None:
     mesh(s, "east", "west", "north")
     s.load("north", "old", {"a": os.urandom(4 << 20)})
     s.run("launch", "north:old", "--disks-only")
@@ -34,7 +35,10 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         write(s, "west:old", bytearray(4 << 20), 0, 2 << 20)
         salvage_old(s, "west", "east")
         cap(s, "west", "east", "off")
-    else:
+
+
+def after(s: Sites, _: Facts) -> tuple[bool, str]:
+    if not TWICE:
         upgrade(s)
         s.stop("north1")
     for site in "east", "west":
@@ -45,7 +49,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     cap(s, "east", "west", "off")
     need(lambda: fills(s, "west:shop", images, 0)[0], 0, "west to have it all")
     need(lambda: s.run("show", "east:old")["missing_bytes"], 0, "the old holes to stay")
-    if control:
+    if CONTROL:
         s.run("stop", "east:old", "--force")
         s.run("rm", "east:old", "--yes")
     freed = 0
@@ -55,4 +59,6 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return False, f"20 cycles freed {freed} of {len(images['a'])} bytes: {s.run('gc', 'east')}"
 
 
-main(trial, None if TWICE else last_release())
+if TWICE:
+    sites_by_hand.main(lambda s, _: before(s) or after(s, {}))
+main(before, after, control_is_stored=True)
