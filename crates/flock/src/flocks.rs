@@ -61,8 +61,6 @@ pub(crate) struct Once {
     /// The key of its [`Receipt`], if the client gave a request id.
     pub key: Option<String>,
     request: serde_json::Value,
-    /// How the receipts of 0.8.0 have it, if that differs.
-    former: Option<serde_json::Value>,
     obeys_quota: bool,
 }
 
@@ -79,12 +77,7 @@ impl Once {
             )));
         }
         let request = serde_json::json!([command, flock.name, as_typed(request)]);
-        Ok(Self {
-            key: id.map(|id| format!("{}/{id}", flock.project)),
-            request,
-            former: None,
-            obeys_quota: true,
-        })
+        Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request, obeys_quota: true })
     }
 
     /// For a command that deletes. It can end a move, whose rounds count as snapshots until they go.
@@ -101,17 +94,11 @@ impl Once {
         self
     }
 
-    /// Also takes a receipt for `former` as this request's.
-    pub fn formerly(self, former: Self) -> Self {
-        Self { former: Some(former.request), ..self }
-    }
-
     /// For the snapshot that the command takes on its way.
     pub fn for_cut(&self) -> Self {
         Self {
             key: self.key.as_ref().map(|key| format!("{key}\ncut")),
             request: self.request.clone(),
-            former: None,
             ..*self
         }
     }
@@ -130,8 +117,8 @@ impl Once {
                 "this request id was used for a different request; choose a new one".into(),
             )
         };
-        let is_same = receipt.request == self.request || Some(receipt.request) == self.former;
-        let reply = is_same.then_some(receipt.reply).ok_or_else(reused)?;
+        let reply =
+            (receipt.request == self.request).then_some(receipt.reply).ok_or_else(reused)?;
         serde_json::from_value(reply).map(Some).map_err(|_| reused())
     }
 }

@@ -82,11 +82,7 @@ impl RunDir {
     }
 
     pub fn socket(&self, vm: &Assignment) -> PathBuf {
-        self.socket_named(vm, vm.sockets.last())
-    }
-
-    pub fn socket_named(&self, vm: &Assignment, name: Option<&String>) -> PathBuf {
-        let suffix = name.map(|name| format!("\n{name}")).unwrap_or_default();
+        let suffix = vm.sockets.last().map(|name| format!("\n{name}")).unwrap_or_default();
         self.0.join(format!("{}.sock", hash((vm.id().key() + &suffix).as_bytes())))
     }
 
@@ -210,13 +206,9 @@ impl LaunchDir {
         found.map_or_else(|_| self.has(Mark::Writable), |mut all| all.next().is_some())
     }
 
+    /// Whether the mark was set since the machine booted.
     pub fn has(&self, mark: Mark) -> bool {
-        self.has_file(mark.file_name())
-    }
-
-    /// Whether a mark of this name was set since the machine booted.
-    pub fn has_file(&self, name: &str) -> bool {
-        let path = self.0.join(name);
+        let path = self.0.join(mark.file_name());
         // Looking needs no descriptor, as reading does.
         let Ok(boot) = std::fs::read(&path) else { return path.exists() };
         // An agent that died while writing a mark left it empty.

@@ -115,9 +115,8 @@ impl Flocks {
     ) -> Result<Restored> {
         let key = &Key::new(project, flock);
         let moment = &Moment::of(self, &request.snapshot, request.before).await?;
-        let once = |it| Once::new("restore", key, it, request.request_id.as_ref());
-        let timeless = RestoreRequest { before: None, typed_times: None, ..request.clone() };
-        let once = once(&request)?.formerly(once(&timeless)?).despite_quota();
+        let once =
+            Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;

@@ -30,17 +30,6 @@ impl PlanCommand {
         }
     }
 
-    /// As the receipts of 0.8.0 know it.
-    pub(super) fn without_times(&self) -> serde_json::Value {
-        let mut request = serde_json::json!(self);
-        request
-            .as_object_mut()
-            .into_iter()
-            .for_each(|it| it.retain(|name, _| name != "typed_times"));
-        ["at", "by"].into_iter().for_each(|time| request[time] = serde_json::Value::Null);
-        request
-    }
-
     pub(super) fn request_id(&self) -> Option<&String> {
         match self {
             Self::List(it) => it.request_id.as_ref(),

@@ -10,8 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::record::End;
 use super::turn::Turn;
 use crate::flocks::Once;
-use crate::handover::Departure;
-use crate::records::{Flock, Job, Key, Outcome, Task, no_such_job};
+use crate::records::{Flock, Job, Key, Outcome, no_such_job};
 use crate::transfer::wire::{decode, encode};
 use crate::{Error, Flocks, Result};
 
@@ -48,7 +47,7 @@ async fn launch(flocks: &Flocks, asked: &Resume) -> Result<Option<Outcome>> {
     };
     let once = Once::new("resume", key, &(), Some(&format!("{plan}-{lineage}")))?;
     let Some(id) = &flocks.once(&once, begin).await? else {
-        return left_by_last_release(flocks, key, lineage).await;
+        return Ok(None);
     };
     let ended = flocks.catalog().wait::<Job>(id, |job| job.is_none_or(|it| it.outcome.is_some()));
     let slow = |_| Error::Unavailable(format!("job {id} is starting it at site {}", flocks.name));
@@ -56,58 +55,16 @@ async fn launch(flocks: &Flocks, asked: &Resume) -> Result<Option<Outcome>> {
     Ok(job.ok_or_else(|| no_such_job(id))?.outcome)
 }
 
-/// The failure of the move that brought the flock, if that was under 0.8.0 and nobody has launched or stopped
-/// it since. That release did not store which VMs were to run, so an operator must start them.
-async fn left_by_last_release(
-    flocks: &Flocks,
-    key: &Key,
-    lineage: &str,
-) -> Result<Option<Outcome>> {
-    let flock = flocks.catalog().get::<Flock>(&key.path()).await?;
-    if !flock.is_some_and(|it| it.lineage == lineage && it.standing.live && it.owed_vms.is_none()) {
-        return Ok(None);
-    }
-    let jobs = flocks.board.jobs().await?;
-    let runs_it = |job: &Job| match &job.task {
-        Task::Receive(task) => task.launched.is_some(),
-        _ if matches!(job.outcome, Some(Outcome::Failed(_))) => false,
-        task => matches!(task, Task::Launch { .. } | Task::Stop(_) | Task::StopVms(..)),
-    };
-    let own = jobs.all.values().filter(|job| job.lineage == lineage && runs_it(job));
-    Ok(match own.max_by_key(|job| job.created).map(|job| &job.task) {
-        Some(Task::Receive(task)) => {
-            task.launched.clone().and_then(Result::err).map(Outcome::Failed)
-        }
-        _ => None,
-    })
-}
-
-/// Whether a move has handed the flock to `home` and then failed. 0.8.0 stored nothing else of that.
-async fn has_failed_at(flocks: &Flocks, flock: &Flock, home: &Name) -> Result<bool> {
-    let is_it = |job: &Job| {
-        matches!((&job.outcome, &job.task), (Some(Outcome::Failed(_)), Task::Send(task))
-            if job.lineage == flock.lineage
-                && task.to == *home
-                && task.moving.as_ref().is_some_and(|it| it.departure == Departure::Taken))
-    };
-    Ok(flocks.board.jobs().await?.all.values().any(|job| is_it(job)))
-}
-
 /// The end of a flock that lives at its destination already.
 pub(super) async fn finish(turn: &Turn, flock: &Flock, home: &Name) -> Result<End> {
     let skipped = End::Skipped(format!("it already lives at site {home}"));
-    let leaving = flock.unfinished_move();
-    if leaving.is_none() && !has_failed_at(turn.flocks(), flock, home).await? {
-        return Ok(skipped);
-    }
+    let Some(leaving) = flock.unfinished_move() else { return Ok(skipped) };
     let (lineage, plan) = (flock.lineage.clone(), turn.plan.job.id.clone());
     let resume = Resume { flock: flock.key.clone(), lineage, plan };
     let answer = turn.flocks().ask(home, &resume, 2 * PATIENCE).await?;
     let end = answer.map(|bytes| decode(&bytes)).transpose()?.map_or(skipped, End::Over);
-    if leaving.is_some() || !end.is_good() {
-        turn.note(|item| item.note = Some("it had moved already, and had not started".into()));
-    }
-    if let Some(leaving) = leaving.filter(|_| end.is_good()) {
+    turn.note(|item| item.note = Some("it had moved already, and had not started".into()));
+    if end.is_good() {
         turn.update(|tx, item| async move {
             if let Some(mut flock) = Flock::find_of(&tx, &item.flock, &item.lineage).await? {
                 flock.finish_move(&leaving.job);

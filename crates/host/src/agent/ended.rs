@@ -3,23 +3,20 @@
 //! A client that dials again looks like one that dials for the first time, so each launch has its
 //! own socket. Its path then becomes a link to one that has no disks behind it, and says so.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use catalog::{Catalog, CatalogError, Record};
-use format::Name;
 use nbd::{Errno, Piece};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 use tokio_util::sync::CancellationToken;
 
 use crate::paths::RunDir;
 use crate::process::Process;
-use crate::{Assignment, qemu};
+use crate::qemu;
 
 const SOCKET: &str = "ended.sock";
 const REFUSAL: &str = "this socket belongs to a launch that has ended, and each launch has its own; \
@@ -65,41 +62,6 @@ pub fn forget_oldest(run_dir: &RunDir) {
     links.sort();
     for (_, path) in links.iter().rev().skip(LINKS_MAX) {
         let _or_the_next_sweep_does = std::fs::remove_file(path);
-    }
-}
-
-/// The sockets that a host's VMs kept from launch to launch until 0.7.0, which saved URIs name.
-pub struct Saved {
-    first: Option<First>,
-    later: BTreeMap<String, Later>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct First(String);
-
-impl Record for First {
-    const TABLE: &str = "host_salt";
-}
-
-#[derive(Serialize, Deserialize)]
-struct Later {
-    sockets: Vec<String>,
-}
-
-impl Record for Later {
-    const TABLE: &str = "host_socket";
-}
-
-impl Saved {
-    pub async fn read(catalog: &Catalog, host: &Name) -> Result<Self, CatalogError> {
-        let prefix = format!("{host}/");
-        let (first, later) = tokio::try_join!(catalog.get(host), catalog.list(&prefix))?;
-        Ok(Self { first, later: later.into_iter().collect() })
-    }
-
-    pub fn retire(&self, run_dir: &RunDir, vm: &Assignment) {
-        let later = self.later.get(&vm.load_key()).and_then(|it| it.sockets.last());
-        retire(&run_dir.socket_named(vm, later.or(self.first.as_ref().map(|it| &it.0))));
     }
 }
 

@@ -11,7 +11,7 @@ use super::vm::Vm;
 use super::{Agent, RETRIES, console, ended, persist};
 use crate::paths::LaunchDir;
 use crate::record::{HostFacts, Load, VmId};
-use crate::{Assignment, HostError, Mode, Power, Want, hook, paths, qemu};
+use crate::{Assignment, HostError, Mode, Power, Want, paths, qemu};
 
 /// Changes come at once by calls, so a busy host need not compare all its VMs after each.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(100);
@@ -60,8 +60,6 @@ impl Agent {
         let strays = strays.map_err(HostError::Unavailable)?;
         host.stamp_run_dir(last.as_ref()).await?;
         host.introduce().await?;
-        let _set_by_an_earlier_attempt =
-            host.saved_sockets.set(ended::Saved::read(catalog, &host.me).await?);
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
         self.recover_transits().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
@@ -97,11 +95,7 @@ impl Agent {
             let sockets = BTreeSet::from_iter(assigned.iter().map(|vm| run_dir.socket(vm)));
             ended::retire_all_but(run_dir, &sockets).await;
         }
-        let inherit = |vm: Assignment| {
-            hook::adopt(&host.launch_dir(&vm.guest_id()), &vm);
-            self.admit(vm, true)
-        };
-        self.restore_order(assigned.into_iter().map(inherit).collect()).await;
+        self.restore_order(assigned.into_iter().map(|vm| self.admit(vm, true)).collect()).await;
         Ok(loads)
     }
 

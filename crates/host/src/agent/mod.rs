@@ -95,7 +95,6 @@ pub async fn start(
     let host = Host {
         began: (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()),
         tickets: TicketsByLaunch::default(),
-        saved_sockets: SetOnce::new(),
         unplugged: data_dir.join(UNPLUGGED),
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
@@ -205,7 +204,6 @@ struct Host {
     can_confine: OnceCell<()>,
     unplugged: PathBuf,
     tickets: TicketsByLaunch,
-    saved_sockets: SetOnce<ended::Saved>,
     owner: Owner,
     transits: Transits,
     limiter: Limiter,

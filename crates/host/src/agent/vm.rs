@@ -101,7 +101,7 @@ impl Vm {
     ) -> Self {
         let dir = host.launch_dir(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
-        let was_foreign = dir.has_file("started") || dir.has(Mark::Writable);
+        let was_foreign = dir.has(Mark::Writable);
         let is_steered = assignment.mode != Mode::DisksOnly
             || dir.is_hooked()
             || (host.config.qemu_hook.is_some() && !was_foreign);
@@ -317,9 +317,6 @@ impl Vm {
             true => Access::ReadOnly,
         };
         let listener = bind_for_group(&self.dir.run_dir().socket(&self.assignment))?;
-        if let Some(saved) = self.host.saved_sockets.get() {
-            saved.retire(&self.dir.run_dir(), &self.assignment);
-        }
         let door = Door {
             disks: self.exported.clone(),
             flash: Arc::new(Flash::new(self.assignment.spec.firmware_vars.clone())),

@@ -21,7 +21,7 @@ use tokio::process::Command;
 use tokio::task::JoinHandle;
 
 pub use self::keeper::keep_hook_if_asked;
-pub use self::turn::{adopt, sweep};
+pub use self::turn::sweep;
 use crate::paths::{LaunchDir, RunDir};
 use crate::{Assignment, VmSpec};
 
@@ -169,5 +169,4 @@ impl Run {
 /// Has a [`Kind::Start`] hook killed with all its children, if one is running for this launch.
 pub fn interrupt(dir: &LaunchDir) {
     let _none_has_run = std::fs::remove_file(dir.hook_log());
-    turn::end_unkept(dir);
 }

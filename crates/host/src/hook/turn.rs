@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keeper::LOOK_EVERY;
 use super::{Kind, START_TIME_MAX};
-use crate::Assignment;
-use crate::paths::{self, LaunchDir, RunDir};
+use crate::paths::{self, RunDir};
 use crate::process::Process;
 
 /// A variable that a hook's children inherit, by which they can be found without their keeper.
@@ -138,26 +137,4 @@ pub async fn sweep(run_dir: &RunDir) {
         let clear_up = move || drop(Lock::try_take(&entry.path()));
         let _or_the_next_hook_does = tokio::task::spawn_blocking(clear_up).await;
     }
-}
-
-/// The hook that an agent of 0.7.0, which had no keepers, has left running.
-fn unkept(dir: &LaunchDir, which: &str) -> Option<Process> {
-    let trace = std::fs::read(dir.0.join(format!("{which}-hook-{}", paths::boot()))).ok()?;
-    serde_json::from_slice(&trace).ok().filter(|hook: &Process| !hook.has_ended())
-}
-
-/// Treats a launch's [`unkept`] hooks as if their keepers had been killed.
-pub fn adopt(dir: &LaunchDir, vm: &Assignment) {
-    unkept(dir, "stop").inspect(|hook| hook.kill_group());
-    if let hook @ Some(_) = unkept(dir, "start") {
-        let running = serde_json::json!(Running { kind: Kind::Start, tag: String::new(), hook });
-        let turn = dir.run_dir().hook_turn(&vm.flock, &vm.spec.name);
-        if std::fs::write(turn, running.to_string()).is_err() {
-            end_unkept(dir);
-        }
-    }
-}
-
-pub fn end_unkept(dir: &LaunchDir) {
-    ["start", "stop"].iter().filter_map(|which| unkept(dir, which)).for_each(Process::kill_group);
 }

@@ -81,25 +81,3 @@ async fn a_stop_hook_may_leave_the_asking_to_a_child() {
     cluster.hosts().shut_down(&vms, DEADLINE).await.unwrap();
     assert!(!dir.path().join("on").exists());
 }
-
-#[tokio::test]
-async fn a_start_hook_that_an_earlier_release_began_keeps_its_turn() {
-    let (mut cluster, vms, dir) = hooked("[ ! -e busy ] || touch overlap", "", "echo off").await;
-    cluster.hosts().start(&vms).await.unwrap();
-    cluster.stop(0).await;
-    std::fs::write(dir.path().join("busy"), "").unwrap();
-    let mut hook = tokio::process::Command::new("sh");
-    let hook = hook.args(["-c", "sleep 8; rm busy"]).current_dir(dir.path()).spawn().unwrap();
-    let pid = hook.id().unwrap().try_into().unwrap();
-    let started = procfs::process::Process::new(pid).unwrap().stat().unwrap().starttime;
-    let boot = blake3::hash(&std::fs::read("/proc/sys/kernel/random/boot_id").unwrap()).to_hex();
-    let mut launches = cluster.dir(0).with_extension("run").join("launches").read_dir().unwrap();
-    let trace =
-        launches.next().unwrap().unwrap().path().join(format!("start-hook-{}", &boot[..20]));
-    std::fs::write(trace, format!(r#"{{"pid":{pid},"started":{started},"is_qemu":false}}"#))
-        .unwrap();
-
-    cluster.restart(0).await;
-    eventually("a start", async || cluster.hosts().start(&vms).await.ok()).await;
-    assert!(!dir.path().join("overlap").exists() && !dir.path().join("busy").exists());
-}

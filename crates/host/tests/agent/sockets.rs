@@ -128,25 +128,6 @@ async fn a_new_qemu_gets_in_by_no_retired_socket() {
     }
 }
 
-#[tokio::test]
-async fn a_uri_that_an_earlier_release_kept_between_launches_says_where_to_look() {
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Salt(String);
-    impl catalog::Record for Salt {
-        const TABLE: &str = "host_salt";
-    }
-
-    let mut cluster = Cluster::start(4, Config::default()).await;
-    cluster.site().catalog().put(&cluster.name(0), &Salt("salt".into())).await.unwrap();
-    cluster.stop(0).await;
-    cluster.restart(0).await;
-    let mut saved = first(&cluster).await;
-    let name = blake3::hash(format!("{}\nvm\nsalt", saved.vm[0].flock).as_bytes()).to_hex();
-    let folder = uri(&saved.status).rsplit_once('/').unwrap().0;
-    saved.status.disks[0].nbd_uri = Some(format!("{folder}/{}.sock", &name[..20]));
-    assert_retired(&saved).await;
-}
-
 /// Why the launch cannot be shut down, unless it can.
 async fn doubt(cluster: &Cluster, launch: &Launch) -> Option<Doubt> {
     reach(cluster, &launch.vm[0], VmState::Serving).await;

@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,7 @@ impl State {
         };
         let Some(saved) = file.ok().and_then(|saved| serde_json::from_slice::<Self>(&saved).ok())
         else {
-            return Some(fresh.with_marks(dir));
+            return Some(fresh);
         };
         Some(if saved.launch != fresh.launch {
             Self { obeys_until: saved.obeys_until, is_unannounced: saved.is_unannounced, ..fresh }
@@ -94,25 +94,6 @@ impl State {
         } else {
             Self { machine_boot: fresh.machine_boot, ..saved }
         })
-    }
-
-    /// Agents up to 0.7.0 kept a file for each fact.
-    fn with_marks(self, dir: &LaunchDir) -> Self {
-        let [is_off, was_asked] = ["off", "asked"].map(|mark| dir.0.join(mark).exists());
-        let late_since = || dir.0.join("late").metadata().ok()?.modified().ok();
-        let late_since = late_since().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let obeys_until =
-            was_asked.then_some(Time::MAX).or(late_since.map(|it| it + LATE_POWER_OFF));
-        let life = match is_off {
-            true if obeys_until.is_none() => Life::Ended,
-            true => Life::Unbegun,
-            false if dir.has_file("unbegun") || dir.has_file("put-off") => Life::Unbegun,
-            false if dir.has_file("ran") || dir.has_file("started") => Life::Begun,
-            false => return Self { obeys_until: obeys_until.or(self.obeys_until), ..self },
-        };
-        let [has_lost_memory, is_unannounced] = ["rebooted", "arrived"].map(|it| dir.has_file(it));
-        let boot = Author::default();
-        Self { life, boot, is_shut: is_off, obeys_until, has_lost_memory, is_unannounced, ..self }
     }
 
     pub fn save(&self, dir: &LaunchDir) -> io::Result<()> {
@@ -144,13 +125,6 @@ mod tests {
         let load = || State::load(&dir, &vm, Time::ZERO).unwrap();
         let fresh = load();
         let rebooted = |life| if life == Life::Ended { life } else { Life::Unbegun };
-        for (mark, life) in [("off", Life::Ended), ("started", Life::Begun), ("ran", Life::Begun)] {
-            for (boot, life) in [("", life), ("an earlier boot", rebooted(life))] {
-                std::fs::write(dir.0.join(mark), boot).unwrap();
-                assert_eq!(load().life, life);
-            }
-            std::fs::remove_file(dir.0.join(mark)).unwrap();
-        }
         for life in [Life::Begun, Life::Failed, Life::Ended] {
             State { life, ..fresh.clone() }.save(&dir).unwrap();
             assert_eq!(load().life, life);
