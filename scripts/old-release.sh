@@ -11,7 +11,7 @@ flock 9
 if [[ ! -x $cache/flockshift ]]; then
   source=$(mktemp -d)
   trap 'rm -rf "$source"' EXIT
-  git archive $commit | tar -x -C "$source"
+  git archive "$commit" | tar -x -C "$source"
   (cd "$source" && cargo build --quiet --release --locked --target-dir target --bin flockshift)
   install "$source/target/release/flockshift" "$cache/partial"
   mv "$cache/partial" "$cache/flockshift"
