@@ -86,6 +86,7 @@ class Queue:
         return any(it.job.lane is Lane.BUILD for it in self.running)
 
     def sample(self) -> None:
+        self.usage.scratches = {it.tag: str(it.scratch) for it in self.running}
         self.usage.sample()
         shares = self.meter.busy_shares()
         for pool in self.pools if self.heeds_load else ():

@@ -19,16 +19,20 @@ class Process:
     ticks: int
 
 
-def tag_of(pid: int) -> str:
-    _, _, rest = (b"\0" + Path(f"/proc/{pid}/environ").read_bytes()).partition(f"\0{TAG}=".encode())
-    return os.fsdecode(rest.partition(b"\0")[0])
-
-
 class Usage:
     def __init__(self) -> None:
         self.live: dict[int, Process] = {}
         self.ended: Counter[str] = Counter()
         self.strangers: set[int] = set()
+        self.scratches: dict[str, str] = {}
+
+    def tag_of(self, pid: int) -> str:
+        """libvirt clears its guests' environment, but their arguments name the job's scratch folder."""
+        environment = os.fsdecode(Path(f"/proc/{pid}/environ").read_bytes())
+        if tag := f"\0{environment}".partition(f"\0{TAG}=")[2].partition("\0")[0]:
+            return tag
+        arguments = os.fsdecode(Path(f"/proc/{pid}/cmdline").read_bytes())
+        return next((tag for tag, folder in self.scratches.items() if folder in arguments), "")
 
     def sample(self) -> None:
         pids = {int(name) for name in os.listdir("/proc") if name.isdigit()}
@@ -38,7 +42,7 @@ class Usage:
             with suppress(OSError, IndexError):  # It has just ended, or is another user's.
                 fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
                 parent = int(fields[1])
-                tag = self.live[pid].tag if pid in self.live else tag_of(pid)
+                tag = self.live[pid].tag if pid in self.live else self.tag_of(pid)
                 if tag := tag or (live[parent].tag if parent in live else ""):
                     live[pid] = Process(tag, parent, sum(map(int, fields[11:15])))
                 else:
