@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use catalog::{Catalog, Members, Node, Role, Txn};
 use format::Name;
+use futures::future::BoxFuture;
 use host::Hosts;
 use jiff::Timestamp;
 use link::Link;
@@ -31,6 +32,8 @@ const REQUEST_ID_BYTES_MAX: usize = 256;
 
 /// How long a command waits on a stalled job before it says why. The job goes on.
 const STALL_PATIENCE: Duration = Duration::from_secs(30);
+
+type Body<'a, T> = Box<dyn FnMut(Txn) -> BoxFuture<'a, Result<T>> + Send + 'a>;
 
 /// One site's flocks and jobs. Dropping a method's future never leaves a flock half changed.
 #[derive(Clone)]
@@ -166,19 +169,29 @@ impl Flocks {
         self.catalog().members().borrow().clone()
     }
 
-    /// Boxed, because futures that nest transactions by value grow too large for a thread's stack.
-    pub(crate) async fn transact<T, F>(&self, mut body: impl FnMut(Txn) -> F) -> Result<T>
+    /// Boxed, because futures that nest transactions by value grow too large for a thread's stack,
+    /// and so that those with one type of reply share their code.
+    pub(crate) fn transact<'a, T: Send + 'a, F>(
+        &'a self,
+        mut body: impl FnMut(Txn) -> F + Send + 'a,
+    ) -> BoxFuture<'a, Result<T>>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<T>> + Send + 'a,
     {
-        let attempt = |tx: Txn| {
-            let work = Box::pin(body(tx.clone()));
+        self.transact_boxed(Box::new(move |tx| Box::pin(body(tx))))
+    }
+
+    fn transact_boxed<'a, T: Send + 'a>(
+        &'a self,
+        mut body: Body<'a, T>,
+    ) -> BoxFuture<'a, Result<T>> {
+        Box::pin(self.catalog().transact(move |tx: Txn| {
+            let work = body(tx.clone());
             async move {
                 let reply = work.await?;
-                Box::pin(conclude(&tx)).await.map(|()| reply)
+                conclude(&tx).await.map(|()| reply)
             }
-        };
-        Box::pin(self.catalog().transact(attempt)).await
+        }))
     }
 
     pub(crate) async fn flock(&self, key: &Key) -> Result<Flock> {
@@ -187,10 +200,10 @@ impl Flocks {
 
     /// A command's transaction. It is held to the project's quota, and stores its answer with its
     /// writes, so that a repeat only reads it back.
-    pub(crate) async fn once<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F) -> Result<T>
+    pub(crate) async fn once<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F + Sync) -> Result<T>
     where
-        T: Serialize + DeserializeOwned,
-        F: Future<Output = Result<T>>,
+        T: Serialize + DeserializeOwned + Send,
+        F: Future<Output = Result<T>> + Send,
     {
         let body = &body;
         self.transact(|tx| async move {
@@ -215,9 +228,13 @@ impl Flocks {
     }
 
     /// Fails as [`Self::once`] would now, and changes nothing. Returns whether the request is new.
-    pub(crate) async fn rehearse<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F) -> Result<bool>
+    pub(crate) async fn rehearse<T, F>(
+        &self,
+        once: &Once,
+        body: impl Fn(Txn) -> F + Sync,
+    ) -> Result<bool>
     where
-        F: Future<Output = Result<T>>,
+        F: Future<Output = Result<T>> + Send,
     {
         let body = &body;
         self.transact(|tx| async move {
@@ -301,6 +318,7 @@ impl Flocks {
 }
 
 /// The last step of every transaction on flocks and jobs.
+#[rpc::boxed]
 async fn conclude(tx: &Txn) -> Result<()> {
     let flocks = tx.changes::<Flock>()?;
     let postings = ledger::postings(tx, &flocks)?;

@@ -193,10 +193,11 @@ impl Runner {
     }
 
     /// A transaction on the job, which fails if this is no longer its runner.
-    pub async fn update<K, T, F>(&self, body: impl Fn(Txn, Job<K>) -> F) -> Result<T>
+    pub async fn update<K, T, F>(&self, body: impl Fn(Txn, Job<K>) -> F + Sync) -> Result<T>
     where
-        K: Kind,
-        F: Future<Output = Result<T>>,
+        K: Kind + Send,
+        T: Send,
+        F: Future<Output = Result<T>> + Send,
     {
         let (body, began) = (&body, Instant::now());
         let fenced = |tx: Txn| async move {
@@ -303,7 +304,7 @@ impl Runner {
     /// Waits until `attempt`, which may change both records, names nothing more to wait for.
     async fn when(
         &self,
-        attempt: impl Fn(&mut Job, &mut Flock) -> Option<String>,
+        attempt: impl Fn(&mut Job, &mut Flock) -> Option<String> + Sync,
     ) -> Result<Flock> {
         let attempt = &attempt;
         let body = |tx: Txn, mut job: Job| async move {

@@ -32,6 +32,7 @@ impl Subject {
         tx.put(&self.0.to_string(), &Latest { request });
     }
 
+    #[rpc::boxed]
     pub async fn has_changed_since(self, tx: &Txn, request: &str) -> Result<bool, CatalogError> {
         let latest = tx.get::<Latest>(&self.0.to_string()).await?;
         Ok(latest.is_some_and(|it| it.request.as_deref() != Some(request)))

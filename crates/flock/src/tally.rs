@@ -104,6 +104,7 @@ struct Waiting {
 
 impl Tally {
     /// From now on, the import keeps only what goes through [`Tally::keep`].
+    #[rpc::boxed]
     pub async fn open(flocks: &Flocks, import: Import) -> Result<Self> {
         let (first, project) = (&import.hold, &import.project);
         let open = |tx: Txn| async move {

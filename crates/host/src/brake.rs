@@ -26,6 +26,7 @@ rpc::method!(Slow, "host.slow.v1" -> Result<Vec<()>, HostError>);
 
 impl Hosts {
     /// Slows the VMs' writes for as long as it is polled. A host that does not hear only costs time.
+    #[rpc::boxed]
     pub async fn slow_writes(&self, vms: &[Assignment], factor: u32) -> std::convert::Infallible {
         let vms = Vec::from_iter(vms);
         loop {

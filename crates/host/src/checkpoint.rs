@@ -17,6 +17,7 @@ rpc::method!(Checkpoint, "host.checkpoint.v1" -> Result<Vec<()>, HostError>);
 
 impl Hosts {
     /// Returns whether every disk's writes so far have been folded. The guests run on meanwhile.
+    #[rpc::boxed]
     pub async fn checkpoint(&self, vms: &[Assignment]) -> bool {
         let vms = Vec::from_iter(vms);
         let folded = tokio::time::timeout(PATIENCE, self.each(&vms, Checkpoint, PATIENCE)).await;

@@ -47,6 +47,7 @@ impl Hosts {
     }
 
     /// Fills hosts' caches ahead of a launch. Failures only cost time, so none is reported.
+    #[rpc::boxed]
     pub async fn prewarm(&self, vms: Vec<Warm>, arriving: Option<&Transfer>) {
         let calls = by_host(vms, |vm| vm.host.clone()).into_iter().map(|(host, vms)| async move {
             let request = wire::Prewarm { vms, arriving: arriving.cloned() };
@@ -56,17 +57,20 @@ impl Hosts {
     }
 
     /// Returns once the VMs have the disks that [`revise`](crate::revise) has given them.
+    #[rpc::boxed]
     pub async fn refit(&self, vms: &[Assignment]) -> Result<(), HostError> {
         self.ask(&vms.iter().collect::<Vec<_>>(), wire::Refit).await.map(drop)
     }
 
     /// Fails if a shut-down would be refused at once. Returns whether any guest can be asked.
+    #[rpc::boxed]
     pub async fn check_shut_down(&self, vms: &[Assignment]) -> Result<bool, HostError> {
         let can_ask = self.ask(&Vec::from_iter(vms), wire::CheckShutDown).await?;
         Ok(can_ask.into_values().any(|can| can))
     }
 
     /// Those whose guests are known to be off though nobody asked them to be.
+    #[rpc::boxed]
     pub async fn powered_off(&self, vms: &[Assignment]) -> Vec<Assignment> {
         let are_off = self.each(&Vec::from_iter(vms), wire::HasPoweredOff, SHORT_PATIENCE).await;
         vms.iter().filter(|vm| are_off[&vm.id()] == Ok(true)).cloned().collect()
@@ -75,6 +79,7 @@ impl Hosts {
     /// Withdraws the assignments if they still stand, kills any guest still running, and leaves
     /// every disk fenced, with all acknowledged writes folded into the root that `disk::state`
     /// reports. Works with hosts dead. With no `shut_down` before it, this is `--force`.
+    #[rpc::boxed]
     pub async fn release(&self, vms: &[Assignment]) -> Result<(), HostError> {
         let attachments = self.site.catalog().transact(|tx| withdraw(tx, vms)).await?;
         let attachments = &attachments;
@@ -99,6 +104,7 @@ impl Hosts {
     }
 
     /// In the order given. A host that does not answer shows its VMs as `Unknown`.
+    #[rpc::boxed]
     pub async fn status(&self, vms: &[Assignment]) -> Vec<VmStatus> {
         let (reports, facts) = tokio::join!(self.reports(vms), self.facts(vms));
         let facts = facts.unwrap_or_default();
@@ -115,6 +121,7 @@ impl Hosts {
     }
 
     /// Cuts all the VMs' disks at one instant. The roots are durable under `hold`.
+    #[rpc::boxed]
     pub async fn cut(
         &self,
         vms: &[Assignment],

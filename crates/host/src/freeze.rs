@@ -31,6 +31,7 @@ rpc::method!(Thaw, "host.thaw.v1" -> Result<Vec<bool>, HostError>);
 impl Hosts {
     /// As [`cut`](Self::cut), with the guests that ask for it frozen at the cut's instant, and not
     /// while it is stored. The outer error says why one was not, and the next step.
+    #[rpc::boxed]
     pub async fn cut_frozen(
         &self,
         vms: &[Assignment],

@@ -111,6 +111,7 @@ impl Method for Tend<Confirm> {
 impl Hosts {
     /// At the source: has QEMU get ready to send each guest, and fails unless all run. From now on,
     /// the end of its launch pauses a guest in place of killing it.
+    #[rpc::boxed]
     pub async fn depart(
         &self,
         transits: &[Transit],
@@ -119,28 +120,33 @@ impl Hosts {
     }
 
     /// At the source: asks the catalog and QEMU about every guest, as a pause does, and changes nothing.
+    #[rpc::boxed]
     pub async fn visit(&self, transits: &[Transit]) -> Result<(), HostError> {
         self.tend(transits, Visit).await.map(drop)
     }
 
     /// At the source: the guests that may yet obey a shut-down that failed, and for how long.
+    #[rpc::boxed]
     pub async fn lateness(&self, transits: &[Transit]) -> BTreeMap<Name, Duration> {
         let each = self.tend(transits, Lateness).await.unwrap_or_default();
         each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
     }
 
     /// At the source: the disk that each guest would reboot from.
+    #[rpc::boxed]
     pub async fn boot_disks(&self, transits: &[Transit]) -> BTreeMap<Name, Option<usize>> {
         self.tend(transits, BootDisk).await.unwrap_or_default()
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.
+    #[rpc::boxed]
     pub async fn prepare(&self, transits: &[Transit]) -> Result<(), HostError> {
         self.tend(transits, Prepare).await.map(drop)
     }
 
     /// At the source: returns once the destination has the memory as it was at this call, and the
     /// disks' writes until then are folded. Slowed guests get half of their processors' time.
+    #[rpc::boxed]
     pub async fn send_round(
         &self,
         transits: &[Transit],
@@ -155,11 +161,13 @@ impl Hosts {
 
     /// At the source, once the launches have been [released](Self::release): returns when the
     /// destination has loaded every guest as it was paused.
+    #[rpc::boxed]
     pub async fn finish_sending(&self, transits: &[Transit]) -> Result<Sent, HostError> {
         self.tend(transits, Finish).await.map(total)
     }
 
     /// At the destination: fails unless every guest is there and ready to run.
+    #[rpc::boxed]
     pub async fn confirm_loaded(&self, transits: &[Transit]) -> Result<(), HostError> {
         self.tend(transits, Confirm).await.map(drop)
     }

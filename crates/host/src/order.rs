@@ -198,6 +198,7 @@ impl Hosts {
     }
 
     /// Those of these [waiting](Power::Wait) VMs whose hosts confirm that no guest has begun.
+    #[rpc::boxed]
     pub async fn unbegun(&self, mut vms: Vec<Assignment>) -> Vec<Assignment> {
         let heard = self.follow(&Vec::from_iter(&vms), PATIENCE).await;
         vms.retain(|vm| {

@@ -176,6 +176,7 @@ impl Assignment {
 
 /// Records that a host should serve this VM, which must have no assignment yet.
 /// Its host follows when it notices; [`Hosts::start_in_order`](crate::Hosts::start_in_order) waits for that.
+#[rpc::boxed]
 pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogError> {
     // No client of an earlier launch knows it. A guest that goes on with its memory keeps its URIs.
     vm.sockets = vec![vm.guest_id().launch];
@@ -197,18 +198,21 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
 }
 
 /// The flock's assignments, by VM name. Empty for a stopped flock.
+#[rpc::boxed]
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
 }
 
 /// The flocks that have VMs on this host.
+#[rpc::boxed]
 pub async fn flocks_on(catalog: &Catalog, host: &Name) -> Result<BTreeSet<String>, CatalogError> {
     let loads = catalog.list::<Load>(&format!("{host}/")).await?;
     Ok(loads.into_iter().map(|(_, load)| load.id.flock).collect())
 }
 
 /// Whether a shutdown of the flock would wait for any guest. Without a hook, none is even asked.
+#[rpc::boxed]
 pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
     let vms = assignments(tx, flock).await?;
     let hosts = Vec::from_iter(vms.iter().map(|vm| vm.host.to_string()));
@@ -218,6 +222,7 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
 }
 
 /// How many VMs each host has been given, with those that a live move is bringing or has paused.
+#[rpc::boxed]
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
     let (loads, transits) =
         tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Transit>(""))?;

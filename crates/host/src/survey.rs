@@ -20,6 +20,7 @@ pub(crate) struct ListStalled;
 rpc::method!(ListStalled, "host.stalled.v1" -> Vec<DiskId>);
 
 /// The [stalled](disk::Disks::stalled) disks of each host that is up, or `None` if it does not answer.
+#[rpc::boxed]
 pub async fn stalled_disks(catalog: &Catalog) -> Vec<(Name, Option<Vec<DiskId>>)> {
     let members = catalog.members_loaded().await.borrow().clone();
     let ask = async |host: &Node| {
@@ -30,6 +31,7 @@ pub async fn stalled_disks(catalog: &Catalog) -> Vec<(Name, Option<Vec<DiskId>>)
 }
 
 /// Each host that is down or has been removed and still has VMs, with their flocks.
+#[rpc::boxed]
 pub async fn lost_hosts(
     catalog: &Catalog,
 ) -> Result<BTreeMap<Name, BTreeSet<String>>, CatalogError> {

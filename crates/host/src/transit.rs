@@ -97,10 +97,12 @@ pub(crate) fn key(job: &str, vm: &Name, host: &Name) -> String {
 }
 
 /// A job's transits at this site, by VM name.
+#[rpc::boxed]
 pub async fn transits(tx: &Txn, job: &str) -> Result<Vec<Transit>, CatalogError> {
     Ok(tx.list(&format!("{job}/")).await?.into_iter().map(|(_, transit)| transit).collect())
 }
 
+#[rpc::boxed]
 pub async fn give_up_transits(tx: &Txn, job: &str) -> Result<(), CatalogError> {
     transits(tx, job).await?.iter().for_each(|transit| transit.give_up(tx));
     Ok(())

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use catalog::CatalogError;
 use format::{Fingerprint, Name};
 use futures::StreamExt;
@@ -47,12 +48,14 @@ impl Link {
 
     /// Returns when the boot sets are in this site: each profile, and the pages and chunks that it
     /// names. It also brings each map's branches, and all of a small map. Fails if the link stays cut.
+    #[rpc::boxed]
     pub async fn stage(&self, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
         self.stage_with_notice(transfer, wanted, |_| Duration::ZERO, &CancellationToken::new())
             .await
     }
 
     /// As [`Link::stage`], and cancels `notice` when no more than about `lead` is left to go.
+    #[rpc::boxed]
     pub async fn stage_with_notice(
         &self,
         transfer: &Transfer,
@@ -65,6 +68,7 @@ impl Link {
 
     /// Brings the leaves of large disks. A small disk's come with its boot set. `likeliest_here` is
     /// cancelled once those have come that let most misses cost one round trip.
+    #[rpc::boxed]
     pub async fn bring_maps(
         &self,
         transfer: &Transfer,
@@ -81,6 +85,7 @@ impl Link {
     }
 
     /// Returns once the guests of a large flock have stopped missing all the time, or after some seconds.
+    #[rpc::boxed]
     pub async fn await_lull(&self, transfer: &Transfer, wanted: &[Wanted]) {
         walk::lull::wait(&self.crew, transfer, wanted).await;
     }
@@ -88,6 +93,7 @@ impl Link {
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
     /// call it again, on any node, to resume. It waits out whatever may pass, and says why in
     /// `progress`, so it never fails with [`LinkError::Unavailable`].
+    #[rpc::boxed]
     pub async fn pull(
         &self,
         transfer: &Transfer,
@@ -112,12 +118,14 @@ impl Link {
     }
 
     /// What pulling `wanted` from the site `from` would cost. Stores nothing.
+    #[rpc::boxed]
     pub async fn estimate(&self, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
         estimate::estimate(&self.crew, from, wanted).await
     }
 
     /// What this site lacks of `wanted`, uncompressed, going by a sample. It is much quicker than
     /// [`Link::estimate`], and keeps the pages that it reads.
+    #[rpc::boxed]
     pub async fn missing_bytes(
         &self,
         transfer: &Transfer,
@@ -128,6 +136,7 @@ impl Link {
     }
 
     /// A link node that dies takes its last quarter second of counts with it.
+    #[rpc::boxed]
     pub async fn stats(&self, transfer_id: &str) -> Stats {
         let (poll, prefix) = (
             Poll { transfer: transfer_id.into(), is_staging: false, remaining_bytes: None },
@@ -153,6 +162,7 @@ impl Link {
     }
 
     /// Drops what the catalog keeps for [`Link::stats`]. Call it after the transfer's hold has ended.
+    #[rpc::boxed]
     pub async fn forget(&self, transfer_id: &str) {
         let prefix = &format!("{transfer_id}/");
         let forgotten = self.crew.site.catalog().transact(|tx| async move {
@@ -167,6 +177,7 @@ impl Link {
         }
     }
 
+    #[rpc::boxed]
     pub async fn usage(&self) -> Usage {
         let mut sum = Usage::default();
         for usage in self.crew.call_all(&GetUsage).await {
@@ -181,11 +192,13 @@ impl Link {
 
     /// Stores those of these lost chunks that the site `from` has, under whatever map. They cross
     /// as bulk, within the cap. Says whether there were any.
+    #[rpc::boxed]
     pub async fn fetch_lost(&self, from: &Name, ids: &[Fingerprint], floor: u64) -> bool {
         Box::pin(walk::lost::fetch(self, from, ids, floor)).await
     }
 
     /// This site's nodes that answer as link nodes now.
+    #[rpc::boxed]
     pub async fn working_nodes(&self) -> Vec<Name> {
         let ask =
             async |node: rpc::Peer| self.crew.call(&node, &Ping).await.ok().map(|()| node.name);
@@ -252,6 +265,11 @@ impl Crew {
         site: &Name,
         request: &M,
     ) -> Result<M::Reply, RpcError> {
+        Relay::read::<M>(site, &self.pass_on(site, &Relay::of(site, request)?).await?)
+    }
+
+    #[rpc::boxed]
+    async fn pass_on(&self, site: &Name, relay: &Relay) -> Result<Bytes, RpcError> {
         let mut tries = 0;
         loop {
             let nodes = self
@@ -260,14 +278,9 @@ impl Crew {
                 .map_err(|why| RpcError::Unreachable(why.to_string()))?;
             let me = nodes.iter().find(|node| node.name == *self.site.endpoint().name());
             let node = me.unwrap_or(&nodes[rand::random_range(0..nodes.len())]);
-            match self.call(node, &Relay::of(site, request)?).await {
+            match self.call(node, relay).await {
                 Err(RpcError::Unreachable(_)) if tries < 2 => tries += 1,
-                reply => {
-                    return Relay::read::<M>(
-                        site,
-                        &reply?.inspect_err(|_| self.doubt(node, site))?,
-                    );
-                }
+                reply => return reply?.inspect_err(|_| self.doubt(node, site)),
             }
         }
     }

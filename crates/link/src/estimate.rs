@@ -66,6 +66,7 @@ impl ChunkSource for Peek<'_> {
     }
 }
 
+#[rpc::boxed]
 pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
     let (peek, mut disks) = (Peek { crew, from }, disks(wanted));
     basis::infer(crew, from, &peek, &mut disks).await;

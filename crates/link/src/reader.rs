@@ -63,6 +63,7 @@ impl LinkSource {
     }
 
     /// Returns once the chunks are in this site, and reads none of them.
+    #[rpc::boxed]
     pub async fn summon(&self, ids: Vec<Fingerprint>) -> Result<(), LinkError> {
         let Some(key) = ids.first().map(|id| id.prefix()) else { return Ok(()) };
         let part = match self.purpose {

@@ -129,6 +129,7 @@ impl Link {
     }
 
     /// At a link node, whether `site` answers any of this site's now, or did a moment ago.
+    #[rpc::boxed]
     pub async fn answers(&self, site: &Name) -> bool {
         let crew = &self.crew;
         if crew.heard_at.lock().get(site).is_some_and(|at| at.elapsed() < ASK_EVERY) {
@@ -152,12 +153,14 @@ impl Link {
 
     /// Each link node that does not reach a site which another does, with that site. Nothing crosses
     /// the link for this.
+    #[rpc::boxed]
     pub async fn lost_routes(&self) -> BTreeSet<(Name, Name)> {
         self.crew.call_all(&ListLostRoutes).await.into_iter().flatten().collect()
     }
 
     /// A paired site that, of the link nodes that are up, only `node` reaches or is reached from.
     /// `None` also if there is no other.
+    #[rpc::boxed]
     pub async fn site_reached_only_by(
         &self,
         here: &Name,

@@ -300,11 +300,13 @@ impl Endpoint {
     }
 
     /// A connection of the caller's own, outside the pool.
+    #[crate::boxed]
     pub async fn connect(&self, peer: &Peer) -> Result<Connection, RpcError> {
         self.dial(self.ways_to(peer), false).await
     }
 
     /// As [`Self::connect`], for a gate's own inquiries. Whoever answers may be a stranger.
+    #[crate::boxed]
     pub async fn connect_to_anyone(&self, peer: &Peer) -> Result<Connection, RpcError> {
         self.dial(Ways { wanted: Standing::Stranger, ..self.ways_to(peer) }, false).await
     }

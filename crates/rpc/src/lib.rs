@@ -30,6 +30,9 @@ pub mod sim;
 mod tls;
 mod wire;
 
+/// Makes an `async fn` return a boxed future. Put it on one that other crates call, or that many
+/// futures contain. Otherwise each caller's crate compiles it again, and checks all that it awaits.
+pub use async_recursion::async_recursion as boxed;
 pub use backoff::Backoff;
 pub use certificate::{Authority, CertificateError, Identity, KeyId, NodeKey};
 pub use connection::Connection;

@@ -27,6 +27,7 @@ pub enum AdminError {
 
 impl Site {
     /// Starts moving the node's data to the others. It is done when [`crate::Health::rebalancing`] is false.
+    #[rpc::boxed]
     pub async fn drain(&self, name: &Name) -> Result<(), AdminError> {
         let overfilled = &self.overfilled_by_draining(name).await?;
         let drain = |tx: Txn| async move {
@@ -69,6 +70,7 @@ impl Site {
     }
 
     /// A node in maintenance keeps its data however long it is down. Turning it off also calls off a drain.
+    #[rpc::boxed]
     pub async fn set_maintenance(&self, name: &Name, on: bool) -> Result<(), AdminError> {
         let state = if on { NodeState::Maintenance } else { NodeState::Active };
         let set = |tx: Txn| async move {
@@ -91,6 +93,7 @@ impl Site {
     ///
     /// Only a link node can admit a node, so one of `working_links`, which are known to serve as
     /// such, has to stay.
+    #[rpc::boxed]
     pub async fn remove(
         &self,
         name: &Name,
@@ -102,6 +105,7 @@ impl Site {
 
     /// Whether the node may keep data, and is up or answers a call. One that a restored backup lacks
     /// may not have found the catalog.
+    #[rpc::boxed]
     pub async fn stores_and_runs(&self, tx: &Txn, name: &Name) -> Result<bool, CatalogError> {
         let (node, newer) = futures::try_join!(tx.get::<Node>(name), tx.get::<NewerNode>(name))?;
         if newer.is_none() && node.as_ref().is_some_and(|it| !it.has(Role::Storage)) {
@@ -199,6 +203,7 @@ impl Site {
     }
 
     /// Succeeds if the site would go on reading and writing, with two copies of everything, were the node stopped now.
+    #[rpc::boxed]
     pub async fn ok_to_stop(&self, name: &Name) -> Result<(), AdminError> {
         let (layout, health) = self.survey().await?;
         let find = |name: &Name| health.nodes.iter().find(|node| node.name == *name);

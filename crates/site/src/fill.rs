@@ -27,6 +27,7 @@ struct Fill {
 
 impl Site {
     /// Whether any storage node is about nine tenths full. Their disks may differ in size.
+    #[rpc::boxed]
     pub async fn has_a_node_short_of_room(&self) -> bool {
         let members = self.members();
         let reports = self.inspect(members.with_role(Role::Storage).map(|n| &n.name), false).await;

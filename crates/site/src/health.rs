@@ -165,6 +165,7 @@ impl Health {
 
 impl Site {
     /// Asks every storage node, at a cost that does not depend on how much is stored.
+    #[rpc::boxed]
     pub async fn health(&self) -> Result<Health, CatalogError> {
         let first = self.survey().await?.1;
         // A chore can move to a node that has answered from one that has not. It moves only once.
@@ -183,6 +184,7 @@ impl Site {
 
     /// Estimates the compressed bytes of new chunks that still fit, quickly enough to ask before a launch.
     /// None if no node answers in time.
+    #[rpc::boxed]
     pub async fn room(&self) -> Option<u64> {
         let layout = self.with_patience(ROOM_TIMEOUT).layout().await.ok()?;
         let mut shares = vec![0; layout.members.len()];

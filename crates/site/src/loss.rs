@@ -34,6 +34,7 @@ impl Record for Loss {
 impl Loss {
     pub const KEY: &str = "latest";
 
+    #[rpc::boxed]
     pub async fn read(tx: &Txn) -> Result<Self, CatalogError> {
         Ok(tx.get(Self::KEY).await?.unwrap_or_default())
     }
@@ -50,6 +51,7 @@ impl Loss {
     }
 
     /// Voids every seal.
+    #[rpc::boxed]
     pub async fn record(tx: &Txn) -> Result<(), CatalogError> {
         let (known, Generation { g }) = futures::try_join!(Self::read(tx), Generation::read(tx))?;
         let floor = Self::floor_after(g);
@@ -291,10 +293,12 @@ impl Site {
     }
 
     /// What [`Self::doubt`] has recorded and nobody has settled.
+    #[rpc::boxed]
     pub async fn doubts(&self) -> Mirror<Doubt> {
         self.catalog().mirror("").await
     }
 
+    #[rpc::boxed]
     pub async fn settle_doubt(&self, top: Fingerprint) -> Result<(), CatalogError> {
         self.catalog().delete::<Doubt>(&top.to_string()).await
     }

@@ -134,17 +134,20 @@ impl Roll {
 impl Site {
     /// Asks every storage node, so it is for chunks that a read has missed. It waits a few seconds at
     /// most for any node.
+    #[rpc::boxed]
     pub async fn look_up(&self, ids: &[Fingerprint]) -> Result<Vec<Lookup>, ReadError> {
         self.hear_all(ids, Asked::IsAnywhere).await
     }
 
     /// As [`Site::look_up`], for pages that open transfers bring. One also counts as absent if no
     /// transfer can have been told that it is stored, which needs no word from a dead node.
+    #[rpc::boxed]
     pub async fn look_up_sent(&self, ids: &[Fingerprint]) -> Result<Vec<Lookup>, ReadError> {
         self.hear_all(ids, Asked::HasArrived).await
     }
 
     /// The error for a chunk that a search has missed.
+    #[rpc::boxed]
     pub async fn explain_miss(&self, id: Fingerprint) -> ReadError {
         match self.look_up(&[id]).await.map(|mut found| found.remove(0)) {
             Ok(Lookup::Present) => ReadError::Unavailable(format!("chunk {id} is between nodes")),

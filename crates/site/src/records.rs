@@ -22,6 +22,7 @@ impl Generation {
     /// A new site starts here, so that the first floor is 1 and a stamp of 0 promises nothing.
     pub const FIRST: Self = Self { g: 2 };
 
+    #[rpc::boxed]
     pub async fn read(tx: &Txn) -> Result<Self, CatalogError> {
         let (current, restored) =
             futures::try_join!(tx.get::<Self>(Self::KEY), tx.get::<Restored>(Restored::KEY))?;
@@ -36,6 +37,7 @@ impl Generation {
     }
 
     /// Starts a cycle and returns its generation. Holds that are opening meanwhile conflict and retry.
+    #[rpc::boxed]
     pub async fn raise(tx: &Txn) -> Result<Self, CatalogError> {
         let raised = Self { g: Self::read(tx).await?.g + 1 };
         tx.put(Self::KEY, &raised);
@@ -117,6 +119,7 @@ impl Hold {
     pub const CUT: &str = "snapshot";
 
     /// Opens the hold, or returns it unchanged if it is open already.
+    #[rpc::boxed]
     pub async fn open(tx: &Txn, id: &str, purpose: &str) -> Result<Self, CatalogError> {
         let (open, generation, was_used) = futures::try_join!(
             tx.get::<HoldRecord>(id),
@@ -135,11 +138,13 @@ impl Hold {
 
     /// Makes the transaction depend on the hold having protected its floor all along. Call it
     /// wherever a new root is pinned.
+    #[rpc::boxed]
     pub async fn require(&self, tx: &Txn) -> Result<(), HoldError> {
         if self.is_intact(tx).await? { Ok(()) } else { Err(HoldError::Gone(self.id.clone())) }
     }
 
     /// As [`Hold::require`], for an owner that renews its hold: false if it was overtaken.
+    #[rpc::boxed]
     pub async fn is_intact(&self, tx: &Txn) -> Result<bool, HoldError> {
         let record = self.record(tx).await?;
         // With another floor it was renewed or reopened, and a sweep may have run between.
@@ -148,6 +153,7 @@ impl Hold {
 
     /// Lets collection overtake the hold, once `grace` has passed. From now on the owner must keep
     /// pinned whatever it would not store again.
+    #[rpc::boxed]
     pub async fn give_way(&self, tx: &Txn, grace: SignedDuration) -> Result<(), HoldError> {
         let (record, now) = (self.record(tx).await?, Timestamp::now());
         if !grace.is_zero() || record.yields_at.is_none_or(|at| at > now) {
@@ -156,12 +162,14 @@ impl Hold {
         Ok(())
     }
 
+    #[rpc::boxed]
     pub async fn gives_way(&self, tx: &Txn) -> Result<bool, HoldError> {
         Ok(self.record(tx).await?.yields_at.is_some())
     }
 
     /// The hold at a floor that it protects for `grace` at least. One that gives way gets a fresh
     /// floor if it was overtaken, or if a loss has voided the seals at its own.
+    #[rpc::boxed]
     pub async fn renew(&self, tx: &Txn, grace: SignedDuration) -> Result<Self, HoldError> {
         let (record, generation, loss) =
             futures::join!(self.record(tx), Generation::read(tx), Loss::read(tx));

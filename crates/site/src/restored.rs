@@ -23,6 +23,7 @@ impl Record for Reprieve {
 impl Reprieve {
     pub const KEY: &str = "site";
 
+    #[rpc::boxed]
     pub async fn holds(tx: &Txn) -> Result<bool, CatalogError> {
         Ok(tx.get::<Self>(Self::KEY).await?.is_some())
     }
@@ -75,6 +76,7 @@ impl LostWitnesses {
         self.names
     }
 
+    #[rpc::boxed]
     pub async fn dismiss(tx: &Txn) -> Result<(), CatalogError> {
         if tx.get::<Self>(Self::KEY).await?.is_some() {
             tx.delete::<Self>(Self::KEY);

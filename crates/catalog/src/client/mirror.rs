@@ -31,6 +31,7 @@ pub struct Batch {
 }
 
 impl Feed {
+    #[rpc::boxed]
     async fn next(&mut self) -> Batch {
         while let Some(after) = self.revision {
             match self.route.poll(&Watch { prefix: self.prefix.clone(), after }).await {

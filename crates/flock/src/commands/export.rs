@@ -50,6 +50,7 @@ impl Flocks {
     }
 
     /// As [`Self::export_begin`]. A repeat gives the same bytes as the first request with its id, or fails.
+    #[rpc::boxed]
     pub async fn export_begin_once(
         &self,
         project: &Name,
@@ -87,10 +88,12 @@ impl Flocks {
     }
 
     /// An open export. One that nobody asks for in an hour is ended.
+    #[rpc::boxed]
     pub async fn export(&self, project: &Name, id: &str) -> Result<Export> {
         self.touch(project, id).await.and_then(as_export)
     }
 
+    #[rpc::boxed]
     pub async fn export_end(&self, project: &Name, id: &str) -> Result<()> {
         self.end_lease(project, id, |purpose| matches!(purpose, Purpose::Export { .. })).await
     }

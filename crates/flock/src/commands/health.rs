@@ -17,6 +17,7 @@ use crate::{Flocks, Result};
 
 impl Flocks {
     /// Adds damaged snapshots, jobs that cannot go on, and [lost routes](link::Link::lost_routes).
+    #[rpc::boxed]
     pub async fn add_problems(
         &self,
         health: &mut Health,

@@ -34,11 +34,13 @@ const GIVEN_UP: &str = "the job was given up before every site had been told, bu
 
 impl Flocks {
     /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
+    #[rpc::boxed]
     pub async fn jobs(&self, project: Option<&Name>) -> Result<JobList> {
         Ok(JobList { jobs: self.jobs_since(project, Timestamp::MIN).await?.collect() })
     }
 
     /// Those of [`Self::jobs`] that were not created before `since`, by that time and then by id.
+    #[rpc::boxed]
     pub async fn jobs_since(
         &self,
         project: Option<&Name>,
@@ -54,6 +56,7 @@ impl Flocks {
     }
 
     /// Those of [`Self::jobs`] that have work left or have failed.
+    #[rpc::boxed]
     pub async fn jobs_of_note(&self) -> Result<Vec<JobView>> {
         let jobs = self.board.jobs().await?;
         let failed = jobs.all.values().filter(|job| {
@@ -92,6 +95,7 @@ impl Flocks {
         self.view(job, jobs.progress(job), jobs.runs.get(&job.id).map(|run| &**run))
     }
 
+    #[rpc::boxed]
     pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
         let read = |tx| async move {
             let (job, progress, run, placed) =
@@ -108,6 +112,7 @@ impl Flocks {
     }
 
     /// Returns the job as soon as it reaches `until`, or as it is after `timeout`.
+    #[rpc::boxed]
     pub async fn job_wait(
         &self,
         project: Option<&Name>,
@@ -134,6 +139,7 @@ impl Flocks {
     }
 
     /// Ends a job early. A move that has not handed the flock over leaves it running at its source.
+    #[rpc::boxed]
     pub async fn job_cancel(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
         let cancel = |tx: Txn| async move {
             let mut job = load(&tx, project, id).await?;
@@ -200,11 +206,13 @@ impl Flocks {
         .await
     }
 
+    #[rpc::boxed]
     pub async fn limits(&self) -> Result<Limits> {
         Ok(self.catalog().get(LIMITS_KEY).await?.unwrap_or_default())
     }
 
     /// Takes effect on queued jobs at once. A limit of zero holds its queue.
+    #[rpc::boxed]
     pub async fn set_limits(&self, moves: Option<u32>, copies: Option<u32>) -> Result<()> {
         self.transact(|tx| async move {
             let old = tx.get::<Limits>(LIMITS_KEY).await?.unwrap_or_default();

@@ -21,6 +21,7 @@ const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
 impl Flocks {
     /// Deletes a snapshot or a stopped flock. Jobs, clones and exports keep what they still need.
+    #[rpc::boxed]
     pub async fn remove(
         &self,
         project: &Name,
@@ -94,6 +95,7 @@ impl Flocks {
     }
 
     /// Deletes the committed snapshots that no rule keeps, but none that a schedule prunes or relies on.
+    #[rpc::boxed]
     pub async fn prune(
         &self,
         project: &Name,

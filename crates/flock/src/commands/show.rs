@@ -13,6 +13,7 @@ use crate::{FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, Snap
 
 impl Flocks {
     /// With no `project`, everyone's.
+    #[rpc::boxed]
     pub async fn list(&self, project: Option<&Name>) -> Result<FlockList> {
         let prefix = &project.map(|project| format!("{project}/")).unwrap_or_default();
         let catalog = self.catalog();
@@ -49,6 +50,7 @@ impl Flocks {
     }
 
     /// Describes a snapshot or else the present state, which for a copy is its newest complete snapshot.
+    #[rpc::boxed]
     pub async fn show(
         &self,
         project: &Name,

@@ -93,6 +93,7 @@ impl Moment {
 impl Flocks {
     /// Cuts all the flock's disks at one instant. If the flock is still arriving, the cut is made now
     /// and committed once the rest has arrived.
+    #[rpc::boxed]
     pub async fn snapshot(
         &self,
         project: &Name,
@@ -107,6 +108,7 @@ impl Flocks {
     }
 
     /// Sets a stopped flock back to a snapshot, in the transaction that saves what it replaces.
+    #[rpc::boxed]
     pub async fn restore(
         &self,
         project: &Name,
@@ -251,6 +253,7 @@ pub async fn run(runner: &Runner, name: Option<&Name>, rescue: Option<Rescue>) -
 }
 
 /// Makes the job's snapshot unless it has one, and returns its name once it is committed.
+#[rpc::boxed]
 pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<Name> {
     let job: Job = runner.update(|_, job| async { Ok(job) }).await?;
     let (name, is_whole) = match job.snapshot.clone() {

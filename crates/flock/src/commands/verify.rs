@@ -258,6 +258,7 @@ fn calls(level: &[(u64, Fingerprint)], depth: Depth) -> Vec<Check> {
 
 impl Flocks {
     /// Damage is reported in the reply (`ok` is false), not as an error.
+    #[rpc::boxed]
     pub async fn verify(
         &self,
         project: &Name,

@@ -71,6 +71,7 @@ impl Flocks {
     }
 
     /// What each paired site has queued for this one, or `None` if it does not say.
+    #[rpc::boxed]
     pub async fn queued_elsewhere(&self) -> Result<Vec<(Name, Option<Vec<JobView>>)>> {
         let ask = |(_, PairedSite { name, .. }): (String, PairedSite)| async move {
             let queued = self.queued_at(&name).await;

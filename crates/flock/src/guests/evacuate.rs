@@ -23,6 +23,7 @@ type Evacuating = Job<Evacuation>;
 
 impl Flocks {
     /// Starts a job for each flock with guests that `host` runs, unless it has one.
+    #[rpc::boxed]
     pub async fn evacuate(&self, host: &Name) -> Result<()> {
         for path in &host::flocks_on(self.catalog(), host).await? {
             let begin = |tx: Txn| async move {

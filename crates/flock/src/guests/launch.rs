@@ -21,6 +21,7 @@ impl Flocks {
     /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
     ///
     /// On a flock that is launched already, it starts the VMs that are stopped, off or whose host is down.
+    #[rpc::boxed]
     pub async fn launch(
         &self,
         project: &Name,

@@ -33,6 +33,7 @@ impl Record for Folding {
 impl Flocks {
     /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock,
     /// unless only some VMs are named: that job may have halted the others.
+    #[rpc::boxed]
     pub async fn stop(
         &self,
         project: &Name,

@@ -27,6 +27,7 @@ use crate::{Description, Error, Flocks, PromoteRequest, Restored, Result};
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
     /// Without `force`, they must first all say that it has no home.
+    #[rpc::boxed]
     pub async fn promote(
         &self,
         project: &Name,

@@ -143,11 +143,13 @@ pub async fn mixed(catalog: &Catalog) -> Result<Vec<Flock>> {
 
 impl ForgottenSite {
     /// Whether the node `me` has [reported](Self::report) since the last restore.
+    #[rpc::boxed]
     pub async fn has_heard(catalog: &Catalog, me: &Name) -> Result<bool, CatalogError> {
         Ok(catalog.get::<Witness>(me).await?.is_some_and(|witness| witness.heard))
     }
 
     /// For a node that joins with a key that the catalog does not have under its name.
+    #[rpc::boxed]
     pub async fn note_new_machine(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
         if tx.get::<Witness>(node).await?.is_some_and(|witness| !witness.heard)
             && let Some(mut elders) = tx.get::<Elders>(Elders::KEY).await?
@@ -159,6 +161,7 @@ impl ForgottenSite {
     }
 
     /// Records those of the sites that the node `me` of site `home` has seen paired, and the catalog has not.
+    #[rpc::boxed]
     pub async fn report(
         catalog: &Catalog,
         home: &Name,

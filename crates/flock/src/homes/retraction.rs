@@ -79,7 +79,7 @@ async fn look_up(
     flocks: &Flocks,
     lineage: &str,
     term: &Term,
-    act: impl Fn(&Txn, Untold) -> Option<Term>,
+    act: impl Fn(&Txn, Untold) -> Option<Term> + Sync,
 ) -> Result<Option<Term>> {
     if term.home != flocks.name || term.promotions == 0 || term.moves > 0 {
         return Ok(None);

@@ -45,6 +45,7 @@ impl Clock {
     }
 
     /// A scan, so that its ticks conflict with nothing.
+    #[rpc::boxed]
     pub async fn read(tx: &Txn) -> Result<Option<Self>, CatalogError> {
         let mut found = None;
         tx.scan(KEY, |_, clock| {

@@ -28,6 +28,7 @@ impl LockMax {
     const KEY: &str = "site";
 
     /// Records the setting of the link node that has this `key`, or that it has been taken out.
+    #[rpc::boxed]
     pub async fn publish(
         catalog: &Catalog,
         key: &str,

@@ -188,6 +188,7 @@ fn finished(flock: Option<&Flock>) -> HashMap<&str, &Entry> {
 
 impl Pledge {
     /// Whether the site has a lock.
+    #[rpc::boxed]
     pub async fn any_binds(tx: &Txn) -> Result<bool, CatalogError> {
         let now_ms = Clock::read(tx).await?.unwrap_or_default().now_ms;
         Ok(tx.list::<Self>("").await?.iter().any(|(_, pledge)| pledge.binds(now_ms)))
@@ -195,6 +196,7 @@ impl Pledge {
 }
 
 impl Flocks {
+    #[rpc::boxed]
     pub async fn lock(&self, project: &Name, flock: &Name, request: LockRequest) -> Result<Locked> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
         let once = Once::new("lock", key, &request, request.request_id.as_ref())?;

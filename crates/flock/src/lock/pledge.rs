@@ -127,6 +127,7 @@ impl Pledge {
     }
 
     /// As [`Self::repeat_in_backup`], once the backup has become the catalog.
+    #[rpc::boxed]
     pub async fn repeat(&self, key: &str, tx: Txn) -> Result<(), CatalogError> {
         let known = tx.get::<Self>(key).await?;
         if self.adds_to(&known) {

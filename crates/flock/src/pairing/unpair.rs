@@ -113,6 +113,7 @@ impl Flocks {
     }
 
     /// As [`Self::unpair`], and keeps the report for a [repeat](Self::unpaired_by) of that request.
+    #[rpc::boxed]
     pub async fn unpair_as(
         &self,
         other: &Name,
@@ -196,6 +197,7 @@ impl Flocks {
     }
 
     /// Makes this site trust `site`. One that was founded anew under a paired name needs `replace`.
+    #[rpc::boxed]
     pub async fn pair(&self, site: &PairedSite, replace: bool) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         while !self.try_to_pair(site, replace).await? {
@@ -251,13 +253,13 @@ fn trust_in(site: &PairedSite) -> Right {
 
 impl Flocks {
     /// A transaction for each key. Returns what they give, in order.
-    async fn transact_each<T, F>(
+    async fn transact_each<T: Send, F>(
         &self,
         keys: Vec<String>,
-        body: impl Fn(Txn, String) -> F,
+        body: impl Fn(Txn, String) -> F + Sync,
     ) -> Result<Vec<T>>
     where
-        F: Future<Output = Result<Option<T>>>,
+        F: Future<Output = Result<Option<T>>> + Send,
     {
         let (body, mut each) = (&body, Vec::new());
         for key in keys {

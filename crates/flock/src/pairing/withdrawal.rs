@@ -134,6 +134,7 @@ impl Withdrawal {
     }
 
     /// As [`Self::repeat_in_backup`], once the backup has become the catalog.
+    #[rpc::boxed]
     pub async fn repeat(&self, tx: &Txn) -> Result<(), CatalogError> {
         if !self.is_later_than(tx.get(&self.right.key()).await?.as_ref()) {
             return Ok(());

@@ -43,6 +43,7 @@ pub struct TrialFlock {
 
 impl Flocks {
     /// Changes nothing. Costs show what the destination holds, which may be another project's.
+    #[rpc::boxed]
     pub async fn try_command(
         &self,
         project: Option<&Name>,

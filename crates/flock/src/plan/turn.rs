@@ -62,9 +62,9 @@ impl Turn {
 
     /// A transaction that fails once the plan has another runner or has been given an ending. It stores the
     /// item that `body` returns, if that differs.
-    pub async fn update<T, F>(&self, body: impl Fn(Txn, Item) -> F) -> Result<T>
+    pub async fn update<T: Send, F>(&self, body: impl Fn(Txn, Item) -> F + Sync) -> Result<T>
     where
-        F: Future<Output = Result<(Item, T)>>,
+        F: Future<Output = Result<(Item, T)>> + Send,
     {
         let (body, id, known) = (&body, &self.plan.job.id, &self.item());
         let key = &Item::key(id, &known.flock);
@@ -91,9 +91,9 @@ impl Turn {
 
     /// As [`Self::update`], for a `body` that records a job and returns its id. That becomes the item's job,
     /// so it is begun exactly once.
-    pub async fn begin<F>(&self, body: impl Fn(Txn, Item) -> F) -> Result<()>
+    pub async fn begin<F>(&self, body: impl Fn(Txn, Item) -> F + Sync) -> Result<()>
     where
-        F: Future<Output = Result<(Item, Option<String>)>>,
+        F: Future<Output = Result<(Item, Option<String>)>> + Send,
     {
         let body = &body;
         self.update(|tx, item| async move {

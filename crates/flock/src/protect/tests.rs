@@ -34,7 +34,7 @@ fn plan(changes: u64, last: u32) -> Plan {
 
 impl West {
     /// Stores the flock with these snapshots, all of the same bytes as its disks.
-    async fn put(&self, flock: &Flock, labels: &[Label], change: impl Fn(&mut Flock)) {
+    async fn put(&self, flock: &Flock, labels: &[Label], change: impl Fn(&mut Flock) + Sync) {
         let change = &change;
         let put = |tx: Txn| async move {
             let (mut flock, description) = (flock.clone(), cargo(0, None).description);

@@ -401,6 +401,7 @@ fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
 
 impl Flocks {
     /// Drops the lost boot profiles that a restore has spared until `gc`, since a cycle stops at them.
+    #[rpc::boxed]
     pub async fn drop_spared_profiles(&self) -> Result<()> {
         if self.catalog().get::<Reprieve>(Reprieve::KEY).await?.is_none() {
             return Ok(());

@@ -33,6 +33,7 @@ impl Record for Twin {
 
 impl Tally {
     /// For each offered leaf, one with its bytes, which may have been collected since.
+    #[rpc::boxed]
     pub async fn twins(&self, offered: &[Fingerprint]) -> Result<Vec<Option<PageRef>>> {
         let slots = &Vec::from_iter(offered.iter().map(|id| self.slot(*id)));
         let read = |tx: Txn| async move { tx.get_many::<Twin>(slots).await };
@@ -44,6 +45,7 @@ impl Tally {
         Ok(found.map(stored).collect())
     }
 
+    #[rpc::boxed]
     pub async fn note_twins(&self, twins: &[(Fingerprint, PageRef)]) -> Result<()> {
         let write = |tx: Txn| async move {
             for &(offered, stored) in twins {

@@ -36,6 +36,7 @@ enum Applied {
 
 /// An offer may have been held up while its job was cancelled and the flock or the snapshot deleted
 /// here. It would bring that back, unless the source is asked after that is seen gone.
+#[rpc::boxed]
 pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<Report> {
     answer(flocks, letter, asked, asked.ask != Ask::Offer).await
 }

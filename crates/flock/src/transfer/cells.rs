@@ -37,6 +37,7 @@ impl Cells {
     }
 }
 
+#[rpc::boxed]
 pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String> {
     let spans = root.spans().max(1);
     let mut cells = Cells { cells: vec![ZEROS; spans.min(CELLS_MAX) as usize], spans };

@@ -51,6 +51,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 impl Flocks {
+    #[rpc::boxed]
     pub async fn job_map(&self, id: &str) -> Result<JobMap> {
         let job = self.catalog().get::<Job>(id).await?;
         let Some(sent) = job.and_then(|job| job.narrow::<Outgoing>()) else {

@@ -62,6 +62,7 @@ const UNPLUGGED: &str = "unplugged";
 ///
 /// It waits a little for its disks to be served again, so that a host that shows as up has its
 /// sockets open.
+#[rpc::boxed]
 pub async fn start(
     mut config: Config,
     data_dir: &Path,
@@ -146,6 +147,7 @@ pub async fn start(
 
 /// Pulls the plug on every guest of a host whose agent has stopped, and removes its sockets.
 /// The next agent boots them again if they are still assigned.
+#[rpc::boxed]
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
     for (dir, qemu) in qemu::lost::survey() {
@@ -164,6 +166,7 @@ pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
 }
 
 /// Pulls the plug on the guests that `node` has run. Its run folder may be another node's by now.
+#[rpc::boxed]
 pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
     let (owner, mut launches) =
         (Owner::new(node)?, all_launches(&RunDir::create(config, data_dir)?)?);

@@ -104,6 +104,7 @@ impl Hosts {
 
     /// Those of these VMs that `host` has not started, if it says that it is near a limit. This node
     /// then chooses it no more.
+    #[rpc::boxed]
     pub async fn refused(&self, host: &Name, vms: &[Assignment]) -> Vec<Assignment> {
         let is_short = |room: &Room| room.shortage.is_some();
         if !self.call(host, &AskRoom, SHORT_PATIENCE).await.as_ref().is_ok_and(is_short) {

@@ -48,6 +48,7 @@ impl Method for Parcel {
 
 impl Parcel {
     /// Fails for good once the site counts the host as down.
+    #[rpc::boxed]
     pub async fn hand_to(&self, site: &Site, host: &Name) -> Result<Bytes, LinkError> {
         let mut members = site.catalog().members_loaded().await;
         let peer = members
@@ -111,6 +112,7 @@ impl Method for Deliver {
 impl Link {
     /// Hands `bytes` to a host of `site` as a [`Parcel`], and returns its answer. After an error the
     /// host may or may not have had it.
+    #[rpc::boxed]
     pub async fn post(
         &self,
         site: &Name,

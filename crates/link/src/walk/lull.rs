@@ -16,6 +16,7 @@ const POLLS_COMPARED: usize = 5;
 /// About one miss a second. With fewer, the guests spend their time on other things.
 const CHUNKS_PER_DISK_S_MIN: f64 = 12.0;
 
+#[rpc::boxed]
 pub async fn wait(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) {
     let bytes: u64 = wanted.iter().map(|wanted| wanted.root.data_bytes()).sum();
     let limit = Duration::from_secs_f64(bytes as f64 / crew.tuning.lull_bytes_per_s).min(WAIT_MAX);

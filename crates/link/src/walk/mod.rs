@@ -61,6 +61,7 @@ pub async fn stage(
     Ok(())
 }
 
+#[rpc::boxed]
 pub async fn maps(
     link: &Link,
     transfer: &Transfer,

@@ -31,6 +31,7 @@ const SECOND_LOOK: Duration = Duration::from_secs(2);
 
 impl Site {
     /// Sends the chunks to all their holders, and returns once two have synced each, stamped `floor` or later.
+    #[rpc::boxed]
     pub async fn put(&self, chunks: Vec<Chunk>, floor: u64) -> Result<(), WriteError> {
         let windows: Vec<_> =
             chunks.chunks(WINDOW_CHUNKS).map(|window| self.put_window(window, floor)).collect();
@@ -38,6 +39,7 @@ impl Site {
     }
 
     /// As [`Site::put`], for chunks that the caller has verified against their fingerprints. Nodes do not.
+    #[rpc::boxed]
     pub async fn put_packed(
         &self,
         chunks: Vec<(Fingerprint, Packed)>,
@@ -66,17 +68,20 @@ impl Site {
 
     /// True means two durable copies stamped `floor` or later, raised or copied inside the site if need be.
     /// False means that the caller should store it: it may yet be on nodes that are down.
+    #[rpc::boxed]
     pub async fn have(&self, ids: &[Fingerprint], floor: u64) -> Result<Vec<bool>, WriteError> {
         self.confirm(Goal::Confirm, ids, Question::Have(floor), floor).await
     }
 
     /// As [`Site::have`] at no floor, with a false that is as certain as a None from [`Site::search`].
+    #[rpc::boxed]
     pub async fn holds(&self, ids: &[Fingerprint]) -> Result<Vec<bool>, WriteError> {
         self.confirm(Goal::Seal, ids, Question::Have(0), 0).await
     }
 
     /// As [`Site::have`], but asks a third owner only where two disagree. So it may miss a chunk that
     /// has one copy because its writer failed before it was confirmed.
+    #[rpc::boxed]
     pub async fn have_confirmed(
         &self,
         ids: &[Fingerprint],
@@ -94,6 +99,7 @@ impl Site {
     }
 
     /// Records on two copies that everything below these stored pages is stamped `floor` or later.
+    #[rpc::boxed]
     pub async fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<(), WriteError> {
         let sealed =
             self.presuming().confirm(Goal::Seal, pages, Question::Seal(floor), floor).await?;
@@ -107,6 +113,7 @@ impl Site {
     }
 
     /// True means a seal stamped `floor` or later on two copies.
+    #[rpc::boxed]
     pub async fn sealed(&self, pages: &[Fingerprint], floor: u64) -> Result<Vec<bool>, WriteError> {
         let items = self.ask(Goal::Probe, pages, Question::Sealed(floor)).await?;
         Ok(items.iter().map(|item| item.verdict == Some(Verdict::Yes)).collect())
@@ -115,6 +122,7 @@ impl Site {
     /// Reads and verifies each chunk from one of its copies, trying another if that is slow or bad.
     /// For chunks that can be had elsewhere: it does not wait for nodes that are down, so None is no
     /// more certain than a false from [`Site::have`].
+    #[rpc::boxed]
     pub async fn find(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Look, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| item.chunk).collect())
@@ -122,18 +130,21 @@ impl Site {
 
     /// As [`Site::find`], for chunks that should be here. It waits for holders and stand-ins that are
     /// down. Only [`Site::look_up`] can tell that a chunk which this misses is nowhere.
+    #[rpc::boxed]
     pub async fn search(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| item.chunk).collect())
     }
 
     /// As [`Site::search`], but returns the stored form, having verified it.
+    #[rpc::boxed]
     pub async fn find_packed(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| item.packed).collect())
     }
 
     /// Has every live holder read and hash its copy, and counts the good ones. Bad ones are then repaired.
+    #[rpc::boxed]
     pub async fn copies(&self, ids: &[Fingerprint]) -> Result<Vec<u8>, ReadError> {
         let chunks = Vec::from_iter(ids.iter().map(|&id| (id, None)));
         Ok(self.copies_of_length(&chunks).await?.0)
@@ -141,6 +152,7 @@ impl Site {
 
     /// As [`Site::copies`], but a chunk that has not the bytes given for it has no good copy.
     /// Also returns the nodes that are up and gave no answer, whose copies the counts leave out.
+    #[rpc::boxed]
     pub async fn copies_of_length(
         &self,
         chunks: &[(Fingerprint, Option<u64>)],

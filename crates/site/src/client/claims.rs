@@ -75,6 +75,7 @@ struct Bidding {
 impl Site {
     /// Claims distinct chunks for a guest, ahead of all other look-ups. The caller then looks for
     /// those that are granted.
+    #[rpc::boxed]
     pub async fn claim(&self, flight: u64, bids: Vec<Bid>) -> (Claims, Vec<Verdict>) {
         let traffic = Traffic { kind: Kind::Read, urgent: true };
         let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX, None).await;
@@ -83,6 +84,7 @@ impl Site {
     }
 
     /// Claims distinct chunks, and grants only those that the site does not have at `floor`.
+    #[rpc::boxed]
     pub async fn claim_lacking(
         &self,
         flight: u64,
@@ -230,6 +232,7 @@ impl Claims {
     }
 
     /// As dropping them, but returns once the storage nodes know.
+    #[rpc::boxed]
     pub async fn release(mut self) {
         let (deadline, mut replies) =
             (Instant::now() + CLAIM_WAIT_MAX, self.send_releases(Duration::ZERO));

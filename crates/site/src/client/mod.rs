@@ -166,11 +166,13 @@ impl Site {
     }
 
     /// [`Hold::open`] in a transaction of its own.
+    #[rpc::boxed]
     pub async fn open_hold(&self, id: &str, purpose: &str) -> Result<Hold, CatalogError> {
         self.catalog().transact(|tx| async move { Hold::open(&tx, id, purpose).await }).await
     }
 
     /// [`Hold::close`] in a transaction of its own.
+    #[rpc::boxed]
     pub async fn close_hold(&self, hold: &Hold) -> Result<(), CatalogError> {
         let close = |tx| async move {
             hold.close(&tx);
@@ -185,12 +187,14 @@ impl Site {
     }
 
     /// The layout as the catalog has it now. None until a storage node has started.
+    #[rpc::boxed]
     pub async fn fresh_layout(&self) -> Result<Option<Layout>, CatalogError> {
         self.catalog().get::<Layout>(Layout::KEY).await
     }
 
     /// Keeps connections open to every live storage node, for a process whose first burst of calls
     /// would otherwise wait for a thousand handshakes. Runs until it is dropped.
+    #[rpc::boxed]
     pub async fn keep_connected(&self) {
         let mut views = self.views();
         loop {

@@ -38,6 +38,7 @@ pub struct Setbacks {
 
 impl Flocks {
     /// With the problems that name them.
+    #[rpc::boxed]
     pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
         let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready) = tokio::join!(
             host::stalled_disks(self.catalog()),

@@ -11,6 +11,7 @@ impl Flocks {
     ///
     /// A plan keeps those of the flocks that it has yet to give a job. A transfer that has yet to cut its
     /// disks gets a guess.
+    #[rpc::boxed]
     pub async fn apportion(&self, jobs: &mut [JobView]) -> Result<()> {
         let board = self.board.jobs().await?;
         let open = jobs.iter().filter(|job| !job.has_ended() || job.depends_on_source);

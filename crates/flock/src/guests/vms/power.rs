@@ -30,6 +30,7 @@ impl Runner {
 }
 
 /// Sees these VMs through the starts that are wanted of them.
+#[rpc::boxed]
 pub async fn start(runner: &Runner, vms: &[Assignment]) -> Result<Result<(), HostError>> {
     if vms.is_empty() {
         return Ok(Ok(()));

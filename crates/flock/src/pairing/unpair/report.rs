@@ -50,6 +50,7 @@ pub async fn keep(tx: &Txn, request_id: Option<&str>, more: Unpaired) -> Result<
 
 impl Flocks {
     /// The report of a request that has been answered. It is blank if a later one has replaced it.
+    #[rpc::boxed]
     pub async fn unpaired_by(&self, other: &Name, request_id: Option<&str>) -> Result<Unpaired> {
         self.transact(|tx| async move { read(&tx, other, request_id).await }).await
     }

@@ -62,6 +62,7 @@ pub struct Shortfall {
 }
 
 impl Flocks {
+    #[rpc::boxed]
     pub async fn salvage(
         &self,
         project: &Name,
