@@ -32,6 +32,18 @@ pub enum DiskCommand {
         /// A path or an NBD URI
         #[arg(long, value_name = "FILE", conflicts_with = "size")]
         image: Option<String>,
+        /// The image's format [default: by its extension]
+        #[arg(long, requires = "image", value_parser = ["raw", "qcow2", "vmdk", "vhdx", "vhd", "vdi"])]
+        format: Option<String>,
+        /// A file or folder outside the image's own folder that it may read from. May be repeated
+        #[arg(long, value_name = "PATH", requires = "image")]
+        backing: Vec<PathBuf>,
+        /// The size of sector that the guest sees: 512 or 4096
+        #[arg(long, value_name = "BYTES")]
+        sector_size: Option<u32>,
+        /// Have the VM boot from this disk
+        #[arg(long)]
+        boot: bool,
     },
     /// Grow a disk, also under a running guest, or shrink a stopped VM's
     Resize {
@@ -87,8 +99,11 @@ pub enum VmCommand {
 impl DiskCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Self::Add { at: Vm { target, vm }, disk, size, image } => {
-                let disks = [json!({ "name": disk, "size": size.map(Size), "image": image })];
+            Self::Add { at: Vm { target, vm }, disk, size, image, format, backing, sector_size, boot } => {
+                let disks = [json!({
+                    "name": disk, "size": size.map(Size), "image": image, "format": format,
+                    "backing": serde_json::to_value(backing)?, "sector_size": sector_size, "boot": boot,
+                })];
                 let file = json!({ "name": target.flock, "vm": [{ "name": vm, "disks": disks }] });
                 let file = serde_json::from_value(file)?;
                 add(session, &target, file, Path::new(""), Addition::Disks).await

@@ -50,8 +50,12 @@ impl Moment {
             Self::Daily(time) => time,
         };
         let day = zone.to_datetime(start).date();
-        let today = zone.to_timestamp(day.to_datetime(time))?;
-        if today > start { Ok(today) } else { zone.to_timestamp(day.tomorrow()?.to_datetime(time)) }
+        // When summer time ends, the clock shows it twice.
+        let today = zone.to_ambiguous_timestamp(day.to_datetime(time));
+        match [today.compatible()?, today.later()?].into_iter().find(|time| *time > start) {
+            Some(time) => Ok(time),
+            None => zone.to_timestamp(day.tomorrow()?.to_datetime(time)),
+        }
     }
 }
 

@@ -54,6 +54,9 @@ pub struct DiskEntry {
     pub size: Option<Size>,
     /// By default the image's extension decides. Its content never does.
     pub format: Option<Format>,
+    /// Files and folders outside the image's own folder that it may read from, such as an overlay's base.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub backing: Vec<PathBuf>,
     /// The size of sector that the guest sees: 512 unless it is 4096.
     pub sector_size: Option<u32>,
     /// The VM boots from this disk.

@@ -133,6 +133,7 @@ impl Import {
         self.progress.total.add(sizes.iter().sum());
         let (batches, mut found) = mpsc::channel(1);
         let progress = self.progress.clone();
+        let sources = Vec::from_iter(uploads.iter().map(|upload| upload.source.clone()));
         let scan = blocking(move || scan(uploads, &batches, &progress));
 
         let turns = Arc::new(Semaphore::new(BATCHES_MAX.min(cores() + BATCHES_SPARE)));
@@ -161,8 +162,15 @@ impl Import {
             }
             Ok(disks)
         };
-        let ((), disks) = tokio::select! {
-            stored = async { tokio::try_join!(scan, store) } => stored?,
+        let read = async {
+            let (((), disks), progress) = (tokio::try_join!(scan, store)?, self.progress.clone());
+            let confirm = move |source: &Arc<dyn Source>| {
+                source.confirm(&progress).map_err(Error::reading(source.name()))
+            };
+            blocking(move || sources.iter().try_for_each(confirm)).await.map(|()| disks)
+        };
+        let disks = tokio::select! {
+            read = read => read?,
             never = self.give_signs_of_life() => match never {},
         };
 

@@ -18,7 +18,7 @@ pub use export::{ExportOptions, Exported, MISSING_FILE, Missing, export};
 pub use flock_file::{DiskEntry, FlockFile, NicEntry, Size, VmEntry};
 pub use import::{Begun, Import, Upload};
 pub use plan::{FIRMWARE_VARS, import};
-pub use source::{Format, Source, open, wind_up};
+pub use source::{Format, ImageOptions, Source, open, wind_up};
 
 /// How far an import or an export has got, in bytes.
 #[derive(Debug, Default)]

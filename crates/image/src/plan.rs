@@ -13,7 +13,7 @@ use host::{DiskSpec, Nic, VmSpec};
 
 use crate::source::{needs_large_sectors, open_plain, open_variables};
 use crate::{
-    Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, blocking, open, unless,
+    Begun, DiskEntry, Error, FlockFile, ImageOptions, Import, Progress, Source, Upload, VmEntry, blocking, open, unless,
 };
 
 /// The disk that holds a VM's UEFI variables.
@@ -102,7 +102,10 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
     let mut uploads = Vec::new();
     for disk in &vm.disks {
         let source = match (&disk.image, disk.size) {
-            (Some(image), None) => open(folder, image, disk.format).await?,
+            (Some(image), None) => {
+                let DiskEntry { format, sector_size, backing, .. } = disk.clone();
+                open(folder, image, &ImageOptions { format, sector_size, backing }).await?
+            }
             (None, Some(size)) => Arc::new(Empty(size.0)),
             _ => {
                 let (vm, disk) = (&vm.name, &disk.name);
@@ -151,7 +154,8 @@ async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {
         false => Ok(()),
         true => Err(Error::Invalid(format!(
             "{name} seems to have 4,096-byte sectors, and a guest with others would find no \
-             partition; add sector_size = 4096 to the disk, or sector_size = 512 if it has not"
+             partition; add sector_size = 4096 to the disk, or sector_size = 512 if it has not \
+             (for `disk add`, --sector-size)"
         ))),
     }
 }

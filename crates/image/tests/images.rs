@@ -46,7 +46,7 @@ impl Bench {
 
     async fn read(&self, name: &str) -> Result<Vec<u8>, String> {
         let source =
-            image::open(self.folder.path(), name, None).await.map_err(|e| e.to_string())?;
+            image::open(self.folder.path(), name, &Default::default()).await.map_err(|e| e.to_string())?;
         let read = move || {
             let (mut bytes, size) = (Vec::new(), source.size());
             for at in (0..size).step_by(MIB) {
@@ -254,7 +254,7 @@ with zipfile.ZipFile("two.zip", "w") as z: z.writestr("d.raw", "a"); z.writestr(
 async fn an_image_that_is_written_meanwhile_is_refused() {
     let bench = Bench::new("to qcow2 compat=1.1 d.qcow2; touch -d yesterday d.raw d.qcow2");
     for name in ["d.raw", "d.qcow2"] {
-        let source = image::open(bench.folder.path(), name, None).await.unwrap();
+        let source = image::open(bench.folder.path(), name, &Default::default()).await.unwrap();
         let file = File::options().write(true).open(bench.path(name)).unwrap();
         file.write_all_at(b"new", 2 * MIB as u64).unwrap();
         let read = tokio::task::spawn_blocking(move || source.read(0..4096)).await.unwrap();
@@ -272,11 +272,64 @@ async fn a_raw_image_that_ends_before_its_file_system_is_refused() {
         put ntfs 3 'NTFS    \0\x02'; put ntfs 40 '\xff\xff\x03'
         put d 1080 '\x53\xef'"#,
     );
-    let opens = async |name: &str| image::open(bench.folder.path(), name, None).await.is_ok();
+    let opens = async |name: &str| image::open(bench.folder.path(), name, &Default::default()).await.is_ok();
     for name in ["ext2", "ext4", "btrfs", "xfs", "ntfs"].map(|kind| format!("{kind}.raw")) {
         assert!(opens(&name).await, "{name}");
         bench.shell(&format!("truncate -s -4096 {name}"));
         bench.is_refused(&name, "cut short").await;
     }
     assert!(opens("d.raw").await, "a mark alone is no file system");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_image_reads_outside_its_folder_only_what_is_listed() {
+    let bench = Bench::new(
+        r#"mkdir in; cp d.raw in/own.raw; ln -s ../d.raw in/link.raw; to qcow2 data_file=data d.qcow2
+        over() { qemu-img create -f qcow2 -F raw -b "$1" "in/$2.qcow2"; }
+        over own.raw own; over ../d.raw up; over "$PWD/d.raw" absolute; over link.raw linked
+        qemu-img create -f qcow2 -F qcow2 -b up.qcow2 in/deep.qcow2
+        mv d.qcow2 in/data.qcow2; ln -s ../data in/data
+        to vmdk subformat=monolithicFlat f.vmdk; sed 's,"f-flat,"../f-flat,' f.vmdk >in/extent.vmdk
+        mkfifo pipe; sed 's,"f-flat.vmdk,"../pipe,' f.vmdk >in/pipe.vmdk"#,
+    );
+    bench.is_exact("in/own.qcow2").await;
+    bench.is_refused("in/pipe.vmdk", "did not come with it").await;
+    for (name, part) in [
+        ("up.qcow2", "d.raw"),
+        ("absolute.qcow2", "d.raw"),
+        ("linked.qcow2", "d.raw"),
+        ("deep.qcow2", "d.raw"),
+        ("data.qcow2", "data"),
+        ("extent.vmdk", "f-flat.vmdk"),
+    ] {
+        let name = format!("in/{name}");
+        bench.is_refused(&name, "did not come with it").await;
+        for (listed, opens) in [(part, true), (".", true), ("f.vmdk", false)] {
+            let options = image::ImageOptions { backing: vec![listed.into()], ..Default::default() };
+            let opened = image::open(bench.folder.path(), &name, &options).await;
+            assert_eq!(opened.is_ok(), opens, "{name} with {listed}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_to_any_file_of_an_image_is_seen_after_the_last_read() {
+    let write = |file: &str| format!("printf new | dd of={file} conv=notrunc bs=1M seek=2");
+    for (name, change) in [
+        ("d.raw", write("d.raw")),
+        ("top.qcow2", write("d.raw")),
+        ("top.qcow2", "cp -p d.raw new; mv new d.raw".into()),
+        ("over.qcow2", write("f-flat.vmdk")),
+    ] {
+        let bench = Bench::new(
+            "qemu-img create -f qcow2 -F raw -b d.raw top.qcow2
+            to vmdk subformat=monolithicFlat f.vmdk; qemu-img create -f qcow2 -F vmdk -b f.vmdk over.qcow2
+            touch -d yesterday *",
+        );
+        let source = image::open(bench.folder.path(), name, &Default::default()).await.unwrap();
+        source.confirm(&Default::default()).unwrap();
+        bench.shell(&change);
+        let error = source.confirm(&Default::default()).expect_err(&change);
+        assert!(error.to_string().contains("during the import"), "{error}");
+    }
 }

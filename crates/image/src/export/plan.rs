@@ -76,6 +76,7 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
             size: None,
             // A raw disk that says so is imported whatever its partition table claims.
             format: Some(format),
+            backing: Vec::new(),
             boot: spec.boot_disk.as_ref() == Some(&disk.name),
             // Always stated, since an import refuses a disk that leaves it in doubt.
             sector_size: Some(if spec.large_sectors.contains(&disk.name) { 4096 } else { 512 }),

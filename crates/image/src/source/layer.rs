@@ -15,6 +15,7 @@ use tokio::process::Command;
 use super::headers::{self, Flaw, vmdk};
 use super::qemu::output;
 use super::raw::Raw;
+use super::reach::Reach;
 use super::unpack::is_vmdk_extent;
 use super::{Format, Source};
 use crate::{Error, blocking};
@@ -24,7 +25,7 @@ pub(super) struct Layer {
     pub format: Format,
     pub info: Info,
     /// The layer's own file, and then the others that hold its data. All are locked.
-    files: Arc<[Raw]>,
+    pub files: Arc<[Raw]>,
 }
 
 #[derive(Deserialize)]
@@ -80,16 +81,30 @@ impl Layer {
         path: &Path,
         format: Format,
         file: Raw,
-        within: Option<&Path>,
+        reach: &Reach,
     ) -> Result<Self, Error> {
         let refuse = |why: &str| Err(Error::Invalid(format!("{} {why}", path.display())));
         let flawed = |flaw: Flaw| Error::Invalid(format!("{} {flaw}", path.display()));
-        let (file, descriptor) = blocking(move || {
-            let descriptor = (format == Format::Vmdk).then(|| vmdk::Descriptor::read(&file));
-            (file, descriptor.transpose())
+        let (file, read) = blocking(move || {
+            let read = || match format {
+                Format::Vmdk => vmdk::Descriptor::read(&file).map(|it| (it.files(), Some(it))),
+                Format::Qcow2 => Ok((Vec::from_iter(headers::data_file(&file)?), None)),
+                _ => Ok((Vec::new(), None)),
+            };
+            let read = read();
+            (file, read)
         })
         .await;
-        let descriptor = descriptor.map_err(flawed)?;
+        let (named, descriptor) = read.map_err(flawed)?;
+        let open_part = |name: &PathBuf| {
+            if format == Format::Qcow2 && name.to_string_lossy().contains(':') {
+                let why = "has its data in something that is not a local file; convert it";
+                return Err(Error::Invalid(format!("{} {why}", path.display())));
+            }
+            reach.open(path, &folder_of(path).join(name))
+        };
+        // QEMU opens these even to describe the image.
+        named.iter().try_for_each(|name| open_part(name).map(drop))?;
         let info: Info = match inspect("info", path, format).await {
             Ok(info) => info,
             Err(error) => {
@@ -108,11 +123,8 @@ impl Layer {
 
         let mut files = vec![file];
         let Details { data_file, extents, .. } = &info.format_specific.data;
-        if data_file.iter().any(|name| name.to_string_lossy().contains(':')) {
-            return refuse("has its data in something that is not a local file; convert it");
-        }
         for name in data_file.iter().chain(extents.iter().map(|extent| &extent.filename)) {
-            files.push(open_named(path, &folder_of(path).join(name), within)?);
+            files.push(open_part(name)?);
         }
         let files = Arc::<[Raw]>::from(files);
         let (read, lengths) =
@@ -123,10 +135,6 @@ impl Layer {
         });
         agreed.await.map_err(flawed)?;
         Ok(Self { path: path.into(), format, info, files })
-    }
-
-    pub fn require_unchanged(&self) -> io::Result<()> {
-        self.files.iter().try_for_each(Raw::require_unchanged)
     }
 
     /// Whether its data file is named by a path that QEMU takes from its own current folder.
@@ -142,7 +150,7 @@ impl Layer {
     }
 
     /// Refuses a layer that is corrupt or cut short. Its backing files must be known to be safe to open.
-    pub async fn check(&self) -> Result<(), Error> {
+    pub async fn check(&self, sector_bytes: u64) -> Result<(), Error> {
         let damaged = |why: &dyn std::fmt::Display| {
             Error::Invalid(format!(
                 "{} is damaged or cut short ({why}); copy it again, or repair it with `qemu-img check -r all`",
@@ -151,7 +159,7 @@ impl Layer {
         };
         if self.format == Format::Raw {
             let (files, path) = (self.files.clone(), self.path.display());
-            let missing = blocking(move || super::partitions::missing_end(&files[0])).await;
+            let missing = blocking(move || super::partitions::missing_end(&files[0], sector_bytes)).await;
             let Some(end) = missing.map_err(Error::reading(&path))? else { return Ok(()) };
             return Err(Error::Invalid(format!(
                 "{path} seems cut short, since what is on it needs {end} bytes. Copy it again; if the \
@@ -182,22 +190,6 @@ impl Layer {
         }
         Ok(())
     }
-}
-
-/// Opens a file that the image at `by` names.
-pub(super) fn open_named(by: &Path, path: &Path, within: Option<&Path>) -> Result<Raw, Error> {
-    let is_inside = |folder: &Path| {
-        path.canonicalize()
-            .is_ok_and(|path| folder.canonicalize().is_ok_and(|it| path.starts_with(it)))
-    };
-    if !within.is_none_or(is_inside) {
-        return Err(Error::Invalid(format!(
-            "{} needs {}, which did not come with it; unpack it yourself if that is meant",
-            by.display(),
-            path.display()
-        )));
-    }
-    Raw::open(path)
 }
 
 pub(super) fn folder_of(path: &Path) -> &Path {

@@ -9,14 +9,16 @@ mod layer;
 mod partitions;
 mod qemu;
 mod raw;
+mod reach;
 mod remote;
+mod twice;
 mod unpack;
 
 use std::fs::Permissions;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -25,7 +27,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::partitions::needs_large_sectors;
 pub(crate) use self::qemu::qemu_img;
 pub use self::qemu::wind_up;
-use crate::Error;
+use self::reach::Reach;
+use crate::{Error, Progress};
 
 /// A disk as its guest sees it. Methods may block, and are called from many threads at once.
 pub trait Source: Send + Sync + 'static {
@@ -59,6 +62,25 @@ pub trait Source: Send + Sync + 'static {
 
     /// Exactly the bytes of `range`, which lies within one span.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Fails unless the disk is as it was read. It is called once, after an import has read all its disks.
+    fn confirm(&self, _: &Progress) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Whether it can be written to without a trace, so that only reading it again would tell.
+    fn hides_writes(&self) -> bool {
+        false
+    }
+
+    /// Has later reads ask the disk itself.
+    fn forget_cache(&self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn written_to() -> io::Error {
+    io::Error::other("it was written to during the import; stop what writes it, and import again")
 }
 
 impl Source for Bytes {
@@ -160,59 +182,87 @@ const NOT_IMAGES: [&str; 16] = [
 ];
 const SECTOR_BYTES: u64 = 512;
 
+/// What a flock file may say of a disk's image.
+#[derive(Clone, Debug, Default)]
+pub struct ImageOptions {
+    pub format: Option<Format>,
+    pub sector_size: Option<u32>,
+    /// Files and folders outside the image's own folder that it may read from.
+    pub backing: Vec<PathBuf>,
+}
+
 /// Opens `image`, an NBD URI or a path relative to `folder`, and keeps QEMU from writing to it.
 pub async fn open(
     folder: &Path,
     image: &str,
-    format: Option<Format>,
+    options: &ImageOptions,
 ) -> Result<Arc<dyn Source>, Error> {
     if image.split_once("://").is_some_and(|(scheme, _)| scheme.starts_with("nbd")) {
-        if format.is_some_and(|format| format != Format::Raw) {
+        if options.format.is_some_and(|format| format != Format::Raw) {
             return Err(Error::Invalid(format!(
                 "{image} is read as the disk itself; remove `format` and have its server decode it"
             )));
         }
-        return Ok(Arc::new(remote::Remote::connect(image).await?));
+        return Ok(watched(Arc::new(remote::Remote::connect(image).await?)));
     }
-    open_path(&folder.join(image), Stated::Disk(format)).await
+    let backing = Vec::from_iter(options.backing.iter().map(|path| folder.join(path)));
+    open_path(&folder.join(image), Stated::Disk(options), &backing).await
 }
 
 /// Opens a store of UEFI variables, which libvirt keeps raw or as qcow2.
 pub(crate) async fn open_variables(path: &Path) -> Result<Arc<dyn Source>, Error> {
-    open_path(path, Stated::Variables).await
+    open_path(path, Stated::Variables, &[]).await
 }
 
-/// What a flock file says of an image. Only a disk has a key for its format.
+/// Makes [`Source::confirm`] see every write.
+fn watched(source: Arc<dyn Source>) -> Arc<dyn Source> {
+    if source.hides_writes() { Arc::new(twice::ReadTwice::new(source)) } else { source }
+}
+
+/// What a flock file says of an image. Only a disk has keys for that.
 #[derive(Clone, Copy)]
-enum Stated {
-    Disk(Option<Format>),
+enum Stated<'a> {
+    Disk(&'a ImageOptions),
     Variables,
 }
 
-impl Stated {
+impl Stated<'_> {
     fn format(self) -> Option<Format> {
-        if let Self::Disk(format) = self { format } else { None }
+        if let Self::Disk(options) = self { options.format } else { None }
+    }
+
+    fn sector_bytes(self) -> u64 {
+        match self {
+            Self::Disk(ImageOptions { sector_size: Some(4096), .. }) => 4096,
+            _ => SECTOR_BYTES,
+        }
     }
 
     fn how_to_state(self, format: &str) -> String {
         match self {
-            Self::Disk(_) => format!("add format = \"{format}\" to the disk"),
+            Self::Disk(_) => {
+                format!("add format = \"{format}\" to the disk (for `disk add`, --format {format})")
+            }
             Self::Variables => format!("end its name with .{format}"),
         }
     }
 }
 
-async fn open_path(path: &Path, stated: Stated) -> Result<Arc<dyn Source>, Error> {
+async fn open_path(
+    path: &Path,
+    stated: Stated<'_>,
+    backing: &[PathBuf],
+) -> Result<Arc<dyn Source>, Error> {
     let path = std::path::absolute(path).map_err(Error::reading(path.display()))?;
     if !unpack::is_packed(&path) {
-        return open_file(&path, stated, None).await;
+        return open_file(&path, stated, backing, false).await;
     }
     // The folder stays out of the thread, so that it goes at once if this is cancelled.
     let folder = private_folder().map_err(Error::writing(std::env::temp_dir().display()))?;
     let (packed, into) = (path.clone(), folder.path().to_owned());
     let inner = crate::blocking(move || unpack::unpack(&packed, &into)).await?;
     let inside = |error| Error::Invalid(format!("in {}: {error}", path.display()));
-    let source = open_file(&inner, stated, Some(folder.path())).await.map_err(inside)?;
+    let source = open_file(&inner, stated, backing, true).await.map_err(inside)?;
     Ok(Arc::new(unpack::Unpacked { path, source, _folder: folder }))
 }
 
@@ -221,22 +271,24 @@ fn private_folder() -> io::Result<tempfile::TempDir> {
     tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()
 }
 
-/// An image that came `within` a download may name no file outside it.
 async fn open_file(
     path: &Path,
-    stated: Stated,
-    within: Option<&Path>,
+    stated: Stated<'_>,
+    backing: &[PathBuf],
+    was_packed: bool,
 ) -> Result<Arc<dyn Source>, Error> {
     let file = raw::Raw::open(path)?;
     match stated.format().or_else(|| Format::named(&extension(path))) {
         Some(Format::Raw) if stated.format().is_some() => {}
         Some(Format::Raw) => {
             // A download's name does not tell that it was packed twice.
-            let is_packing = |looks: &&str| within.is_some() && Format::named(looks).is_none();
+            let is_packing = |looks: &&str| was_packed && Format::named(looks).is_none();
             require_raw(path, &file, stated, is_packing)?;
         }
         Some(format) => {
-            return Ok(Arc::new(qemu::Layered::open(path, format, file, within).await?));
+            let (reach, sector_bytes) = (Reach::of(path, backing)?, stated.sector_bytes());
+            let layered = qemu::Layered::open(path, format, file, &reach, sector_bytes).await?;
+            return Ok(watched(Arc::new(layered)));
         }
         None if NOT_IMAGES.contains(&&*extension(path)) => {
             return Err(Error::Invalid(format!(
@@ -246,7 +298,7 @@ async fn open_file(
         }
         None => require_raw(path, &file, stated, |_| true)?,
     }
-    Ok(Arc::new(file))
+    Ok(watched(Arc::new(file)))
 }
 
 /// Refuses a file that is cut short, or looks like a kind that `is_suspect`.
@@ -260,7 +312,7 @@ fn require_raw(
     if let Some(looks) = looks_like(file).map_err(unread())?.filter(is_suspect) {
         return Err(ambiguous(path, looks, stated));
     }
-    let Some(end) = partitions::missing_end(file).map_err(unread())? else { return Ok(()) };
+    let Some(end) = partitions::missing_end(file, stated.sector_bytes()).map_err(unread())? else { return Ok(()) };
     Err(Error::Invalid(format!(
         "{} seems cut short: it has {} bytes, and what is on it needs {end}. Copy it again; if the \
          disk was shrunk on purpose, {}",
@@ -289,7 +341,7 @@ fn looks_like(file: &dyn Source) -> io::Result<Option<&'static str>> {
 
 /// Opens a file that is stored as it is, such as a kernel.
 pub(crate) fn open_plain(path: &Path) -> Result<Arc<dyn Source>, Error> {
-    Ok(Arc::new(raw::Raw::open(path)?))
+    Ok(watched(Arc::new(raw::Raw::open(path)?)))
 }
 
 fn ambiguous(path: &Path, looks: &str, stated: Stated) -> Error {

@@ -3,13 +3,17 @@
 use std::io;
 use std::ops::Range;
 
+use bytemuck::AnyBitPattern;
+use gpt_disk_types::{GptHeader, GptPartitionEntry, MasterBootRecord, MbrPartitionRecord};
+
 use super::Source;
 
 const SMALL: u64 = 512;
 const LARGE: u64 = 4096;
-/// Holds a GPT's usual 128 entries, whichever size the sectors have, and the superblock of Btrfs.
+/// Holds a GPT's header, whichever size the sectors have, and the superblock of Btrfs.
 const HEAD_BYTES: u64 = 68 << 10;
-const GPT: &[u8] = b"EFI PART";
+/// Room for 8,192 partitions.
+const ENTRIES_BYTES_MAX: u64 = 1 << 20;
 const MBR_KIND_GPT: u8 = 0xee;
 const BOOT_SECTOR: (usize, &[u8]) = (510, b"\x55\xaa");
 const EXT: (usize, &[u8]) = (1080, b"\x53\xef");
@@ -28,28 +32,52 @@ fn number(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |sum, byte| sum << 8 | u64::from(*byte))
 }
 
+fn decode<T: AnyBitPattern>(bytes: &[u8], at: u64) -> Option<T> {
+    Some(bytemuck::pod_read_unaligned(bytes.get(at as usize..)?.get(..size_of::<T>())?))
+}
+
+/// The MBR's entries that are in use, if the disk has one.
+fn mbr(head: &[u8]) -> Option<Vec<MbrPartitionRecord>> {
+    let entries = decode::<MasterBootRecord>(head, 0).filter(|_| has(head, BOOT_SECTOR))?.partitions;
+    // A file system's boot sector has code here.
+    let is_table = entries.iter().all(|entry| matches!(entry.boot_indicator, 0 | 0x80));
+    is_table.then(|| entries.into_iter().filter(|entry| entry.os_indicator != 0).collect())
+}
+
 /// The sectors of each primary partition.
 fn of_mbr(head: &[u8]) -> Vec<Range<u64>> {
-    let table = head.get(446..510).filter(|_| has(head, BOOT_SECTOR)).unwrap_or_default();
-    // A file system's boot sector has code here.
-    let is_table = table.chunks(16).all(|entry| matches!(entry[0], 0 | 0x80));
-    let used = table.chunks(16).filter(|entry| is_table && !matches!(entry[4], 0 | MBR_KIND_GPT));
-    let sectors = |entry: &[u8]| (number(&entry[8..12]), number(&entry[12..]));
-    used.map(sectors).map(|(first, count)| first..first + count).collect()
+    let used = mbr(head).into_iter().flatten().filter(|entry| entry.os_indicator != MBR_KIND_GPT);
+    let sectors = |entry: MbrPartitionRecord| {
+        let first = u64::from(entry.starting_lba.to_u32());
+        first..first + u64::from(entry.size_in_lba.to_u32())
+    };
+    used.map(sectors).collect()
 }
 
-fn gpt_sector_bytes(head: &[u8]) -> Option<u64> {
-    [SMALL, LARGE].into_iter().find(|bytes| has(head, (*bytes as usize, GPT)))
+/// The GPT's header, and the size of its sectors. Behind an MBR with no protective entry, it is a
+/// leftover that Linux ignores.
+fn gpt(head: &[u8]) -> Option<(GptHeader, u64)> {
+    if mbr(head).is_some_and(|used| used.iter().all(|entry| entry.os_indicator != MBR_KIND_GPT)) {
+        return None;
+    }
+    let at = |bytes| Some((decode(head, bytes).filter(GptHeader::is_signature_valid)?, bytes));
+    [SMALL, LARGE].into_iter().find_map(at)
 }
 
-fn end_of_gpt_partitions(head: &[u8]) -> Option<u64> {
-    let sector = gpt_sector_bytes(head)?;
-    let header = head.get(sector as usize..)?.get(..88)?;
-    let entries = head.get(number(&header[72..80]).checked_mul(sector)? as usize..)?;
-    let (count, length) = (number(&header[80..84]), number(&header[84..88]).max(128));
-    let entries = entries.chunks_exact(length as usize).take(count as usize);
-    let last = entries.filter(|entry| entry[..16] != [0; 16]).map(|entry| number(&entry[40..48]));
-    Some(last.max()?.saturating_add(1).saturating_mul(sector))
+fn end_of_gpt_partitions(disk: &dyn Source, head: &[u8]) -> io::Result<Option<u64>> {
+    let Some((header, sector)) = gpt(head) else { return Ok(None) };
+    let Ok(layout) = header.get_partition_entry_array_layout() else { return Ok(None) };
+    let (start, bytes) = (layout.start_lba.0.saturating_mul(sector), layout.num_bytes_exact());
+    let bytes = bytes.unwrap_or(u64::MAX).min(ENTRIES_BYTES_MAX);
+    if start.saturating_add(bytes) > disk.size() {
+        let is_sound = header.calculate_header_crc32() == header.header_crc32;
+        return Ok(is_sound.then_some(start.saturating_add(bytes)));
+    }
+    let table = disk.peek(start, bytes)?;
+    let entries = table.chunks(layout.entry_size.to_u32() as usize);
+    let used = entries.filter_map(|entry| decode(entry, 0)).filter(GptPartitionEntry::is_used);
+    let last = used.map(|entry| entry.ending_lba.to_u64()).max();
+    Ok(last.map(|last| last.saturating_add(1).saturating_mul(sector)))
 }
 
 /// The length that a file system gives itself. Its mark counts only beside other fields that fit,
@@ -73,11 +101,11 @@ fn end_of_file_system(head: &[u8]) -> Option<u64> {
 }
 
 /// Where the last partition ends, or a file system that has the whole disk, if that is beyond the disk.
-/// It may block.
-pub(super) fn missing_end(disk: &dyn Source) -> io::Result<Option<u64>> {
+/// An MBR counts sectors of `sector_bytes`. It may block.
+pub(super) fn missing_end(disk: &dyn Source, sector_bytes: u64) -> io::Result<Option<u64>> {
     let head = disk.peek(0, HEAD_BYTES)?;
-    let by_mbr = || of_mbr(&head).iter().map(|sectors| sectors.end * SMALL).max();
-    let end = end_of_gpt_partitions(&head).or_else(by_mbr).or_else(|| end_of_file_system(&head));
+    let by_mbr = || of_mbr(&head).iter().map(|sectors| sectors.end * sector_bytes).max();
+    let end = end_of_gpt_partitions(disk, &head)?.or_else(by_mbr).or_else(|| end_of_file_system(&head));
     Ok(end.filter(|end| *end > disk.size()))
 }
 
@@ -85,7 +113,7 @@ pub(super) fn missing_end(disk: &dyn Source) -> io::Result<Option<u64>> {
 /// smaller ones nothing. It may block.
 pub(crate) fn needs_large_sectors(disk: &dyn Source) -> io::Result<bool> {
     let head = disk.peek(0, HEAD_BYTES)?;
-    let by_gpt = gpt_sector_bytes(&head);
+    let by_gpt = gpt(&head).map(|(_, sector_bytes)| sector_bytes);
     if disk.has_large_sectors() || by_gpt == Some(LARGE) {
         return Ok(true);
     }

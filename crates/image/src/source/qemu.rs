@@ -5,18 +5,21 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 use std::process::{Output, Stdio};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, RwLock};
 
-use super::layer::{Layer, folder_of, image_options, open_named};
+use super::layer::{Layer, folder_of, image_options};
 use super::raw::Raw;
+use super::reach::Reach;
 use super::remote::Remote;
 use super::{Format, Source};
-use crate::Error;
+use crate::{Error, Progress};
 
 const LAYERS_MAX: usize = 256;
 
@@ -25,7 +28,7 @@ pub(super) struct Layered {
     /// From the top down.
     layers: Vec<Layer>,
     /// Started on first use, so that a flock of many disks runs few servers at a time.
-    served: OnceCell<Remote>,
+    served: Mutex<Arc<OnceCell<Arc<Remote>>>>,
     runtime: Handle,
 }
 
@@ -36,9 +39,10 @@ impl Layered {
         path: &Path,
         format: Format,
         top: Raw,
-        within: Option<&Path>,
+        reach: &Reach,
+        sector_bytes: u64,
     ) -> Result<Self, Error> {
-        let mut layers = vec![Layer::open(path, format, top, within).await?];
+        let mut layers = vec![Layer::open(path, format, top, reach).await?];
         while let Some(overlay) = layers.last()
             && let Some(backing) = &overlay.info.full_backing_filename
         {
@@ -60,8 +64,8 @@ impl Layered {
                      format with `qemu-img rebase -u -b BACKING -F FORMAT`",
                 );
             };
-            let file = open_named(&overlay.path, backing, within)?;
-            let parent = Layer::open(backing, format, file, within).await?;
+            let file = reach.open(&overlay.path, backing)?;
+            let parent = Layer::open(backing, format, file, reach).await?;
             if !overlay.matches(&parent) {
                 return refuse("which has changed since; find the parent as it was");
             }
@@ -71,20 +75,33 @@ impl Layered {
             layers.push(parent);
         }
         for layer in layers.iter().rev() {
-            layer.check().await?;
+            layer.check(sector_bytes).await?;
         }
-        Ok(Self { layers, served: OnceCell::new(), runtime: Handle::current() })
+        Ok(Self { layers, served: Mutex::default(), runtime: Handle::current() })
     }
 
     fn top(&self) -> &Layer {
         &self.layers[0]
     }
 
-    fn served(&self) -> io::Result<&Remote> {
-        self.runtime.block_on(self.served.get_or_try_init(|| self.serve()))
+    fn served(&self) -> io::Result<Arc<Remote>> {
+        let (served, serve) = (self.served.lock().clone(), async || self.serve().await.map(Arc::new));
+        self.runtime.block_on(served.get_or_try_init(serve)).cloned()
+    }
+
+    fn files(&self) -> impl Iterator<Item = &Raw> {
+        self.layers.iter().flat_map(|layer| layer.files.iter())
+    }
+
+    fn require_unchanged(&self) -> io::Result<()> {
+        self.files().try_for_each(|file| {
+            let name = |error| io::Error::other(format!("{}: {error}", file.name()));
+            file.require_in_place().map_err(name)
+        })
     }
 
     async fn serve(&self) -> io::Result<Remote> {
+        self.require_unchanged()?;
         let formats = Vec::from_iter(self.layers.iter().map(|layer| layer.format));
         Ok(Remote::new(self.name(), serve(&self.top().path, &formats).await?))
     }
@@ -115,7 +132,21 @@ impl Source for Layered {
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         let bytes = self.served()?.read(range)?;
-        self.top().require_unchanged().map(|()| bytes)
+        self.require_unchanged().map(|()| bytes)
+    }
+
+    fn confirm(&self, _: &Progress) -> io::Result<()> {
+        self.require_unchanged()
+    }
+
+    fn hides_writes(&self) -> bool {
+        self.files().any(Raw::hides_writes)
+    }
+
+    /// The server keeps the image's tables, so the next read starts another.
+    fn forget_cache(&self) -> io::Result<()> {
+        *self.served.lock() = Arc::default();
+        self.files().try_for_each(Raw::forget_cache)
     }
 }
 

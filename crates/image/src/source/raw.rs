@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, FileTypeExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use format::SPAN_BYTES;
@@ -17,8 +17,8 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 
-use super::Source;
-use crate::Error;
+use super::{Source, written_to};
+use crate::{Error, Progress};
 
 /// QEMU holds a shared lock on this byte of an image that it may write to,
 const QEMU_WRITES: i64 = 101;
@@ -26,6 +26,7 @@ const QEMU_WRITES: i64 = 101;
 const QEMU_FORBIDS_WRITES: i64 = 201;
 /// Covers the spans between the search for data and the reads that follow it.
 const KNOWN_RUNS_MAX: usize = 128;
+const CLAIM_PAUSE: Duration = Duration::from_millis(20);
 
 pub(super) struct Raw {
     path: PathBuf,
@@ -56,6 +57,10 @@ impl Raw {
             Ok((Self { path: path.into(), file, size, modified, is_device, known_data }, in_use))
         };
         match open().map_err(Error::reading(path.display()))? {
+            (raw, false) if raw.is_device && is_claimed(path) => Err(Error::Invalid(format!(
+                "{} is mounted or in use; unmount it, or import a snapshot of it",
+                path.display()
+            ))),
             (raw, false) => Ok(raw),
             (_, true) => Err(Error::Invalid(format!(
                 "{} is locked by a running QEMU that may write to it; shut that VM down first",
@@ -70,10 +75,27 @@ impl Raw {
         if self.is_device || self.file.metadata()?.modified()? == self.modified {
             return Ok(());
         }
-        Err(io::Error::other(
-            "it was written to during the import; stop what writes it, and import again",
-        ))
+        Err(written_to())
     }
+
+    /// For a file that is opened again by its name, which may have been given to another file since.
+    pub fn require_in_place(&self) -> io::Result<()> {
+        let (opened, named) = (self.file.metadata()?, self.path.metadata()?);
+        if (opened.dev(), opened.ino()) != (named.dev(), named.ino()) {
+            return Err(io::Error::other("it was replaced during the import; import again"));
+        }
+        self.require_unchanged()
+    }
+}
+
+/// Whether a mount or another owner holds the device. The claim is not kept, since many overlays
+/// may have one base, and another import's lasts an instant.
+fn is_claimed(device: &Path) -> bool {
+    let flags = OFlags::RDONLY | OFlags::EXCL | OFlags::CLOEXEC;
+    (0..3).all(|attempt| {
+        std::thread::sleep(attempt * CLAIM_PAUSE);
+        matches!(rustix::fs::open(device, flags, Mode::empty()), Err(Errno::BUSY))
+    })
 }
 
 /// Keeps QEMU from writing for as long as `file` is open, and returns whether one already may.
@@ -153,6 +175,22 @@ impl Source for Raw {
         bytes.truncate(at(range.end));
         self.require_unchanged()?;
         Ok(bytes.into())
+    }
+
+    fn confirm(&self, _: &Progress) -> io::Result<()> {
+        self.require_unchanged()
+    }
+
+    fn hides_writes(&self) -> bool {
+        self.is_device
+    }
+
+    /// Another machine's writes to a shared device do not reach this one's page cache.
+    fn forget_cache(&self) -> io::Result<()> {
+        if self.is_device {
+            rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
     }
 }
 

@@ -90,6 +90,15 @@ impl Source for Remote {
         let read = self.client.read(range.start, (range.end - range.start) as usize);
         self.ask(read)
     }
+
+    fn hides_writes(&self) -> bool {
+        true
+    }
+
+    fn forget_cache(&self) -> io::Result<()> {
+        *self.window.lock() = Default::default();
+        Ok(())
+    }
 }
 
 #[cfg(test)]

@@ -79,7 +79,7 @@ pub(super) fn is_tar_header(sector: &[u8]) -> bool {
 
 /// Returns the image's path in `folder`.
 pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
-    let _readable_and_unused = Raw::open(path)?;
+    let packed = Raw::open(path)?;
     let unpack = || {
         let mut image = path.to_owned();
         for depth in 0..=DEPTH_MAX {
@@ -90,7 +90,9 @@ pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
         }
         Err(io::Error::other(format!("it is packed more than {DEPTH_MAX} deep")))
     };
-    unpack().map_err(|error| {
+    let image = unpack();
+    packed.require_in_place().map_err(Error::reading(path.display()))?;
+    image.map_err(|error| {
         let hint = match error.kind() {
             io::ErrorKind::Other | io::ErrorKind::Unsupported => {
                 "unpack it yourself and name the disk"
@@ -247,5 +249,9 @@ impl Source for Unpacked {
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         self.source.read(range)
+    }
+
+    fn confirm(&self, progress: &crate::Progress) -> io::Result<()> {
+        self.source.confirm(progress)
     }
 }

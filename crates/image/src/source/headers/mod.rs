@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+pub use self::qcow2::data_file;
 use super::raw::Raw;
 use super::{Format, Source};
 

@@ -1,6 +1,9 @@
 //! `qemu-img check` lets a qcow2's last cluster be partial, whatever that cluster holds.
 
+use std::ffi::OsStr;
 use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
 
 use super::{Flaw, big_endian, read};
 use crate::source::raw::Raw;
@@ -11,6 +14,26 @@ const COMPRESSED: u64 = 1 << 62;
 /// Among the incompatible features of version 3.
 const ZSTD: u64 = 1 << 3;
 const EXTENDED_L2: u64 = 1 << 4;
+const DATA_FILE_EXTENSION: u64 = 0x4441_5441;
+/// The header and its extensions fit in one cluster.
+const CLUSTER_BYTES_MAX: u64 = 2 << 20;
+
+/// The name of the file that holds the image's data, if that is another. QEMU judges all else.
+pub fn data_file(file: &Raw) -> Result<Option<PathBuf>, Flaw> {
+    let head = read(file, 0, file.size().min(CLUSTER_BYTES_MAX))?;
+    let field = |at: usize| head.get(at..at + 4).map(|bytes| big_endian(bytes) as usize);
+    let is_version_3 = head.starts_with(b"QFI\xfb\0\0\0\x03");
+    let (mut next, mut name) = (field(100).filter(|_| is_version_3), None);
+    while let Some(at) = next
+        && let Some((kind @ 1.., length)) = field(at).zip(field(at + 4))
+    {
+        if kind as u64 == DATA_FILE_EXTENSION {
+            name = head.get(at + 8..at + 8 + length);
+        }
+        next = Some(at + 8 + length.next_multiple_of(8));
+    }
+    Ok(name.map(|name| OsStr::from_bytes(name).into()))
+}
 
 pub fn check(file: &Raw) -> Result<(), Flaw> {
     let header = read(file, 0, 80)?;

@@ -1,5 +1,7 @@
 //! A VMDK's descriptor is text that lists its extents. It is a file, or lies within the only extent.
 
+use std::path::PathBuf;
+
 use super::{Flaw, little_endian, read, within};
 use crate::source::raw::Raw;
 use crate::source::{SECTOR_BYTES, Source};
@@ -22,6 +24,7 @@ pub struct Descriptor {
 }
 
 struct Extent {
+    file: PathBuf,
     bytes: u64,
     /// Where a flat extent starts in its file.
     start: Option<u64>,
@@ -70,6 +73,12 @@ impl Descriptor {
         Ok(descriptor)
     }
 
+    /// The other files that it names as extents.
+    pub fn files(&self) -> Vec<PathBuf> {
+        let others = self.extents.iter().filter(|_| !self.is_own_extent);
+        others.map(|extent| extent.file.clone()).collect()
+    }
+
     /// `found` has the length and the file of each extent that QEMU will read. It may block.
     pub fn check(&self, found: &[(u64, &Raw)]) -> Result<(), Flaw> {
         let listed = Vec::from_iter(self.extents.iter().map(|extent| extent.bytes));
@@ -99,12 +108,13 @@ impl Extent {
         let [_access, length, kind] = Vec::from_iter(before.split_whitespace())[..] else {
             return None;
         };
+        let (file, after) = quoted.split_once('"').unwrap_or((quoted, ""));
         let start = if FLAT_KINDS.contains(&kind) {
-            Some(bytes(quoted.split_once('"')?.1.split_whitespace().next().unwrap_or("0"))?)
+            Some(bytes(after.split_whitespace().next().unwrap_or("0"))?)
         } else {
             SPARSE_KINDS.contains(&kind).then_some(None)?
         };
-        Some(Self { bytes: bytes(length)?, start })
+        Some(Self { file: file.into(), bytes: bytes(length)?, start })
     }
 }
 

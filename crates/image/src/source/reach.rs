@@ -1,0 +1,50 @@
+//! Which other files an image may name.
+//!
+//! An overlay or a descriptor can name any path, and whoever made it may not be whoever imports it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use super::raw::Raw;
+use crate::Error;
+
+pub(super) struct Reach {
+    /// Symbolic links are resolved in all of these.
+    folder: Option<PathBuf>,
+    listed: Vec<PathBuf>,
+}
+
+impl Reach {
+    /// The files in the folder of `image`, and the `listed` files and folders.
+    pub fn of(image: &Path, listed: &[PathBuf]) -> Result<Self, Error> {
+        let real = |path: &Path| path.canonicalize().map_err(Error::reading(path.display()));
+        let listed = listed.iter().map(|path| real(path)).chain([real(image)]);
+        // What lies beside a device are the machine's other devices.
+        let folder = image.parent().filter(|_| image.is_file()).map(real).transpose()?;
+        Ok(Self { folder, listed: listed.collect::<Result<_, _>>()? })
+    }
+
+    /// Opens a file that the image at `by` names.
+    pub fn open(&self, by: &Path, path: &Path) -> Result<Raw, Error> {
+        if !self.allows(path).unwrap_or(false) {
+            return Err(Error::Invalid(format!(
+                "{} needs {}, which did not come with it. If the disk is meant to be read from \
+                 there, list that file or its folder in the disk's backing = [...], or give --backing",
+                by.display(),
+                path.display()
+            )));
+        }
+        Raw::open(path)
+    }
+
+    fn allows(&self, path: &Path) -> io::Result<bool> {
+        // One that is missing is allowed where it would be, and is then reported as missing.
+        let path = match (path.symlink_metadata(), path.parent().zip(path.file_name())) {
+            (Err(_), Some((folder, name))) => folder.canonicalize()?.join(name),
+            _ => path.canonicalize()?,
+        };
+        let is_device = path.exists() && !path.is_file();
+        let mut allowed = self.listed.iter().chain(self.folder.iter().filter(|_| !is_device));
+        Ok(allowed.any(|allowed| path.starts_with(allowed)))
+    }
+}
