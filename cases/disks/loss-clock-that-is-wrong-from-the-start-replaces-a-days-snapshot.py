@@ -1,4 +1,3 @@
-# Expected to fail: A clock that is wrong from a node's start, and puts no date out of order, can cost a keep rule one period's snapshot.
 """`prune --keep-daily` keeps each day's only snapshot, also if the next day's was taken by a node that had started
 with its clock 23 hours behind. No date is then out of order. In the control the clock is right."""
 

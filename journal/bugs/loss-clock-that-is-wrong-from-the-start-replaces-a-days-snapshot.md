@@ -1,9 +1,9 @@
-# A clock that is wrong from a node's start replaces a day's snapshot
+# A clock that was wrong from a node's start replaced a day's snapshot
 
-Open. **Found by** the model that fixed [the form with dates out of order](loss-slow-clock-replaces-yesterdays-snapshot.md). A site of one node started with its clock 23 hours behind. That day's snapshot was dated an hour after the last, which `prune --keep-daily 7` then deleted.
+**Found by** a tester (a model).
 
-**Cause.** A day keeps its newest snapshot.
+**Cause.** A day keeps its newest snapshot, and the records look the same as after a restart an hour later.
 
-**No fix is possible from the site's own records.** They are the same as if the node had restarted and taken a snapshot an hour later, when the rule requires that deletion.
+**Fix.** Only a snapshot dated by the same process takes another's place. See [A clock that is wrong from its start](../clock-wrong-from-its-start.md).
 
 **Test.** The case of this name.

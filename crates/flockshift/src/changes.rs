@@ -99,7 +99,16 @@ pub enum VmCommand {
 impl DiskCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Self::Add { at: Vm { target, vm }, disk, size, image, format, backing, sector_size, boot } => {
+            Self::Add {
+                at: Vm { target, vm },
+                disk,
+                size,
+                image,
+                format,
+                backing,
+                sector_size,
+                boot,
+            } => {
                 let disks = [json!({
                     "name": disk, "size": size.map(Size), "image": image, "format": format,
                     "backing": serde_json::to_value(backing)?, "sector_size": sector_size, "boot": boot,

@@ -1,36 +1,44 @@
 //! `protect`, and the rules for keeping snapshots that it shares with `prune`.
 
+use std::io::IsTerminal;
 use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use flock::{Keep, Priority, ProtectRequest, Protected, Protection};
+use flock::{Keep, KeepChange, Priority, ProtectRequest, Protected, Protection};
 use format::Name;
 use humantime::format_duration;
 
 use crate::args::{self, Target};
-use crate::session::Session;
+use crate::session::{Session, confirm};
 
 /// Snapshot, copy and prune a flock on a schedule, which follows it when it moves
 ///
-/// Each site prunes only the schedule's own snapshots. With no --keep option, it keeps the last 12
-/// and 7 daily ones.
+/// Each site prunes only the schedule's own snapshots. A new schedule with no --keep option keeps the
+/// last 12 and 7 daily ones. On a protected flock, only what is given changes, and 0 ends a rule.
 #[derive(clap::Args)]
 pub struct Protect {
     #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
     target: Target,
-    /// The site that gets the copies. Without it, the schedule only takes snapshots
+    /// The site that gets the copies. A new schedule without it only takes snapshots
     #[arg(value_name = "SITE2", value_parser = args::site)]
     to: Option<Name>,
-    /// The time between snapshots, such as 15m
-    #[arg(long, value_name = "TIME", value_parser = args::duration, required_unless_present = "off")]
+    /// The time between snapshots, such as 15m. A new schedule needs it
+    #[arg(long, value_name = "TIME", value_parser = args::duration,
+        required_unless_present_any = ["to", "Rules", "priority", "no_standby", "off"])]
     every: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
     /// Orders the flock's copies, moves and failover [default: as it is, at first normal]
     #[arg(long, value_parser = priority())]
     priority: Option<Priority>,
+    /// Stop the copies, and go on taking snapshots
+    #[arg(long, conflicts_with = "to")]
+    no_standby: bool,
+    /// Do not ask if the new rules delete snapshots
+    #[arg(long, short)]
+    yes: bool,
     /// End the schedule, and leave its snapshots
-    #[arg(long, conflicts_with_all = ["to", "every", "Rules"])]
+    #[arg(long, conflicts_with_all = ["to", "every", "Rules", "no_standby"])]
     off: bool,
 }
 
@@ -58,38 +66,38 @@ pub struct Rules {
 
 impl Rules {
     /// `None` if no rule was given.
-    pub fn keep(&self) -> Option<Keep> {
-        let within_s = self.keep_within.map(|time| time.as_secs_f64().ceil() as u32);
-        let given = [
-            self.keep_last,
-            self.keep_daily,
-            self.keep_weekly,
-            self.keep_hourly,
-            self.keep_monthly,
-            within_s,
-        ];
-        let [last, daily, weekly, hourly, monthly, within_s] = given.map(Option::unwrap_or_default);
-        given.iter().any(Option::is_some).then_some(Keep {
-            last,
-            daily,
-            weekly,
-            hourly,
-            monthly,
-            within_s,
-        })
+    pub fn change(&self) -> Option<KeepChange> {
+        let change = KeepChange {
+            last: self.keep_last,
+            daily: self.keep_daily,
+            weekly: self.keep_weekly,
+            hourly: self.keep_hourly,
+            monthly: self.keep_monthly,
+            within_s: self.keep_within.map(|time| time.as_secs_f64().ceil() as u32),
+        };
+        (change != KeepChange::default()).then_some(change)
     }
 }
 
 impl Protect {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let target = &self.target;
-        let request = ProtectRequest {
+        let mut request = ProtectRequest {
             to: self.to.map(|site| site.to_string()),
             every_s: self.every.map(|every| every.as_secs_f64()),
-            keep: self.rules.keep(),
+            keep: self.rules.change(),
             priority: self.priority,
-            request_id: None,
+            no_standby: self.no_standby,
+            off: self.off,
+            may_delete: self.yes,
+            ..ProtectRequest::default()
         };
+        // Elsewhere the site's refusal says what would go.
+        if !self.yes && std::io::stdin().is_terminal() {
+            let trial = ProtectRequest { dry_run: true, ..request.clone() };
+            let Protected { deletes, .. } = session.act(target, "protect", &trial).await?;
+            request.may_delete = deletes.as_deref().map(confirm).transpose()?.is_some();
+        }
         let done: Protected = session.act(target, "protect", &request).await?;
         let off = format!("{target} is no longer protected.");
         session.print(&done, done.protection.as_ref().map_or(off, describe))

@@ -59,7 +59,7 @@ pub struct Prune {
 impl Prune {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Keep { last, daily, weekly, hourly, monthly, within_s } =
-            self.rules.keep().unwrap_or_default();
+            self.rules.change().unwrap_or_default().applied_to(Keep::NONE);
         let request = PruneRequest {
             keep_last: last,
             keep_daily: daily,

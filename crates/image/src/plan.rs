@@ -13,7 +13,8 @@ use host::{DiskSpec, Nic, VmSpec};
 
 use crate::source::{needs_large_sectors, open_plain, open_variables};
 use crate::{
-    Begun, DiskEntry, Error, FlockFile, ImageOptions, Import, Progress, Source, Upload, VmEntry, blocking, open, unless,
+    Begun, DiskEntry, Error, FlockFile, ImageOptions, Import, Progress, Source, Upload, VmEntry,
+    blocking, open, unless,
 };
 
 /// The disk that holds a VM's UEFI variables.

@@ -45,8 +45,9 @@ impl Bench {
     }
 
     async fn read(&self, name: &str) -> Result<Vec<u8>, String> {
-        let source =
-            image::open(self.folder.path(), name, &Default::default()).await.map_err(|e| e.to_string())?;
+        let source = image::open(self.folder.path(), name, &Default::default())
+            .await
+            .map_err(|e| e.to_string())?;
         let read = move || {
             let (mut bytes, size) = (Vec::new(), source.size());
             for at in (0..size).step_by(MIB) {
@@ -272,7 +273,9 @@ async fn a_raw_image_that_ends_before_its_file_system_is_refused() {
         put ntfs 3 'NTFS    \0\x02'; put ntfs 40 '\xff\xff\x03'
         put d 1080 '\x53\xef'"#,
     );
-    let opens = async |name: &str| image::open(bench.folder.path(), name, &Default::default()).await.is_ok();
+    let opens = async |name: &str| {
+        image::open(bench.folder.path(), name, &Default::default()).await.is_ok()
+    };
     for name in ["ext2", "ext4", "btrfs", "xfs", "ntfs"].map(|kind| format!("{kind}.raw")) {
         assert!(opens(&name).await, "{name}");
         bench.shell(&format!("truncate -s -4096 {name}"));
@@ -305,7 +308,8 @@ async fn an_image_reads_outside_its_folder_only_what_is_listed() {
         let name = format!("in/{name}");
         bench.is_refused(&name, "did not come with it").await;
         for (listed, opens) in [(part, true), (".", true), ("f.vmdk", false)] {
-            let options = image::ImageOptions { backing: vec![listed.into()], ..Default::default() };
+            let options =
+                image::ImageOptions { backing: vec![listed.into()], ..Default::default() };
             let opened = image::open(bench.folder.path(), &name, &options).await;
             assert_eq!(opened.is_ok(), opens, "{name} with {listed}");
         }

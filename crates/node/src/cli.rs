@@ -60,7 +60,7 @@ impl SiteInit {
     }
 }
 
-/// Make this machine a node of a site, or change the options of one that is
+/// Make this machine a node of a site, or change the given options of one that is
 #[derive(Debug, clap::Args)]
 pub struct Join {
     /// What `node token` printed
@@ -68,11 +68,15 @@ pub struct Join {
     token: String,
     #[command(flatten)]
     options: Options,
+    /// Take these options of a node that has joined before back to their defaults
+    #[arg(long, value_name = "OPTION", value_delimiter = ',')]
+    reset: Vec<crate::rejoin::Resettable>,
 }
 
 impl Join {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let Joined { settings, changed } = crate::join(&self.token.parse()?, self.options).await?;
+        let options = crate::rejoin::keep_earlier(self.options, &self.reset)?;
+        let Joined { settings, changed } = crate::join(&self.token.parse()?, options).await?;
         let (site, node) = (&settings.site, &settings.name);
         let text = format!("Node {node} is in site {site}. Start it with `node run`.");
         report(json, json!({ "site": site, "node": node, "changed": changed }), text);

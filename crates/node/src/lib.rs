@@ -20,6 +20,7 @@ mod memory;
 mod publish;
 mod recover;
 mod refound;
+mod rejoin;
 mod remember;
 mod restore;
 mod revoke;

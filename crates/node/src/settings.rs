@@ -16,8 +16,8 @@ use crate::address::advertised;
 use crate::data::{self, DataFolder};
 
 pub(crate) const DEFAULT_DIR: &str = "/var/lib/flockshift";
-const API_STEP: u16 = 1;
-const WAN_STEP: u16 = 2;
+pub(crate) const API_STEP: u16 = 1;
+pub(crate) const WAN_STEP: u16 = 2;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
@@ -37,11 +37,11 @@ pub struct Options {
     #[arg(long, required = true, value_name = "DIR")]
     pub data: Vec<PathBuf>,
     /// Copies of a chunk are spread over racks
-    #[arg(long, default_value = "")]
-    pub rack: String,
-    /// This node's share of the site's data, relative to the others'
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-    pub weight: u32,
+    #[arg(long)]
+    pub rack: Option<String>,
+    /// This node's share of the site's data, relative to the others' [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub weight: Option<u32>,
     /// The most space that chunks may take [default: the whole of each disk]
     #[arg(long)]
     pub capacity: Option<ByteSize>,
@@ -78,7 +78,7 @@ pub struct Options {
 }
 
 /// The address that was `given`, or else the one `step` ports after the node's `own`.
-fn link_address(given: Option<String>, own: &str, step: u16) -> anyhow::Result<String> {
+pub(crate) fn link_address(given: Option<String>, own: &str, step: u16) -> anyhow::Result<String> {
     let (host, port) = advertised(own)?;
     let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
     advertised(&address)?;
@@ -122,8 +122,8 @@ impl Options {
             roles: Vec::from_iter(node.roles),
             dir: dir.into(),
             data: data.into(),
-            rack: node.rack,
-            weight: node.weight,
+            rack: Some(node.rack),
+            weight: Some(node.weight),
             api_address: node.api_address,
             wan_address: node.wan_address,
             capacity: None,
@@ -179,7 +179,7 @@ impl Options {
             host: host_config,
         };
         earlier.map_or(Ok(()), |earlier| settings.require_follows(earlier, &self.dir))?;
-        let node = settings.record(self.rack, self.weight);
+        let node = settings.record(self.rack.unwrap_or_default(), self.weight.unwrap_or(1));
         Ok((settings, node))
     }
 

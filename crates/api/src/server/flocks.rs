@@ -59,9 +59,15 @@ macro_rules! with_ids {
 }
 
 with_ids!(SnapshotRequest LaunchRequest StopRequest RestoreRequest PromoteRequest);
-with_ids!(SalvageRequest RemoveRequest ProtectRequest CopyRequest MoveRequest);
+with_ids!(SalvageRequest RemoveRequest CopyRequest MoveRequest);
 
 impl Action for PruneRequest {
+    fn id(&self) -> Option<&String> {
+        self.request_id.as_ref().filter(|_| !self.dry_run)
+    }
+}
+
+impl Action for ProtectRequest {
     fn id(&self) -> Option<&String> {
         self.request_id.as_ref().filter(|_| !self.dry_run)
     }

@@ -26,7 +26,7 @@ pub struct Attempt<'a> {
     pub project: &'a Name,
     pub flock: &'a Name,
     pub request_id: Option<&'a String>,
-    /// By the client's clock. It is only compared with that of a refused request of the same id.
+    /// By the client's clock. It is compared with that of a refused request of the same id, and with the site's clocks.
     pub asked: Option<Timestamp>,
 }
 
@@ -53,6 +53,7 @@ impl Flocks {
     ) -> Result<T> {
         let once =
             Once::new("", &Key::new(attempt.project, attempt.flock), &(), attempt.request_id)?;
+        crate::retention::lag::note(self, attempt.project, attempt.asked).await?;
         let Some(key) = &once.key else {
             return Box::pin(command()).await;
         };

@@ -35,11 +35,17 @@ pub(super) enum Moment {
 }
 
 impl Moment {
-    pub async fn of(flocks: &Flocks, snapshot: &str, before: Option<Timestamp>) -> Result<Self> {
+    pub async fn of(
+        flocks: &Flocks,
+        project: &Name,
+        snapshot: &str,
+        before: Option<Timestamp>,
+    ) -> Result<Self> {
         match before {
             None => Ok(Self::Named(Name::new(snapshot)?)),
             Some(time) if snapshot.is_empty() => {
-                Ok(Self::Before(time, Box::pin(flocks.clocks()).await))
+                let lags = crate::retention::lag::of(flocks, project).await?;
+                Ok(Self::Before(time, Clocks::new(Box::pin(flocks.read_clocks()).await, lags)))
             }
             Some(_) => Err(Error::Invalid("give a snapshot or a time, not both".into())),
         }
@@ -116,7 +122,7 @@ impl Flocks {
         request: RestoreRequest,
     ) -> Result<Restored> {
         let key = &Key::new(project, flock);
-        let moment = &Moment::of(self, &request.snapshot, request.before).await?;
+        let moment = &Moment::of(self, project, &request.snapshot, request.before).await?;
         let once =
             Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;

@@ -13,7 +13,6 @@ use tokio::time::timeout;
 use super::heir;
 use crate::Flocks;
 use crate::records::{Flock, Label, Stamp};
-use crate::retention::dates::Clocks;
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a silent node may hold up a snapshot or a restore.
@@ -73,10 +72,11 @@ impl Flocks {
         answer.unwrap_or_else(|| Answer { stamp: Stamp::now(), lead: SignedDuration::ZERO })
     }
 
-    pub(crate) async fn clocks(&self) -> Clocks {
+    /// This node's, and those of the link nodes that answer.
+    pub(crate) async fn read_clocks(&self) -> Vec<Stamp> {
         let (members, own) = (self.members(), Stamp::now());
         let ask = |node| timeout(PATIENCE, self.ask_time(node));
         let answers = join_all(Vec::from_iter(members.up_with_role(Role::Link).map(ask))).await;
-        Clocks::new(own, answers.into_iter().flatten().flatten().map(|it| it.stamp).collect())
+        answers.into_iter().flatten().flatten().map(|it| it.stamp).chain([own]).collect()
     }
 }

@@ -12,7 +12,7 @@ use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{Flock, Outcome, Rule, Schedule};
+use crate::records::{Flock, Rule, Schedule};
 use crate::{Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -85,12 +85,8 @@ fn involves(Schedule { plan, .. }: &Schedule, site: &Name) -> bool {
 
 async fn own(flocks: &Flocks, partner: Option<&Name>) -> Result<Faults> {
     let (schedules, jobs) = (flocks.board.schedules.now().await?, flocks.board.jobs().await?);
-    let failure = |id: &String| match &jobs.all.get(id)?.outcome {
-        Some(Outcome::Failed(error)) => Some(format!("job {id}: {error}")),
-        Some(Outcome::Unknown(why)) => Some(format!("job {id}: {why}")),
-        _ => None,
-    };
-    let failure = |schedule: &Schedule| schedule.jobs().find_map(failure);
+    let outcome = |id: &str| jobs.all.get(id)?.outcome.as_ref();
+    let failure = |schedule: &Schedule| super::failure::now(schedule, outcome).first();
     let mut suspects = Vec::new();
     for (path, it) in schedules.iter() {
         if involves(it, partner.unwrap_or(&flocks.name)) && (it.outruns || failure(it).is_some()) {

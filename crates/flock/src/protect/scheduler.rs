@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::lateness::Deadline;
-use super::{Protection, idle, notice, stock, view};
+use super::{Protection, failure, idle, notice, stock, view};
 use crate::commands::snapshot;
 use crate::flocks::heir;
 use crate::flocks::throttle::Place;
@@ -232,6 +232,7 @@ pub(super) async fn act(
         } else if let Some(left) = head_start(flocks, &schedule, now).filter(|_| is_here) {
             rest = (None, Some(left));
         } else if is_here {
+            schedule.failures = failure::read(tx, &schedule).await?;
             let is_due =
                 |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
             if schedule.cut.as_ref().is_none_or(is_due) {
@@ -249,6 +250,10 @@ pub(super) async fn act(
                     }
                     Some(holder) => is_overdue = is_scheduled(holder),
                 }
+            }
+            // It needed no job, or found the flock unchanged.
+            if matches!(schedule.cut, Some((_, None))) {
+                schedule.failures.cut = None;
             }
             let copy = copy(flocks, tx, &flock, &mut schedule, rule).await?;
             let is_refused = was_refused_here(tx, &schedule).await?;
@@ -393,7 +398,10 @@ async fn copy(
     let to = rule.standby(flock);
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
     let newest = unsent.find(|entry| entry.label.is_scheduled());
-    let Some(entry) = newest else { return Ok(None) };
+    let Some(entry) = newest else {
+        schedule.failures.copy = None;
+        return Ok(None);
+    };
     // A restore has cut it short, which says nothing of another try.
     if let Some((_, id)) = &schedule.copy
         && let Some(Job { outcome: Some(Outcome::Unknown(Severed::Restored(_))), .. }) =

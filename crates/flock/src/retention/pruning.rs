@@ -62,6 +62,18 @@ impl Pruning {
         })
     }
 
+    /// Those that the schedule's rules do not keep. A lock or a restore only puts their deletion off.
+    pub async fn unkept(
+        tx: &Txn,
+        flock: &Flock,
+        schedule: &Schedule,
+        me: &Name,
+    ) -> Result<BTreeSet<String>> {
+        let Some(rule) = schedule.rule_at(flock, me) else { return Ok(BTreeSet::new()) };
+        let damage = &flock.damage(tx).await?;
+        Ok(rule.keep.unkept(&among(&flock.graded(damage), Entry::is_schedules)))
+    }
+
     async fn guarded(
         tx: &Txn,
         flock: &Flock,

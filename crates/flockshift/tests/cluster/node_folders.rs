@@ -30,7 +30,7 @@ async fn a_join_can_be_repeated_but_a_name_cannot_be_taken_over() -> Result<()> 
     assert_eq!(join(&lab, &token, &first, "host").await?["changed"], false);
     let member = lab.plan().members().into_iter().find(|member| member.name == "east-3").unwrap();
     for expected in [true, false] {
-        let moved = node::Options { rack: "other".into(), ..lab.plan().options(&member) };
+        let moved = node::Options { rack: Some("other".into()), ..lab.plan().options(&member) };
         assert_eq!(node::join(&token.parse()?, moved).await?.changed, expected);
     }
     let dropped = join(&lab, &token, &first, "catalog").await.unwrap_err().to_string();

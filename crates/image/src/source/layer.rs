@@ -159,7 +159,8 @@ impl Layer {
         };
         if self.format == Format::Raw {
             let (files, path) = (self.files.clone(), self.path.display());
-            let missing = blocking(move || super::partitions::missing_end(&files[0], sector_bytes)).await;
+            let missing =
+                blocking(move || super::partitions::missing_end(&files[0], sector_bytes)).await;
             let Some(end) = missing.map_err(Error::reading(&path))? else { return Ok(()) };
             return Err(Error::Invalid(format!(
                 "{path} seems cut short, since what is on it needs {end} bytes. Copy it again; if the \

@@ -312,7 +312,9 @@ fn require_raw(
     if let Some(looks) = looks_like(file).map_err(unread())?.filter(is_suspect) {
         return Err(ambiguous(path, looks, stated));
     }
-    let Some(end) = partitions::missing_end(file, stated.sector_bytes()).map_err(unread())? else { return Ok(()) };
+    let Some(end) = partitions::missing_end(file, stated.sector_bytes()).map_err(unread())? else {
+        return Ok(());
+    };
     Err(Error::Invalid(format!(
         "{} seems cut short: it has {} bytes, and what is on it needs {end}. Copy it again; if the \
          disk was shrunk on purpose, {}",

@@ -38,7 +38,8 @@ fn decode<T: AnyBitPattern>(bytes: &[u8], at: u64) -> Option<T> {
 
 /// The MBR's entries that are in use, if the disk has one.
 fn mbr(head: &[u8]) -> Option<Vec<MbrPartitionRecord>> {
-    let entries = decode::<MasterBootRecord>(head, 0).filter(|_| has(head, BOOT_SECTOR))?.partitions;
+    let entries =
+        decode::<MasterBootRecord>(head, 0).filter(|_| has(head, BOOT_SECTOR))?.partitions;
     // A file system's boot sector has code here.
     let is_table = entries.iter().all(|entry| matches!(entry.boot_indicator, 0 | 0x80));
     is_table.then(|| entries.into_iter().filter(|entry| entry.os_indicator != 0).collect())
@@ -105,7 +106,8 @@ fn end_of_file_system(head: &[u8]) -> Option<u64> {
 pub(super) fn missing_end(disk: &dyn Source, sector_bytes: u64) -> io::Result<Option<u64>> {
     let head = disk.peek(0, HEAD_BYTES)?;
     let by_mbr = || of_mbr(&head).iter().map(|sectors| sectors.end * sector_bytes).max();
-    let end = end_of_gpt_partitions(disk, &head)?.or_else(by_mbr).or_else(|| end_of_file_system(&head));
+    let end =
+        end_of_gpt_partitions(disk, &head)?.or_else(by_mbr).or_else(|| end_of_file_system(&head));
     Ok(end.filter(|end| *end > disk.size()))
 }
 

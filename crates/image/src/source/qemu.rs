@@ -85,7 +85,8 @@ impl Layered {
     }
 
     fn served(&self) -> io::Result<Arc<Remote>> {
-        let (served, serve) = (self.served.lock().clone(), async || self.serve().await.map(Arc::new));
+        let (served, serve) =
+            (self.served.lock().clone(), async || self.serve().await.map(Arc::new));
         self.runtime.block_on(served.get_or_try_init(serve)).cloned()
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::records::{Label, Stamp, unblurred};
 
@@ -73,8 +74,10 @@ pub fn last_of_periods(labels: &[&Label], period_of: Period, count: usize) -> Ve
         }
         let by_same_clock = next_of_run.insert(run(label), *label);
         let successors = || newer.first().copied().into_iter().chain(by_same_clock);
+        // Another process's clock may have been wrong from its start, so its dates displace nothing.
         let by_dates = periods.contains(&period)
-            && !successors().any(|it| period_of(it.created) == period && follows(label, it));
+            && !by_same_clock
+                .is_some_and(|it| period_of(it.created) == period && follows(label, it));
         let unstepped = |it: &Label| {
             let since = if run(it) == run(label) { label } else { first_of_run[&run(it)] };
             period_of(unstepped(since, it))
@@ -100,18 +103,34 @@ fn are_fewer(mut periods: impl Iterator<Item = i64>, count: usize) -> bool {
     periods.all(|period| !seen.insert(period) || seen.len() < count)
 }
 
+/// A node's clock showed `stamp` after a client's had shown `asked`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lag {
+    pub stamp: Stamp,
+    pub asked: Timestamp,
+}
+
+impl Lag {
+    /// How far behind the client's that clock was at another of its stamps. Zero for another clock's.
+    pub fn at(&self, other: &Stamp) -> SignedDuration {
+        let behind = |step| self.asked.duration_since(self.stamp.date) - step;
+        other.step_since(&self.stamp).map(behind).unwrap_or_default()
+    }
+}
+
 /// What the site's link nodes say the time is.
 pub struct Clocks {
     stamps: Vec<Stamp>,
     /// The middle one, or the later of two.
     now: Timestamp,
+    lags: Vec<Lag>,
 }
 
 impl Clocks {
-    pub fn new(own: Stamp, mut stamps: Vec<Stamp>) -> Self {
-        stamps.push(own);
+    /// There must be at least one stamp.
+    pub fn new(mut stamps: Vec<Stamp>, lags: Vec<Lag>) -> Self {
         stamps.sort_by_key(|stamp| stamp.date);
-        Self { now: stamps[stamps.len() / 2].date, stamps }
+        Self { now: stamps[stamps.len() / 2].date, stamps, lags }
     }
 
     /// Whether the snapshot `at` surely has no write from after `time`.
@@ -127,6 +146,8 @@ impl Clocks {
         // No earlier stamp shows a clock that came up behind after a restart, but its correction does.
         let has_restarted = earlier.iter().any(|older| run(older) != run(label));
         let behind = lag + if has_restarted { set_by } else { SignedDuration::ZERO };
+        let witnessed = self.lags.iter().filter_map(|lag| Some(lag.at(label.stamp.as_ref()?)));
+        let behind = witnessed.fold(behind, |most, lag| most.max(unblurred(lag)));
         if shifted(ended, behind).max(ended) >= time {
             return false;
         }

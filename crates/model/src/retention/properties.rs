@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use site::Damage;
 
-use super::dates::Clocks;
+use super::dates::{Clocks, Lag};
 use super::*;
 use crate::records::{Entry, Flock, Rescue, SCHEDULED, Stamp};
 use crate::samples::{flock, name, time};
@@ -188,13 +188,54 @@ fn once_the_clock_is_right_again_no_later_snapshot_passes_for_one_before_a_time(
         let wrong = from..from + history.rng.random_range(1..10);
         let error_at = |turn| if wrong.contains(&turn) { error_s } else { 0 };
         let labels = Vec::from_iter((0..20).map(|turn| history.take(0, error_at(turn), "snap")));
-        let (labels, clocks) = (Vec::from_iter(&labels), Clocks::new(history.read(0, 0), vec![]));
+        let (labels, clocks) =
+            (Vec::from_iter(&labels), Clocks::new(vec![history.read(0, 0)], vec![]));
         let last = history.rng.random_range(0..19);
         let moment = history.made[last].1 + SignedDuration::from_millis(1);
         for turn in 0..labels.len() {
             let is_before = clocks.is_before(&labels, turn, moment);
             let may_doubt = wrong.contains(&turn) && !is_before;
             assert!(is_before == (turn <= last) || may_doubt, "seed {seed}, turn {turn}");
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_is_behind_from_its_start_displaces_no_other_clocks_snapshot() {
+    for seed in 0..SEEDS {
+        let (mut history, mut run, mut error_s) = (History::new(seed), 0, 0);
+        let mut right = Vec::new();
+        for turn in 0..TURNS {
+            if history.rng.random_range(0..10) == 0 {
+                let behind_s = history.rng.random_range(1..2 * history.gap_max_s);
+                (run, error_s) = (run + 1, if history.rng.random() { -behind_s } else { 0 });
+            }
+            right.push(error_s == 0);
+            history.take(run, error_s, SCHEDULED);
+            history.prune();
+            let owed = history.owed(&Vec::from_iter(0..=turn));
+            let lost = owed.iter().find(|it| right[**it] && !history.has(**it));
+            assert_eq!(lost, None, "seed {seed}, turn {turn}");
+            let most = 3 * owed.len() + 2 * run as usize;
+            assert!(history.flock.snapshots.len() <= most, "seed {seed}, turn {turn}");
+        }
+    }
+}
+
+#[test]
+fn a_client_that_has_seen_a_clock_behind_lets_no_later_snapshot_pass_for_an_earlier_one() {
+    for seed in 0..SEEDS {
+        let mut history = History::new(seed);
+        let error_s = -history.error_s().abs();
+        let labels = Vec::from_iter((0..20).map(|_| history.take(0, error_s, "snap")));
+        let lag = Lag { stamp: history.read(0, error_s), asked: history.now };
+        // It is still wrong, has been set right, or has been restarted.
+        let now = history.read(u32::from(seed % 3 == 2), if seed % 3 == 0 { error_s } else { 0 });
+        let (labels, clocks) = (Vec::from_iter(&labels), Clocks::new(vec![now], vec![lag]));
+        let last = history.rng.random_range(0..19);
+        let moment = history.made[last].1 + SignedDuration::from_millis(1);
+        for turn in 0..labels.len() {
+            assert_eq!(clocks.is_before(&labels, turn, moment), turn <= last, "seed {seed}");
         }
     }
 }

@@ -1,0 +1,142 @@
+//! What `protect` may be asked, and the rule that results. What is left out stays as it is.
+
+use std::time::Duration;
+
+use format::Name;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::records::{Flock, Priority, Rule, SNAPSHOTS_MAX};
+use crate::{Error, Keep, Result};
+
+const EVERY_MIN: Duration = Duration::from_secs(1);
+const EVERY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
+/// A schedule that kept everything would stop at the most snapshots that a flock can have.
+const KEEP_DEFAULT: Keep = Keep { last: 12, daily: 7, ..Keep::NONE };
+/// Leaves room for the snapshots that people and moves make.
+const KEEP_MAX: u64 = SNAPSHOTS_MAX as u64 * 3 / 4;
+
+/// Sets, changes or ends a flock's schedule of snapshots, copies and pruning. What is left out
+/// stays as it is, but a request that gives nothing at all ends the schedule.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtectRequest {
+    /// The site that gets the copies. A new schedule without it only takes snapshots.
+    pub to: Option<String>,
+    /// Stops the copies, and goes on taking snapshots.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub no_standby: bool,
+    /// The time between snapshots. A new schedule needs it.
+    pub every_s: Option<f64>,
+    /// Which of the schedule's own snapshots each site keeps. A new schedule without it keeps the
+    /// last 12, and 7 daily.
+    pub keep: Option<KeepChange>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<Priority>,
+    /// Ends the schedule, and leaves its snapshots.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub off: bool,
+    /// Allows rules that delete snapshots which are kept now. Otherwise those are refused.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_delete: bool,
+    /// Changes nothing, and answers with `deletes`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub dry_run: bool,
+    pub request_id: Option<String>,
+}
+
+/// The rules of [`Keep`] to set. One that is left out stays as it is, and 0 ends one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct KeepChange {
+    pub last: Option<u32>,
+    pub daily: Option<u32>,
+    pub weekly: Option<u32>,
+    pub hourly: Option<u32>,
+    pub monthly: Option<u32>,
+    pub within_s: Option<u32>,
+}
+
+impl KeepChange {
+    pub fn applied_to(self, keep: Keep) -> Keep {
+        Keep {
+            last: self.last.unwrap_or(keep.last),
+            daily: self.daily.unwrap_or(keep.daily),
+            weekly: self.weekly.unwrap_or(keep.weekly),
+            hourly: self.hourly.unwrap_or(keep.hourly),
+            monthly: self.monthly.unwrap_or(keep.monthly),
+            within_s: self.within_s.unwrap_or(keep.within_s),
+        }
+    }
+}
+
+impl ProtectRequest {
+    /// The rule that replaces `known` at the flock's home, `me`.
+    pub fn rule(&self, known: Option<&Rule>, flock: &Flock, me: &Name) -> Result<Option<Rule>> {
+        let invalid = |text: &str| Err(Error::Invalid(text.into()));
+        let Self { to, no_standby, every_s, keep, priority, off, .. } = self;
+        let is_bare = to.is_none() && !no_standby && every_s.is_none() && keep.is_none();
+        if is_bare && (*off || priority.is_none()) {
+            return Ok(None);
+        }
+        if *off || (*no_standby && to.is_some()) {
+            return invalid("`off` takes no settings, and `no_standby` takes no site");
+        }
+        let every = every_s.map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default());
+        let Some(every) = every.or(known.map(|it| it.every)) else {
+            return invalid("a new schedule needs an interval; give --every");
+        };
+        if !(EVERY_MIN..=EVERY_MAX).contains(&every) {
+            return invalid("the interval must be from a second to a year");
+        }
+        let keep = match (keep, known.map(|it| it.keep)) {
+            (Some(change), kept) => change.applied_to(kept.unwrap_or(Keep::NONE)),
+            (None, kept) => kept.unwrap_or(KEEP_DEFAULT),
+        };
+        if !(1..=KEEP_MAX).contains(&keep.count_at(every)) {
+            return invalid(&format!("a schedule must keep from 1 to {KEEP_MAX} snapshots"));
+        }
+        let to = match (to, known.filter(|it| !no_standby && !it.is_local())) {
+            (Some(to), _) => Name::new(to)?,
+            (None, Some(known)) => known.standby(flock).clone(),
+            (None, None) => me.clone(),
+        };
+        Ok(Some(Rule { from: me.clone(), to, every, keep, since: Timestamp::now() }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::samples::{flock, name};
+
+    #[test]
+    fn each_option_changes_only_itself() {
+        let shop = flock("shop");
+        let home = &shop.standing.term.home;
+        let after = |known: Option<&Rule>, request: Value| {
+            serde_json::from_value::<ProtectRequest>(request).unwrap().rule(known, &shop, home)
+        };
+        let first = json!({ "to": "north", "every_s": 60, "keep": { "last": 60, "monthly": 84 } });
+        let known = after(None, first).unwrap().unwrap();
+        let (north, keep) = (name("north"), Keep { last: 60, monthly: 84, ..Keep::NONE });
+        for (request, expected) in [
+            (json!({ "priority": "high" }), (&north, 60, keep)),
+            (json!({ "every_s": 5 }), (&north, 5, keep)),
+            (json!({ "to": "south" }), (&name("south"), 60, keep)),
+            (json!({ "no_standby": true }), (home, 60, keep)),
+            (json!({ "keep": { "daily": 7 } }), (&north, 60, Keep { daily: 7, ..keep })),
+            (json!({ "keep": { "monthly": 0 } }), (&north, 60, Keep { monthly: 0, ..keep })),
+        ] {
+            let rule = after(Some(&known), request).unwrap().unwrap();
+            assert_eq!((&rule.to, rule.every.as_secs(), rule.keep), expected);
+        }
+        assert_eq!(after(Some(&known), json!({})), Ok(None));
+        assert_eq!(after(Some(&known), json!({ "off": true, "priority": "low" })), Ok(None));
+        assert!(after(Some(&known), json!({ "off": true, "every_s": 5 })).is_err());
+        assert!(after(None, json!({ "priority": "high" })).is_err());
+    }
+}
