@@ -2,6 +2,7 @@
 
 `--reset` takes one back to its default. The control gives them all again."""
 
+import json
 import tomllib
 
 from partitioned_sites import ALL
@@ -10,10 +11,10 @@ from sites_by_hand import Sites, main
 
 def trial(s: Sites, control: bool) -> tuple[bool, str]:
     def options() -> tuple:
-        node = next(it for it in s.run("node", "ls", "east")["nodes"] if it["name"] == "e2")
+        place = json.loads((s.home / "e2/node/place.json").read_text())
         settings = tomllib.loads((s.home / "e2/node/node.toml").read_text())
         own = (settings.get(key) for key in ("capacity_bytes", "metrics_listen"))
-        return node["rack"], node["weight"], *own
+        return *place, *own
 
     s.site("east", {"e1": ALL})
     metrics = f"{s.net}.2:{s.port + 5}"

@@ -14,7 +14,7 @@ def trial(s, control):
         return {it["name"] for it in s.run("show", f"{site}:shop")["snapshots"]}
 
     def events():
-        s.run("protect", "east:shop", "west", "--every", "1s", "--keep-last", 1)
+        s.run("protect", "east:shop", "west", "--every", "1s", "--keep-last", 1, "--yes")
         need(lambda: len(names("west") - held["west"]) > 2, 60, "copies under the new rule")
         s.run("protect", "east:shop", "--off")
         jobs_end(s, "east")
@@ -60,7 +60,7 @@ def trial(s, control):
         for site, locked in held.items():
             s.attempt("rm", f"{site}:shop@one", "--yes")
             s.attempt("rm", f"{site}:shop", "--yes")
-            s.run("prune", f"{site}:shop", "--keep-last", 1)
+            s.run("prune", f"{site}:shop", "--keep-last", 1, "--yes")
             if lost := locked - names(site):
                 return False, f"after {event}, {site} lost {lost}"
     for site in [*held, *held]:

@@ -51,7 +51,9 @@ def trial(s: Sites, _control: bool) -> tuple[bool, str]:
         if s.attempt(*refused.split())[0]:
             return False, f"`{refused}` was accepted"
 
-    s.run("protect", "east:shop", "--every", "1s", "--keep-within", "1s")
+    s.run(
+        "protect", "east:shop", "--every", "1s", "--keep-within", "1s", "--keep-monthly", 0, "--yes"
+    )
     if not until(lambda: len(own(s, "east")) == 5, 60):
         return False, f"it keeps {own(s, 'east')}"
     s.run("move", "east:shop", "west", "--disks-only", "--when", "complete")
@@ -61,7 +63,7 @@ def trial(s: Sites, _control: bool) -> tuple[bool, str]:
     s.run("protect", "west:shop", "east", "--every", "1s")
     if not makes_more(s, "east", 2):
         return False, "it cannot be given a standby"
-    s.run("protect", "west:shop", "--every", "1s")
+    s.run("protect", "west:shop", "--no-standby")
     if not until(lambda: s.run("show", "east:shop")["protection"] is None, 60):
         return False, "the former standby still expects copies"
     return becomes_ok(s, "east") and becomes_ok(s, "west"), seen(s, "west")

@@ -21,7 +21,16 @@ def trial(s, control):
     s.run("protect", "east:shop", "--off")
     jobs_end(s, "east"), jobs_end(s, "west")
     before = names()
-    s.run("protect", "east:shop", "west", "--every", "7d", "--keep-last", 100 if control else 1)
+    s.run(
+        "protect",
+        "east:shop",
+        "west",
+        "--every",
+        "7d",
+        "--keep-last",
+        100 if control else 1,
+        "--yes",
+    )
     need(lambda: names() - before and (control or len(names()) == 1), 60, "the new rule")
     entries = s.run("audit", "west", "--credential", "(site east)")["entries"]
     words = [dict(word.split("=") for word in it["details"].split()) for it in entries]

@@ -33,13 +33,17 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     protect("--priority", "low")
     protect("--every", "1h")
     changed = protect("--keep-daily", 7)
-    if (changed["site"], changed["every_s"], changed["keep"]) != ("west", 3600, keep | {"daily": 7}):
+    if (changed["site"], changed["every_s"], changed["keep"]) != (
+        "west",
+        3600,
+        keep | {"daily": 7},
+    ):
         return False, f"single options left {changed}"
     need(lambda: max(held("east")) in held("west"), 60, "the last copy")
     time.sleep(2)
     narrow = "protect", "east:shop", "--keep-last", 2
     is_done, said = s.attempt(*narrow)
-    if is_done or not all(f"of default/shop at {site}" in str(said) for site in ("east", "west")):
+    if is_done or not all(f"of shop at {site}" in str(said) for site in ("east", "west")):
         return False, f"fewer snapshots, without --yes: {said}"
     if not (before[0] <= held("east") and before[1] <= held("west")):
         return False, "snapshots were deleted"

@@ -22,7 +22,10 @@ def check():
         for look in range(25):
             east, west = (c.run("status", site) for site in ("east", "west"))
             if not east["failing_flocks"] or west["state"] == "ok":
-                return False, f"at look {look}: {east['failing_flocks']}, and west is {west['state']}"
+                return (
+                    False,
+                    f"at look {look}: {east['failing_flocks']}, and west is {west['state']}",
+                )
             time.sleep(1)
         return True, "both sites said so throughout"
 

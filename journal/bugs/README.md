@@ -332,6 +332,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`site recover` on the only link node advises commands that need one](wrong-recovery-of-only-link-node-advises-commands-that-need-it.md)
 - [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
 - [The repeat of a failed recovery said that nothing was lost](wrong-repeat-of-failed-recovery-says-nothing-is-lost.md)
+- [Repeating `node join` reset the rack and other options](wrong-repeated-join-resets-options-that-were-left-out.md)
 - [After an upgrade, a restore forgot the nodes that were newer than its backup](wrong-restore-after-upgrade-forgets-newer-nodes.md)
 - [A restore did not name a dropped snapshot whose name was reused](wrong-restore-omits-dropped-snapshot-of-reused-name.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
@@ -413,6 +414,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Writes wait for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md) (open)
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
+- [Changing a flock's priority deleted its history](loss-changing-priority-resets-retention.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
 - [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
@@ -543,6 +545,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
+- [`status` called a failing schedule well during each try](wrong-failing-schedule-looks-well-during-retry.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
@@ -556,10 +559,12 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
+- [A schedule forgot its failure while it tried again](wrong-schedule-forgets-its-failure-while-it-tries-again.md)
 - [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
 - [`status` never listed an arriving copy that could not be whole](wrong-status-never-lists-arriving-copy-that-cannot-be-whole.md)
 - [`status` said `ok` while a protected copy was late](wrong-status-ok-while-protected-copy-is-late.md)
 - [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
+- [A time in the hour that autumn repeats was put off by a day](wrong-time-in-repeated-hour-is-put-off-by-a-day.md)
 - [An upgrade severed the transfers of a site that was once restored](wrong-upgrade-severs-transfers-of-once-restored-site.md)
 - [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
 - [A waiting snapshot was cut again later](wrong-waiting-snapshot-is-cut-again-later.md)
@@ -772,6 +777,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest of 0.8.0 with `freeze` and a card could not move live](promise-upgraded-guest-with-freeze-and-card-cannot-move-live.md)
 - [`virsh save` fails just after an agent's restart](promise-virsh-save-fails-after-agent-restart.md) (open)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
+- [`vm rm` dropped the start order of the other VMs](promise-vm-rm-drops-start-order-of-the-others.md)
 - [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [A VM with `freeze` and a network card never booted](promise-vm-with-freeze-and-a-card-never-boots.md)
 - [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
@@ -853,10 +859,11 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
+- [A customer's image could pull in a file of the operator's](leak-imported-image-pulls-in-a-file-from-outside-its-folder.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
-- [A clock that is wrong from a node's start replaces a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md) (open)
+- [A clock that was wrong from a node's start replaced a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md)
 - [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
@@ -865,6 +872,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
 - [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
+- [An import missed writes to a backing file](loss-import-misses-writes-to-backing-file.md)
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
 - [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
@@ -885,6 +893,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
+- [`disk add` advised a key that it could not take](promise-disk-add-advises-a-key-that-it-cannot-take.md)
 - [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
@@ -921,8 +930,13 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
 - [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
+- [A whole disk with a leftover GPT was called cut short](wrong-import-calls-whole-disk-with-stale-gpt-cut-short.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
+- [An import from an NBD server mixed two instants](wrong-import-from-nbd-server-mixes-two-instants.md)
+- [An import of a device in use mixed two instants](wrong-import-of-block-device-in-use-mixes-two-instants.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
+- [A cut disk with large sectors was imported](wrong-import-takes-cut-disk-with-large-sectors.md)
+- [A cut disk whose GPT had moved its entries was imported](wrong-import-takes-cut-disk-with-moved-gpt.md)
 - [An import takes what is not the whole disk](wrong-import-takes-disk-that-its-partitions-do-not-fit.md)
 - [An import takes an overlay whose raw base is cut short](wrong-import-takes-overlay-whose-raw-base-is-cut-short.md)
 - [An import took a raw image that ends before its file system](wrong-import-takes-raw-image-that-its-file-system-does-not-fit.md)
@@ -943,6 +957,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`restore --before` repeated its answer for another time](wrong-restore-before-repeats-answer-for-other-time.md)
 - [`restore --before` believed a wrong date](wrong-restore-before-takes-snapshot-made-after-the-time.md)
 - [`restore --before` took a snapshot that a failover of 0.8.0 had overruled](wrong-restore-before-takes-snapshot-that-last-release-overruled.md)
+- [`restore --before` trusted a clock that was behind from its start](wrong-restore-before-trusts-clock-that-is-behind-from-the-start.md)
 - [`restore --before` trusted a clock that was later put right](wrong-restore-before-trusts-clock-that-was-put-right.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [`restore --vm` said nothing of holes](wrong-restore-vm-says-nothing-of-holes.md)
