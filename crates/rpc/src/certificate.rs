@@ -31,6 +31,11 @@ pub enum CertificateError {
     Tls(#[from] rustls::Error),
     #[error("a certificate authority cannot be used: {0}")]
     Trust(#[from] rustls::server::VerifierBuilderError),
+    #[error(
+        "a certificate for both {0} and {1} would vouch for every name below {0}; repeat `node join` \
+         on one of those link nodes with another --api-address"
+    )]
+    NestedHosts(String, String),
 }
 
 /// What a node proves itself with, and its own site's authority.
@@ -127,9 +132,18 @@ impl Authority {
         permitted_subtrees.extend(hosts.iter().map(subtree));
         // A kind of name that the list lacks would have no limit.
         permitted_subtrees.push(subnet([0u8; 4].into(), 32));
+        // A permitted name covers all those below it. With a leading dot, it means only those.
+        let names = hosts.iter().filter(|host| host.parse::<IpAddr>().is_err());
+        let mut excluded_subtrees = Vec::new();
+        for name in names {
+            let below = format!(".{}", name.to_lowercase());
+            if let Some(host) = hosts.iter().find(|host| host.to_lowercase().ends_with(&below)) {
+                return Err(CertificateError::NestedHosts(name.clone(), host.clone()));
+            }
+            excluded_subtrees.push(GeneralSubtree::DnsName(below));
+        }
         let mut params = authority_params(site)?;
-        params.name_constraints =
-            Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees });
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         // Browsers refuse two certificates of one issuer and serial number.
         params.serial_number =

@@ -123,7 +123,14 @@ impl Connection {
             }
             frame::STRANGER => {
                 self.0.refusals.as_stranger.notify_waiters();
-                Err(refused("this node's key is not known there"))
+                Err(refused(match self.peer().authority {
+                    None => {
+                        "this node's key is not known there; its log has the `node admit` command"
+                    }
+                    Some(_) => {
+                        "this node's key is not known there; if this site was rebuilt, run `flockshift site pair` for the two"
+                    }
+                }))
             }
             frame::MALFORMED => Err(refused("the request is malformed")),
             frame::TOO_LARGE => Err(refused("the reply is too large")),

@@ -16,12 +16,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::gate::{Door, Refusals};
 use crate::network::LongTcp;
+use crate::protocol::Mismatches;
 use crate::server::{self, HANDSHAKE_TIME_MAX};
 use crate::tls::{OtherSite, Tls};
 use crate::wire::Metered;
 use crate::{
-    CertificateError, Connection, Gate, Holder, Identity, KeyId, Method, Network, Peer, Router,
-    RpcError, Standing, Tcp, certificate, quic, records,
+    CertificateError, Connection, Gate, Holder, Identity, KeyId, Method, Network, OtherProtocol,
+    Peer, Router, RpcError, Standing, Tcp, certificate, quic, records,
 };
 
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
@@ -55,6 +56,7 @@ struct Inner {
     rebuilding: Mutex<()>,
     door: Door,
     refusals: Arc<Refusals>,
+    mismatches: Arc<Mismatches>,
     network: Arc<dyn Network>,
     has_quic: bool,
     whereabouts: Mutex<BTreeSet<Peer>>,
@@ -102,6 +104,7 @@ impl Endpoint {
             rebuilding: Mutex::default(),
             door: Door::default(),
             refusals: Arc::default(),
+            mismatches: Arc::default(),
             network,
             has_quic,
             whereabouts: Mutex::default(),
@@ -278,6 +281,13 @@ impl Endpoint {
         dial.await
     }
 
+    /// What the peer speaks, if that is not this program's protocol. A dial that outlasts `wait` goes on, and
+    /// the last one answers for it.
+    pub async fn other_protocol(&self, peer: &Peer, wait: Duration) -> Option<OtherProtocol> {
+        _ = timeout(wait, self.pooled(0, peer)).await;
+        self.0.mismatches.of(peer)
+    }
+
     /// An address that the peer's host name resolves to here, and at which the peer answers.
     /// With a choice, it is the `known` one.
     pub async fn locate(&self, peer: &Peer, known: Option<&String>) -> Option<String> {
@@ -327,6 +337,7 @@ impl Endpoint {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let (closed, renewed) = (self.0.closed.child_token(), self.0.tls.clone());
         let (door, refusals) = (self.0.door.clone(), self.0.refusals.clone());
+        let mismatches = self.0.mismatches.clone();
         async move {
             let handshake = async |peer: &Peer| {
                 if closed.is_cancelled() {
@@ -344,8 +355,11 @@ impl Endpoint {
             let tries = [&peer].into_iter().chain(&elsewhere).map(|at| Box::pin(handshake(at)));
             let first = select_ok(Vec::from_iter(tries)).map_ok(|(first, _)| first);
             let last = last.as_ref().map(|at| Box::pin(handshake(at)));
-            match timeout(HANDSHAKE_TIME_MAX, with_fallback(first, last)).await {
-                Ok(Ok((session, meter, holder, site))) => {
+            let shaken = timeout(HANDSHAKE_TIME_MAX, with_fallback(first, last)).await;
+            let shaken = shaken.unwrap_or_else(|_| Err(io::Error::other("no answer")));
+            mismatches.note(&peer, shaken.as_ref().err());
+            match shaken {
+                Ok((session, meter, holder, site)) => {
                     if let Some(site) = site {
                         let closed = closed.clone();
                         tokio::spawn(async move {
@@ -359,8 +373,7 @@ impl Endpoint {
                     }
                     Ok(connection)
                 }
-                Ok(Err(error)) => Err(unreachable(&peer, error)),
-                Err(_) => Err(unreachable(&peer, "no answer")),
+                Err(error) => Err(unreachable(&peer, error)),
             }
         }
     }

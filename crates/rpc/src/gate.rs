@@ -127,6 +127,9 @@ impl Door {
         }
         match self.standing(holder, wanted).await {
             Standing::Removed => Err(io::Error::other("it was removed from its site")),
+            found if found < wanted && holder.authority.is_some() => Err(io::Error::other(
+                "its key is not known here; if its site was rebuilt, run `flockshift site pair` for the two",
+            )),
             found if found < wanted => Err(io::Error::other("its key is not enrolled in its site")),
             _ => Ok(()),
         }

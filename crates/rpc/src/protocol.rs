@@ -2,7 +2,12 @@
 //!
 //! Two programs work together only if their versions are equal.
 
+use std::collections::HashMap;
 use std::io;
+
+use parking_lot::Mutex;
+
+use crate::Peer;
 
 /// Raise it with any change that the last release could not work beside.
 pub const PROTOCOL: u16 = 10;
@@ -24,6 +29,28 @@ impl OtherProtocol {
     pub fn named_in(error: &impl ToString) -> Option<Self> {
         let cause = error.to_string();
         (0..2 * PROTOCOL).map(Self).find(|it| cause.contains(&it.to_string()))
+    }
+}
+
+/// The nodes whose last dial found another version.
+#[derive(Default)]
+pub(crate) struct Mismatches(Mutex<HashMap<Peer, OtherProtocol>>);
+
+impl Mismatches {
+    pub fn of(&self, peer: &Peer) -> Option<OtherProtocol> {
+        self.0.lock().get(peer).copied()
+    }
+
+    /// Takes in how a dial has ended, and logs a mismatch when it begins.
+    pub fn note(&self, peer: &Peer, failure: Option<&io::Error>) {
+        let found = failure.and_then(|error| error.get_ref()?.downcast_ref::<OtherProtocol>());
+        let Some(other) = found else {
+            self.0.lock().remove(peer);
+            return;
+        };
+        if self.0.lock().insert(peer.clone(), *other) != Some(*other) {
+            tracing::warn!("node {} at {} runs another release: {other}", peer.name, peer.address);
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use catalog::{CatalogError, Members, Node, NodeState, Role, reach};
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rpc::{Method, Peer};
+use rpc::{Method, OtherProtocol, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -232,8 +232,9 @@ impl Site {
         let nodes: Vec<Node> = nodes.into_iter().map(|(_, node)| node).collect();
         let members = Arc::clone(&self.catalog().members_loaded().await.borrow());
         let storage = nodes.iter().filter(|node| node.has(Role::Storage));
-        let (reports, unready) = tokio::join!(
+        let (reports, other_protocols, unready) = tokio::join!(
             self.inspect(storage.map(|node| &node.name), true),
+            Box::pin(self.other_protocols(&members)),
             self.catalog().unready_voters()
         );
         let unreached = Box::pin(self.unreached(&reports)).await;
@@ -251,7 +252,8 @@ impl Site {
             has_a_step = Box::pin(self.next_layout(layout, wanted)).await?.is_some();
             lacks_room = !has_a_step;
         }
-        let heard = Heard { reports, unreached, unready_voters: unready?, lacks_room };
+        let heard =
+            Heard { reports, unreached, other_protocols, unready_voters: unready?, lacks_room };
         let mut health = assess(layout.as_ref(), &nodes, is_up, &heard, has_lost, &awaited);
         health.rebalancing |= has_a_step;
         health.rebalancing |= self.awaits_a_drain(layout.as_ref(), &nodes).await?;
@@ -263,6 +265,19 @@ impl Site {
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow(), &self.members());
         Ok((layout, health))
+    }
+
+    /// The nodes that seem down only because they run another release.
+    async fn other_protocols(&self, members: &Members) -> BTreeMap<Name, OtherProtocol> {
+        // A machine that is off answers no dial, and must not hold `status` up.
+        const WAIT: Duration = Duration::from_millis(100);
+        let ask = async |peer: Peer| {
+            let other = self.endpoint().other_protocol(&peer, WAIT).await?;
+            Some((peer.name, other))
+        };
+        let down = members.nodes().filter(|node| !members.is_up(&node.name));
+        let asks = Vec::from_iter(down.map(Node::peer).map(ask));
+        futures::future::join_all(asks).await.into_iter().flatten().collect()
     }
 
     /// The storage nodes that gave no report only because this node is cut off from them.
@@ -342,6 +357,7 @@ impl Site {
 struct Heard {
     reports: BTreeMap<Name, Report>,
     unreached: Vec<Name>,
+    other_protocols: BTreeMap<Name, OtherProtocol>,
     unready_voters: Vec<Name>,
     /// More is due to move, and none of it fits.
     lacks_room: bool,
@@ -352,7 +368,7 @@ fn assess(
     layout: Option<&Layout>,
     nodes: &[Node],
     is_up: impl Fn(&Name) -> bool,
-    Heard { reports, unreached, unready_voters, lacks_room }: &Heard,
+    Heard { reports, unreached, other_protocols, unready_voters, lacks_room }: &Heard,
     has_lost: bool,
     awaited: &[Name],
 ) -> Health {
@@ -387,7 +403,19 @@ fn assess(
         names(&described, has).map(|names| Trouble::naming(names, problem))
     };
     let mut problems = Vec::new();
-    problems.extend(naming(|node| !node.up, "down; start the node, or remove it if it is lost"));
+    let down =
+        names(&described, |node| !node.up && !other_protocols.contains_key(node.name.as_str()));
+    problems.extend(
+        down.map(|names| {
+            Trouble::naming(names, "down; start the node, or remove it if it is lost")
+        }),
+    );
+    problems.extend(other_protocols.iter().map(|(name, OtherProtocol(protocol))| {
+        Trouble::of("other release", name, format!(
+            "{name}: runs another release, with protocol {protocol} where the site has {}, and can do \
+             no work; run one release on every node", rpc::PROTOCOL
+        ))
+    }));
     problems.extend(naming(
         |node| node.unreached,
         "up, but cut off from the link node that was asked, so space and repairs there are not \
@@ -498,7 +526,7 @@ fn fewest_good_owners(
 }
 
 /// Those of the nodes that have something, as a list for a message.
-fn names(nodes: &[NodeHealth], has: fn(&NodeHealth) -> bool) -> Option<String> {
+fn names(nodes: &[NodeHealth], has: impl Fn(&NodeHealth) -> bool) -> Option<String> {
     let names = nodes.iter().filter(|node| has(node)).map(|node| node.name.as_str());
     Some(Vec::from_iter(names).join(", ")).filter(|names| !names.is_empty())
 }
