@@ -1,4 +1,3 @@
-# Expected to fail: If a site's nodes could not record that its partner had unpaired it, a restore brings its half of the pairing back.
 """An unpairing that was confirmed outlasts a restore at the other site too, though that one's `--dir` was full.
 
 East ends the pairing at both sites. West then loses its catalog, and is restored from an earlier backup. Either the

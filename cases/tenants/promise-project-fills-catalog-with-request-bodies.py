@@ -22,7 +22,7 @@ def check():
             acme.call("POST", "/v1/flocks/shop/restore", body)
         steps = [{"flock": "shop", "copy": {"to": "west"}}]
         acme.call("POST", "/v1/plans", {"steps": steps, "match": TEXT})
-        size = len(str(admin.ok("GET", "/v1/backup")))
+        size = len(str(admin.ok("GET", "/v1/backup?plain=true")))
         return size < 4_000_000, f"the catalog's backup has {size:,} bytes"
 
 

@@ -143,7 +143,8 @@ class Machines(Cluster):
         authority = await machine.run(f"(cd /system/node && cat {admin['ca']})")
         (self.folder / f"{site}.pem").write_text(authority)
         urls = [f"https://{self._machines[node].lan}.2:7401" for node in links]
-        return f'[sites.{site}]\nurls = {urls}\nca = "{site}.pem"\ntoken = "{admin["token"]}"\n'
+        secrets = "".join(f'{key} = "{admin[key]}"\n' for key in ("token", "backup_key"))
+        return f'[sites.{site}]\nurls = {urls}\nca = "{site}.pem"\n{secrets}'
 
     async def _enrol(self, node: Node) -> None:
         machine = self._machines[node]

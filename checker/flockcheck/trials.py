@@ -240,7 +240,8 @@ async def _members(client: Client, site: str) -> list[Json]:
 
 async def lost_catalog(client: Client, cluster: Cluster) -> None:
     """Most voters lose their catalogs. The backup's snapshots survive, and the later ones go."""
-    site, backup = client.random.choice(SITES), client.world.folder / "backup.json"
+    site = client.random.choice(SITES)
+    backup = client.world.folder / f"{site}-backup.json"
     kept, later = Flock(client, site, "kept"), Flock(client, site, "later")
     data = list(client.world.numbers(1500))
     snapshot = await kept.load({"a/root": data[:1000]})

@@ -13,6 +13,6 @@ It goes by the lock clock alone, since a date from a wrong clock could lengthen 
 
 **Cost.** One small write on each node for each flock with locked damage.
 
-**What is left.** A copy whose top page is lost is still dropped, if the site had not noticed that before the restore. This was read, and not run.
+**What is left.** A copy whose top page was lost unnoticed was still dropped, until [receipts](../arrival-receipts.md).
 
 **Test.** The case of this name.

@@ -1,11 +1,9 @@
-# A restore revives a pairing that the other site ended
+# A restore revived a pairing that the other site had ended
 
-Open. A tester (a model) of restores found it.
+**How it showed.** East unpaired west while west's `--dir` was full. West lost its catalog, was restored, and trusted east again.
 
-**How it shows.** East unpairs west while west's `--dir` is full. West loses its catalog, is restored, and trusts east again. The restore says so, and east still refuses west.
+**Cause.** West recorded the withdrawal as it ended the pairing, which closes the connection that could report a failure to store it.
 
-**Cause.** Only the site that is asked waits for its nodes to store the withdrawal. The other records it as it ends the pairing, which closes the connection that could confirm it.
+**Fix.** West's nodes store it [before west agrees](../final-unpairing.md). An earlier entry held that this needs a record to undo it. It does not, since a stray withdrawal costs only a `site pair` after a restore.
 
-**Why it stays.** No fix was built. The other site would have to store the withdrawal on its nodes when it agrees, and undo it if the unpairing is then called off. Nodes never forget one, so that takes a new kind of record.
-
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

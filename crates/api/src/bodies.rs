@@ -234,6 +234,19 @@ pub struct AuditEntry {
     pub outcome: Option<String>,
 }
 
+/// Give one of the two.
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct BackupForm {
+    /// The public half of a `backup_key`, which the backup is encrypted to.
+    pub key: Option<String>,
+    /// Send it unencrypted, with the key of the site's authority in the clear.
+    #[serde(default)]
+    #[param(required = false)]
+    pub plain: bool,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]

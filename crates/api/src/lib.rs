@@ -1,5 +1,6 @@
 //! A site's HTTPS API, and the client that the command line uses.
 
+pub mod backup;
 mod bodies;
 mod client;
 mod config;

@@ -7,8 +7,8 @@ pub mod queue;
 pub mod throttle;
 mod wiring;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use catalog::{Catalog, Members, Node, Role, Txn};
@@ -24,6 +24,7 @@ use site::Site;
 
 pub(crate) use self::wiring::Wiring;
 use crate::board::Board;
+use crate::pairing::withdrawal::StoreOnNodes;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
 use crate::{Error, Result, homes, lock, protect, tidy};
@@ -55,6 +56,7 @@ pub struct Flocks {
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max_s: Option<u32>,
+    pub(crate) store_on_nodes: Arc<OnceLock<StoreOnNodes>>,
     /// See [`protect::idle`].
     pub(crate) has_many_schedules: Arc<AtomicBool>,
 }
@@ -146,6 +148,7 @@ impl Flocks {
             link,
             hosts,
             lock_max_s: None,
+            store_on_nodes: Arc::default(),
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
             deadlines: Arc::default(),

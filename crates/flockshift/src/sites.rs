@@ -39,10 +39,15 @@ pub enum SiteCommand {
     #[command(flatten)]
     Plan(crate::plans::SiteCommand),
     /// Save the site's catalog to a file, with its secrets, encrypted to the configuration's backup_key
+    ///
+    /// It replaces a file only if that is empty, or a backup of the same site.
     Backup {
         #[arg(value_parser = args::site)]
         site: Name,
         file: PathBuf,
+        /// Do not encrypt it. The file then has the key of the site's authority in the clear
+        #[arg(long)]
+        plain: bool,
     },
     /// Print a new backup_key, for a configuration that lacks one. It changes nothing
     BackupKey,
@@ -100,7 +105,7 @@ impl SiteCommand {
                 let unpaired = session.client(&site)?.change(&route, &request).await?;
                 session.print(&unpaired, describe_unpaired(&site, &unpaired))
             }
-            Self::Backup { site, file } => back_up(session, site, file).await,
+            Self::Backup { site, file, plain } => back_up(session, site, file, plain).await,
             Self::BackupKey => {
                 let (secret, public) = node::backup::new_key_pair();
                 let text = format!(
@@ -114,16 +119,18 @@ impl SiteCommand {
     }
 }
 
-async fn back_up(session: &Session, site: Name, path: PathBuf) -> anyhow::Result<()> {
-    let key = node::backup::PublicKey::of(&session.config()?, &site)?;
+async fn back_up(session: &Session, site: Name, path: PathBuf, plain: bool) -> anyhow::Result<()> {
+    let (config, client) = (session.config()?, session.client(&site)?);
+    let key = (!plain).then(|| node::backup::PublicKey::of(&config, &site)).transpose()?;
+    let keys = node::backup::Keys::in_configs(Some(&config.path), &config.path);
     let file = path.display().to_string();
     let inode = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     let is_stdout = inode(&path).is_some_and(|it| Some(it) == inode("/proc/self/fd/1".as_ref()));
-    let saved = node::backup::save(&session.client(&site)?, key.as_ref(), &path).await;
+    let saved = node::backup::save(&client, key.as_ref(), (&path, &keys)).await;
     let bytes = saved.with_context(|| format!("cannot back up to {file}"))?;
     let mut text = format!("Saved the catalog of {site} as {file}.");
     if key.is_none() {
-        text += " It is not encrypted: add a backup_key from `site backup-key` to the site's configuration.";
+        text += " It is not encrypted, so keep it secret.";
     }
     if is_stdout {
         eprintln!("{text}");

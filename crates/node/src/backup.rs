@@ -3,13 +3,15 @@
 //! A backup is the catalog as JSON, in the `age` format. No catalog holds its key.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Seek};
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use age::pq::{Identity, Recipient};
 use age::secrecy::ExposeSecret;
-use age::{DecryptError, Decryptor, Encryptor};
-use anyhow::{Context, anyhow, bail};
+use age::{DecryptError, Decryptor};
+use anyhow::{Context, anyhow, bail, ensure};
+use api::backup::Owner;
 use api::{Config, ConfigError};
 use catalog::Dump;
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -36,14 +38,19 @@ fn text_of(key: &Identity) -> String {
 pub struct PublicKey(Recipient);
 
 impl PublicKey {
-    /// A configuration may have either half of the key, or none.
-    pub fn of(config: &Config, site: &str) -> anyhow::Result<Option<Self>> {
+    /// A configuration may have either half of the key.
+    pub fn of(config: &Config, site: &str) -> anyhow::Result<Self> {
         let Some(text) = config.sites.get(site).and_then(|it| it.backup_key.as_deref()) else {
-            return Ok(None);
+            bail!(
+                "a backup holds the site's secrets, and {} has no backup_key for {site}; run \
+                 `flockshift site backup-key` and add the line that it prints, or add --plain if you \
+                 encrypt the file yourself",
+                config.path.display()
+            );
         };
         let secret = text.trim().parse::<Identity>();
         match secret.map(|key| key.to_public()).or_else(|_| text.trim().parse()) {
-            Ok(key) => Ok(Some(Self(key))),
+            Ok(key) => Ok(Self(key)),
             Err(_) => bail!(
                 "the backup_key of site {site} in {} is damaged; copy the whole key, which starts \
                  with AGE-SECRET-KEY-PQ-1 or age1pq1",
@@ -51,40 +58,31 @@ impl PublicKey {
             ),
         }
     }
-
-    fn encrypt(&self, mut plain: impl Read, out: impl Write) -> anyhow::Result<()> {
-        let encryptor = Encryptor::with_recipients(std::iter::once(&self.0 as _))?;
-        let mut writer = encryptor.wrap_output(out)?;
-        std::io::copy(&mut plain, &mut writer)?;
-        writer.finish()?;
-        Ok(())
-    }
 }
 
-/// Writes a backup to what `path` leads to, and returns its size. A file is replaced in one step, with one that
-/// only its owner can read.
+/// Writes a backup to what `path` leads to, and returns its size. With no `key` it is plain. A file is replaced in
+/// one step, with one that only its owner can read, and only if it is empty or a backup of the same site.
 pub async fn save(
     client: &api::Client,
     key: Option<&PublicKey>,
-    path: &Path,
+    (path, keys): (&Path, &Keys),
 ) -> anyhow::Result<u64> {
+    let kind = path.metadata().ok().map(|it| it.file_type());
+    ensure!(!kind.is_some_and(|it| it.is_block_device()), "it is a disk; name a file");
     // A download that is cut off starts its file again. In memory, no secret touches a disk.
-    let in_memory = || memfd_create("backup", MemfdFlags::CLOEXEC).map(File::from);
-    let mut backup = in_memory()?;
-    client.download("/v1/backup", &backup).await?;
+    let mut backup = File::from(memfd_create("backup", MemfdFlags::CLOEXEC)?);
+    let form = key.map_or("plain=true".into(), |PublicKey(key)| format!("key={key}"));
+    client.download(&format!("/v1/backup?{form}"), &backup).await?;
     backup.rewind()?;
-    if let Some(key) = key {
-        let plain = std::mem::replace(&mut backup, in_memory()?);
-        key.encrypt(plain, &backup)?;
-        backup.rewind()?;
-    }
-    if path.exists() && !path.is_file() {
+    if kind.is_some_and(|it| !it.is_file()) {
         return Ok(std::io::copy(&mut backup, &mut File::options().write(true).open(path)?)?);
     }
     let path = match path.is_symlink() {
         true => path.canonicalize().context("it is a link that leads to no file")?,
         false => std::path::absolute(path)?,
     };
+    keys.require_replaceable(&path, &backup)?;
+    backup.rewind()?;
     let folder = path.parent().unwrap_or(&path);
     let mut file = tempfile::NamedTempFile::new_in(folder)?;
     let bytes = std::io::copy(&mut backup, &mut file)?;
@@ -129,10 +127,44 @@ impl Keys {
     }
 
     pub(crate) fn open(&self, path: &Path) -> anyhow::Result<Backup> {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        self.read(&file, path)
+    }
+
+    fn require_replaceable(&self, path: &Path, new: &File) -> anyhow::Result<()> {
+        let old = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            old => old.context("the file that is there cannot be read")?,
+        };
+        if old.metadata()?.len() == 0 {
+            return Ok(());
+        }
+        let cure = "name another file, or delete that one first";
+        let Ok(owner) = self.owner(&old, path) else {
+            bail!(
+                "the file that is there is no backup, or an old one that your key does not open; {cure}"
+            );
+        };
+        ensure!(
+            owner == self.owner(new, path)?,
+            "the file that is there is a backup of another site, or of an earlier one of this name; {cure}"
+        );
+        Ok(())
+    }
+
+    fn owner(&self, mut file: &File, path: &Path) -> anyhow::Result<Owner> {
+        if let Some(owner) = Owner::in_header(BufReader::new(file)) {
+            return Ok(owner);
+        }
+        file.rewind()?;
+        Ok(Owner::of_authority(&self.read(file, path)?.authority.0.cert_pem))
+    }
+
+    fn read(&self, file: &File, path: &Path) -> anyhow::Result<Backup> {
         let name = path.display();
         let unreadable = || format!("cannot read {name}");
         let invalid = || format!("{name} is not a catalog backup");
-        let mut file = BufReader::new(File::open(path).with_context(unreadable)?);
+        let mut file = BufReader::new(file);
         let is_encrypted = file.fill_buf().with_context(unreadable)?.starts_with(ENCRYPTED);
         let (dump, key): (Dump, _) = if is_encrypted {
             let opened = self.decrypt(file).with_context(|| format!("{name} is damaged"))?;
@@ -184,13 +216,18 @@ mod tests {
     }
 
     fn encrypted_to(config: &Config) -> Vec<u8> {
-        let (mut dump, mut bytes) = (Dump::new(), Vec::new());
+        let mut dump = Dump::new();
         let authority = rpc::Authority::generate(&format::Name::new("east").unwrap()).unwrap();
+        let owner = Owner::of_authority(&authority.cert_pem);
         dump.put(SiteAuthority::KEY, &SiteAuthority(authority));
         let plain = serde_json::to_string(&dump).unwrap();
         assert!(plain.contains("PRIVATE KEY"));
-        let key = PublicKey::of(config, "east").unwrap().unwrap();
-        key.encrypt(plain.as_bytes(), &mut bytes).unwrap();
+        let PublicKey(key) = PublicKey::of(config, "east").unwrap();
+        let text = futures::stream::iter([Ok(plain.into())]);
+        let pieces = api::backup::encrypt(text, &key, &owner).unwrap();
+        let pieces = futures::executor::block_on_stream(Box::pin(pieces));
+        let bytes = Vec::from_iter(pieces.flat_map(Result::unwrap));
+        assert_eq!(Owner::in_header(&bytes[..]), Some(owner));
         assert!(!String::from_utf8_lossy(&bytes).contains("PRIVATE KEY"));
         bytes
     }
@@ -224,6 +261,26 @@ mod tests {
         for bytes in [&changed[..], &whole[..whole.len() - 1], &whole[..60]] {
             assert!(open(&config, bytes).unwrap_err().contains("is damaged"));
         }
+    }
+
+    #[test]
+    fn a_backup_that_names_no_site_is_replaced_only_if_it_opens_as_the_same_sites() {
+        let dir = tempfile::tempdir().unwrap();
+        let (old, new) = (dir.path().join("old"), dir.path().join("new"));
+        let (secret, public) = new_key_pair();
+        let whole = config(dir.path(), &secret);
+        let keys = |config: &Config| Keys::in_configs(Some(&config.path), &config.path);
+        std::fs::write(&new, encrypted_to(&whole)).unwrap();
+        let text = serde_json::to_vec(&keys(&whole).open(&new).unwrap().dump).unwrap();
+        // As release 0.9.0 wrote it.
+        let bytes = age::encrypt(&public.parse::<Recipient>().unwrap(), &text).unwrap();
+        std::fs::write(&old, bytes).unwrap();
+        let replaces =
+            |keys: Keys| keys.require_replaceable(&old, &File::open(&new).unwrap()).is_ok();
+        assert!(replaces(keys(&whole)));
+        assert!(!replaces(keys(&config(dir.path(), &public))));
+        std::fs::write(&new, encrypted_to(&whole)).unwrap();
+        assert!(!replaces(keys(&config(dir.path(), &secret))));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use api::{Code, Credential, Problem};
 use catalog::{Catalog, CatalogError, Dump, Enrolment, Node, Txn, keepers};
 use flock::{Pledge, Withdrawal};
 use format::Name;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use link::PairedSite;
 use rpc::{Endpoint, Peer, Router};
 use serde::{Deserialize, Serialize};
@@ -73,6 +73,12 @@ pub(crate) async fn spread(catalog: Catalog) -> Result<(), Problem> {
              restore; start them, or make room in their --dir",
         )
     })
+}
+
+pub(crate) fn store_withdrawals_of(flocks: &flock::Flocks, catalog: Catalog) {
+    flocks.store_withdrawals_by(Box::new(move || {
+        spread(catalog.clone()).map(|it| it.is_ok()).boxed()
+    }));
 }
 
 pub(crate) fn serve(folder: &Folder, router: &Router) {

@@ -14,9 +14,12 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use super::extract::{NoOptions, Reply, reply};
+use super::extract::{NoOptions, Query, Reply, reply};
 use super::withdrawn::require_storage;
-use crate::{ClassUse, Code, Collected, GcRequest, LinkStatus, Pair, Problem, Role, Status, Urls};
+use crate::backup::{Owner, encrypt};
+use crate::{
+    BackupForm, ClassUse, Code, Collected, GcRequest, LinkStatus, Pair, Problem, Role, Status, Urls,
+};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -156,15 +159,33 @@ async fn gc(
     )
 }
 
-/// Returns every catalog record at one instant, the site's secrets among them.
-#[utoipa::path(get, path = "/v1/backup", tag = "site", responses((status = OK, body = Object)))]
+/// Returns every catalog record at one instant. The site's secrets are among them, so it needs `key` or `plain`.
+#[utoipa::path(get, path = "/v1/backup", tag = "site", params(BackupForm),
+    responses((status = OK, description = "An `age` file, or with `plain` the JSON inside it",
+        content((Vec<u8> = "application/octet-stream"), (Object = "application/json")))))]
 async fn backup(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Query(BackupForm { key, plain }): Query<BackupForm>,
 ) -> Result<impl IntoResponse, Problem> {
     caller.whole_site(Role::Admin)?;
-    let mut text = api.site.catalog().backup_text().boxed();
+    if key.is_some() == plain {
+        return Err(Code::Invalid.because(
+            "a backup holds the site's secrets; give either `key`, the public half that `flockshift \
+             site backup-key` prints, or `plain=true`",
+        ));
+    }
+    let key = key.map(|text| text.parse()).transpose().map_err(|_| {
+        Code::Invalid.because("`key` is the public half of a backup_key, which starts with age1pq1")
+    })?;
+    let mut text = api.flocks.backup_text().boxed();
     // Any later failure can only cut the reply off.
     let start = text.try_next().await?.map(Ok);
-    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(start).chain(text))))
+    let text = stream::iter(start).chain(text).map_err(std::io::Error::other);
+    let Some(key) = key else {
+        return Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(text)));
+    };
+    let file = encrypt(text, &key, &Owner::of_authority(&api.ca_pem));
+    let file = file.map_err(|error| Code::Failed.because(error))?;
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(file)))
 }

@@ -1,8 +1,8 @@
 //! Snapshots that a restored backup lists as arriving or as a job's, though they may have been finished and
 //! locked since.
 //!
-//! Only a finished snapshot gets a lock of its own. A project's lock names none, so it covers these until the
-//! site's data shows that one had not come.
+//! Only a finished snapshot gets a lock of its own. A project's lock names none, so it covers these until it is
+//! known whether they had come. A [receipt](super::receipts) says so. Without one the site's data must.
 
 use std::collections::BTreeSet;
 
@@ -49,11 +49,14 @@ pub async fn check(runner: &Runner) -> Result<()> {
         let Some(flock) = job.find_flock(&tx).await? else { return Ok(None) };
         let Some(entry) = unchecked(&flock, &job.id) else { return Ok(None) };
         let matters = awaits_check(&tx, Some(&flock), &job.id).await?;
-        Ok(Some((entry.label.clone(), flock.contents(&tx, entry).await?, matters)))
+        let has_receipt = Locks::of(&tx, &flock.key).await?.own.shows_finished(&entry.label.id);
+        Ok(Some((entry.label.clone(), flock.contents(&tx, entry).await?, matters, has_receipt)))
     };
-    let Some((label, description, matters)) = runner.update(read).await? else { return Ok(()) };
-    let mut stays = false;
-    if matters {
+    let Some((label, description, matters, has_receipt)) = runner.update(read).await? else {
+        return Ok(());
+    };
+    let mut stays = has_receipt;
+    if matters && !has_receipt {
         // Boot profiles are only hints, and may have been replaced.
         let files = description.specs().flat_map(|vm| vm.blobs());
         let mut roots = Vec::new();

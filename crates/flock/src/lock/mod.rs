@@ -8,6 +8,7 @@ pub(crate) mod clock;
 mod maximum;
 mod pledge;
 mod policy;
+mod receipts;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
@@ -24,6 +25,7 @@ pub use self::maximum::LockMax;
 use self::pledge::End;
 pub use self::pledge::Pledge;
 use self::policy::Policy;
+use self::receipts::ReceiptsDue;
 use crate::flocks::Once;
 use crate::records::{Entry, Flock, Key};
 use crate::{Error, Flocks, Result};
@@ -156,14 +158,19 @@ pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
         let Some(Flock { key, .. }) = flock.filter(|_| has_more || !lost.is_empty()) else {
             continue;
         };
-        let mut locks = Locks::of(tx, key).await?;
-        let count = locks.own.snapshots.len();
+        let path = key.path();
+        let (locks, due) = tokio::join!(Locks::of(tx, key), tx.get::<ReceiptsDue>(&path));
+        let mut locks = locks?;
+        let known = locks.own.clone();
         for entry in lost {
             locks.require_none(key, entry)?;
             locks.own.snapshots.remove(&entry.label.id);
         }
-        if locks.own.snapshots.len() < count {
-            locks.own.save(tx, &key.path());
+        if let Some(due) = due? {
+            due.settle(tx, key, after.as_ref(), &mut locks.own);
+        }
+        if locks.own != known {
+            locks.own.save(tx, &path);
         }
         if let Some(mut after) = after.filter(|_| has_more && locks.policy.is_some()) {
             let is_new = |it: &&mut Entry| it.is_finished() && !old.contains_key(&*it.label.id);

@@ -57,6 +57,16 @@ impl Pledge {
         *known = End { at_ms: known.at_ms.max(end.at_ms), ..later };
     }
 
+    /// A [receipt](super::receipts) is stored as a lock that has ended.
+    pub(super) fn add_receipt(&mut self, id: &str) {
+        self.extend(id, End { at_ms: 0, date: Timestamp::UNIX_EPOCH, since_ms: None });
+    }
+
+    /// Only a finished snapshot gets a lock or a receipt.
+    pub(super) fn shows_finished(&self, id: &str) -> bool {
+        self.snapshots.contains_key(id)
+    }
+
     pub(super) fn binds(&self, now_ms: u64) -> bool {
         self.policy.as_ref().and_then(|it| it.end_ms(now_ms)) > Some(now_ms)
             || self.snapshots.values().any(|end| now_ms < end.at_ms || Timestamp::now() < end.date)

@@ -193,9 +193,11 @@ pub async fn unpair(tx: &Txn, site: &Name, is_given_up: bool) -> Result<()> {
     Ok(())
 }
 
-/// For the end of a pairing that this catalog lacks, and a newer backup may have.
-pub async fn withdraw_forgotten(tx: &Txn, site: &Name) -> Result<()> {
-    for known in named(tx, site).await?.into_iter().filter(|it| it.authority != UNKNOWN) {
+/// Withdraws the trust in every other site of that name. This catalog may lack their pairings, which
+/// another backup has.
+pub async fn withdraw_all_but(tx: &Txn, site: &Name, kept: Option<&PairedSite>) -> Result<()> {
+    let goes = |it: &Acquaintance| it.authority != UNKNOWN && !kept.is_some_and(|kept| it.is(kept));
+    for known in named(tx, site).await?.into_iter().filter(goes) {
         let known = Acquaintance::known_by(known.site, known.authority);
         Right::ForgottenPairing(known).record_withdrawal(tx).await?;
     }

@@ -95,6 +95,9 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
             let ending = tokio::spawn(parting::finish(flocks.clone(), other.clone()));
             return ending.await.map_err(|error| Error::Unavailable(error.to_string()))?;
         }
+        if parting::has_agreed(&flocks, other).await? {
+            return Ok(());
+        }
         let transfers = flocks.require_unneeded(other).await?;
         if step != Unpair::Try {
             flocks.end_schedules(other).await?;
@@ -145,11 +148,13 @@ impl Flocks {
         let mut cancelled = unended(&self.require_unneeded(other).await?);
         match self.ask(other, &Unpair::Try, CALL_TIMEOUT).await {
             Err(Error::Unreachable(cause)) => {
-                if self.catalog().get::<Agreed>(other).await?.is_some() {
+                if self.catalog().get::<Agreed>(other).await?.is_some_and(|it| it.is_final) {
                     return Ok((cancelled, Vec::new()));
                 }
                 return Err(Error::Conflict(format!(
-                    "{cause}, or add --force if it is gone for good"
+                    "{cause}, or add --force if it is gone for good. If it has ended the pairing by \
+                     itself, run `flockshift site pair {} {other}` and unpair them again",
+                    self.name
                 )));
             }
             answer => answer?,
@@ -178,14 +183,11 @@ impl Flocks {
             cancelled.extend(open);
             let ended = async {
                 require_none(&transfers)?;
-                self.ask(other, &Unpair::Agree, CALL_TIMEOUT).await?;
-                self.catalog().put(other, &Agreed {}).await?;
+                self.ask(other, &Unpair::Agree, STEP_TIMEOUT).await?;
+                self.catalog().put(other, &Agreed { is_final: true }).await?;
                 // Ending the pairing may cut the answer off. If the call is lost, it ends all the same.
-                let answer = self.link.call(other, &Unpair::End, CALL_TIMEOUT).await;
-                if matches!(&answer, Ok(Err(error)) if !error.is_transient()) {
-                    self.catalog().delete::<Agreed>(other).await?;
-                }
-                answer.unwrap_or(Ok(()))
+                _ = self.link.call(other, &Unpair::End, CALL_TIMEOUT).await;
+                Ok::<_, Error>(())
             };
             match ended.await {
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
@@ -227,11 +229,11 @@ impl Flocks {
             if !acquaintance::pair(&tx, site).await? {
                 return Ok(false);
             }
-            if let Some(old) = replaced {
-                trust_in(old).record_withdrawal(&tx).await?;
+            if replaced.is_some() {
                 tx.delete::<Partner>(name);
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
             }
+            acquaintance::withdraw_all_but(&tx, name, Some(site)).await?;
             trust_in(site).record_giving(&tx).await?;
             if tx.get::<GoneSite>(name).await?.is_some() {
                 sparing::begin_in(self, &tx, name);
@@ -461,7 +463,7 @@ async fn forget(tx: &Txn, other: &Name) -> Result<bool> {
         tx.delete::<PairedSite>(other);
         tx.delete::<Partner>(other);
     } else if tx.get::<ForgottenSite>(other).await?.is_some() {
-        acquaintance::withdraw_forgotten(tx, other).await?;
+        acquaintance::withdraw_all_but(tx, other, None).await?;
     }
     // A site that goes on may be the home of a flock that a backup has here.
     match is_gone {

@@ -6,11 +6,22 @@
 
 use catalog::{CatalogError, Dump, Record, Restored, Txn};
 use format::{Fingerprint, Name};
+use futures::future::BoxFuture;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
-use crate::Network;
 use crate::pairing::acquaintance::Acquaintance;
+use crate::{Flocks, Network};
+
+/// Gives true once enough nodes have the withdrawals so far for every restore to find them.
+pub type StoreOnNodes = Box<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>;
+
+impl Flocks {
+    /// For a node with a folder. Call it before other sites can call.
+    pub fn store_withdrawals_by(&self, store: StoreOnNodes) {
+        self.store_on_nodes.get_or_init(|| store);
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -105,7 +105,7 @@ async fn roles_limit_commands_and_revoking_works_at_once() -> Result<()> {
     viewer.json(&["show", "east:shop"]).await?;
 
     let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
-    let backup = east.get::<Value>("/v1/backup").await?.to_string();
+    let backup = east.get::<Value>("/v1/backup?plain=true").await?.to_string();
     assert!(backup.contains("night") && !backup.contains(&config.sites["east"].token));
     lab.json(&["credential", "revoke", "east", "night"]).await?;
     says(&operator.fails(&["ls", "east"]).await?, &["revoked"]);

@@ -41,7 +41,8 @@ async fn most_voters_get_new_addresses_at_their_next_start_and_no_sooner() -> Re
     let token = crate::flock_support::field(&run(&lab, "node token east").await?, "token");
     let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
     let is_recorded = async |address: &str| {
-        let backup: catalog::Dump = serde_json::from_slice(&east.get_bytes("/v1/backup").await?)?;
+        let backup: catalog::Dump =
+            serde_json::from_slice(&east.get_bytes("/v1/backup?plain=true").await?)?;
         anyhow::Ok(backup.list::<catalog::Node>()?.iter().any(|(_, node)| node.address == address))
     };
     let (moving, mut addresses) = (["east-2", "east-3"], Vec::new());

@@ -46,12 +46,10 @@ async fn write_fixture() -> Result<()> {
     run(&lab, "snapshot east:flock0@s2").await?;
     run(&lab, "copy east:flock0@s2 west").await?;
     // `rehouse` takes the authorities from plain backups.
-    let (config, keyless) = (lab.dir().join("config.toml"), lab.dir().join("keyless.toml"));
-    fs::write(&keyless, fs::read_to_string(config)?.replace("backup_key", "#"))?;
     for site in ["east", "west"] {
         let backup = lab.dir().join(format!("{site}.json"));
         run(&lab, format!("gc {site}")).await?;
-        lab.json(&["site", "backup", site, text(&backup), "--config", text(&keyless)]).await?;
+        lab.json(&["site", "backup", site, text(&backup), "--plain"]).await?;
     }
     later_formats::write(&lab).await?;
     flock(3).write_changes(&flock(2), &uris).await?;

@@ -111,7 +111,7 @@ async fn restore_from_before_the_pairing(node_saw_it: bool) -> Result<()> {
     sample(1, 1, 1).import(lab, "east", &[]).await?;
     let backup = lab.dir().join("backup.json");
     let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
-    let mut records: serde_json::Value = east.get("/v1/backup").await?;
+    let mut records: serde_json::Value = east.get("/v1/backup?plain=true").await?;
     assert!(records["tables"].as_object_mut().and_then(|tables| tables.remove("pair")).is_some());
     std::fs::write(&backup, records.to_string())?;
     finish(lab, &field(&run(lab, "move east:flock1 west --disks-only").await?, "job")).await?;
