@@ -1,5 +1,7 @@
 # Only an enrolled key is a node
 
+The exception for a site that does not work [has since been removed](backup-is-no-identity.md).
+
 **Problem.** Up to 0.8.0 a node was whoever had a certificate from the site's authority and was not listed as removed. Every node and every backup has that authority's key.
 So a removed machine signed itself a new key and came back, and a stolen backup made a node, a partner or an API. Four `leak-` cases show it.
 

@@ -62,7 +62,7 @@ def trial(sites, control):  # In the control the catalog node keeps its own fold
     ]
     if sites.attempt("site", "init", "west", *words)[0]:
         return False, "the backup was restored under another site's name"
-    done, why = sites.attempt("site", "init", "east", *words)
+    done, why = sites.attempt_admitted("site", "init", "east", *words)
     if not done:
         return False, f"on a new machine: {why}"
     sites.start("s1")

@@ -39,7 +39,7 @@ def trial(s, control):
 
     s.stop(*VOTERS)
     shutil.rmtree(s.home / "c0/node"), shutil.rmtree(s.home / "c0/data")
-    s.run("site", "init", "east", "--force", "--backup", "second.json", *s.options("c0"))
+    s.admitted("site", "init", "east", "--force", "--backup", "second.json", *s.options("c0"))
     s.start("c0")
     time.sleep(3)
     serves = bool(until(lambda: s.run("ls", "east", timeout=5), 15))

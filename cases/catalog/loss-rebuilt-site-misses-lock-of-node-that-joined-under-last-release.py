@@ -1,6 +1,7 @@
 """A site that is rebuilt from 0.8.0's backup hears of a lock from a node that joined later, under that release.
 
-The catalog is lost before the upgrade, so no node has signed for that one. In the control the backup lists it."""
+The catalog is lost before the upgrade, so no node has signed for that one, and it is heard only after `node admit`.
+In the control the backup lists it."""
 
 from late_keeper import found, lock, lock_outlasts_rebuild
 from sites_by_hand import Sites
@@ -17,7 +18,7 @@ def before(s: Sites) -> None:
 
 def after(s: Sites, _: Facts) -> tuple[bool, str]:
     s.start("h")
-    return lock_outlasts_rebuild(s, "newer" if CONTROL else "older")
+    return lock_outlasts_rebuild(s, "newer" if CONTROL else "older", needs_admission=not CONTROL)
 
 
 main(before, after, control_is_stored=True)

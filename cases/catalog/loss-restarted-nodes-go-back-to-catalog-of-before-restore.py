@@ -23,7 +23,7 @@ def restore_elsewhere(s, others):
         s.nodes[NEW]["roles"] = "catalog,link,storage"
     else:
         s.describe("east", NEW, "catalog,link")
-        s.run("site", "init", "east", "--force", "--backup", "backup.json", *s.options(NEW))
+        s.admitted("site", "init", "east", "--force", "--backup", "backup.json", *s.options(NEW))
     s.list_urls("east")
     s.start(NEW)
     token = need(lambda: s.token("east"), 60, "the restored catalog")

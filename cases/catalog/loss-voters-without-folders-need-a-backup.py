@@ -27,7 +27,7 @@ def trial(s, control):
         folder = s.home / name / "node"
         shutil.rmtree(folder)
         words = ["site", "recover", "--dir", folder, "--data", s.home / name / "data"]
-        is_done, said = s.attempt(*words)
+        is_done, said = s.attempt_admitted(*words)
         if is_done != (name == NODES[-1]):
             return False, f"on {name} the command says {said}"
         s.start(name)

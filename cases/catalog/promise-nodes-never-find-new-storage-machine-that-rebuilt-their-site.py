@@ -22,7 +22,12 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     if not control:
         s.describe("east", name, roles)
     words = [*s.options(name), "--backup", "backup.json", "--force", *lost, *s.lose_config()]
-    need(lambda: s.run("site", "init", "east", *words, "--write-config", s.config), 90, "init", 1)
+    need(
+        lambda: s.admitted("site", "init", "east", *words, "--write-config", s.config),
+        90,
+        "init",
+        1,
+    )
     s.start(name)
     need(lambda: s.status("east"), 90, "the rebuilt catalog")
 

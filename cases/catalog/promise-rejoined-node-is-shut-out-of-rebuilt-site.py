@@ -1,4 +1,4 @@
-"""A node that was off during `site init --backup` comes back by itself or by `node join`, as the runbook says,
+"""A node that was off during `site init --backup` comes back by `node admit`, with `node join` if need be, as the runbook says,
 also if it was removed and joined again after the backup. The control does that before the backup."""
 
 import shutil
@@ -27,8 +27,9 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.start("e1")
     need(lambda: not s.status("east")["healthy"], 60, "the site to miss h")
     s.start("h")
+    s.admit_as_logged("h", "e1")
     if is_back():
-        return True, "h came back by itself"
+        return True, "h came back with no join"
     s.stop("h")
     said = s.attempt("node", "join", "--token", s.token("east"), *s.options("h"))[1]
     s.start("h")

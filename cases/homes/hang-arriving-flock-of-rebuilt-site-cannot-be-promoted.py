@@ -23,6 +23,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     shutil.rmtree(s.home / "w1/node")
     s.run("site", "recover", "--dir", s.home / "w1/node", "--data", s.home / "w1/data")
     s.start("w1")
+    need(lambda: s.run("site", "pair", "east", "west"), 60, "east to trust the new key")
 
     def advice() -> list[str]:
         jobs = s.run("job", "ls", "west")["jobs"]

@@ -31,9 +31,10 @@ def trial(sites, control):
         sites.start("e1")
         until(lambda: sites.status("east"), 30)
         sites.start("s1"), sites.start("s2")
+        sites.admit_as_logged("s1", "e1")
     else:
         sites.start("s1"), sites.start("s2")
-        if not until(lambda: sites.run(*rebuild), 30):
+        if not until(lambda: sites.admitted(*rebuild), 30):
             return False, f"with the storage nodes up: {sites.attempt(*rebuild)[1]}"
         sites.start("e1")
     time.sleep(15)

@@ -25,6 +25,7 @@ def trial(sites, control):
     shutil.rmtree(sites.home / "e1/data/catalog")
     sites.run("site", "init", "east", "--force", "--backup", "backup.json", *sites.options("e1"))
     sites.start("e1"), sites.start("e3" if control else "e2")
+    sites.admit_as_logged("e3" if control else "e2", "e1")
     if not until(lambda: sites.run("launch", "east:shop", "--disks-only"), 20, 1):
         _, said = sites.attempt("launch", "east:shop", "--disks-only")
         return bool(re.search("may have moved away since|lives at site west", str(said))), str(said)

@@ -20,7 +20,10 @@ def lock(s: Sites) -> None:
     need((s.home / "h/node/locks.json").exists, 60, "h to keep the lock")
 
 
-def lock_outlasts_rebuild(s: Sites, backup: str) -> tuple[bool, str]:
+def lock_outlasts_rebuild(s: Sites, backup: str, needs_admission: bool = False) -> tuple[bool, str]:
+    def is_locked() -> bool:
+        return bool(s.run("show", "east:f")["snapshots"][0].get("locked_until"))
+
     s.stop("e1")
     shutil.rmtree(s.home / "e1/node")
     shutil.rmtree(s.home / "e1/data/catalog")
@@ -28,6 +31,11 @@ def lock_outlasts_rebuild(s: Sites, backup: str) -> tuple[bool, str]:
     s.run("site", "init", "east", *s.options("e1"), *words, "--write-config", s.config)
     s.start("e1")
     need(lambda: s.status("east"), 60, "the restored catalog")
-    until(lambda: s.run("show", "east:f")["snapshots"][0].get("locked_until"), 60, 1)
+    if needs_admission:
+        need(lambda: "node admit h " in s.log("e1"), 60, "h to call")
+        if until(is_locked, 10, 1):
+            return False, "the site took a lock on a certificate alone"
+        s.admit_as_logged("e1", "h")
+    until(is_locked, 60, 1)
     is_gone, said = s.attempt("rm", "east:f", "--yes")
     return not is_gone, f"rm of the locked flock {'works' if is_gone else 'is refused'}: {said}"

@@ -59,7 +59,15 @@ class Sites:
         """Backs a site up with no key, and returns what the backup holds."""
         keyless = self.home / "keyless.toml"
         keyless.write_text(re.sub(r"(?m)^backup_key = .*$", "", self.config.read_text()))
-        self.run("site", "backup", site, file, "--config", keyless)
+        (self.home / file).unlink(missing_ok=True)
+        words = "site", "backup", site, file, "--config", keyless
+        try:
+            self.run(*words)
+        except Refused as error:
+            # Earlier releases lack the option.
+            if "--plain" not in str(error):
+                raise
+            self.run(*words, "--plain")
         return json.loads((self.home / file).read_text())
 
     def lose_config(self) -> list[object]:
@@ -114,6 +122,31 @@ class Sites:
                 raise
         self.run(*step[1].split(), "--dir", self.home / self.fellow(name) / "node")
         return self.run(*words, **more)
+
+    def admitted(self, *words: object, **more):
+        """Runs a command that gives a machine a new key, and each `node admit` that its refusals print."""
+        asked = set()
+        while True:
+            try:
+                return self.run(*words, **more)
+            except Refused as error:
+                step = re.search(r"`flockshift (node admit .+?)` on node (\S+),", str(error))
+                if not step or step[2] in asked:
+                    raise
+            asked.add(step[2])
+            self.run(*step[1].split(), "--dir", self.home / step[2] / "node")
+
+    def attempt_admitted(self, *words: object) -> tuple[bool, object]:
+        try:
+            return True, self.admitted(*words)
+        except Refused as error:
+            return False, str(error)
+
+    def admit_as_logged(self, at: str, name: str) -> None:
+        """Runs the `node admit` that the node `at` logs once it has refused the new key of `name`."""
+        command = rf"run `flockshift (node admit {name} \w+)` here"
+        steps = need(lambda: re.findall(command, self.log(at)), 60, f"{at} to refuse {name}")
+        self.run(*steps[-1].split(), "--dir", self.home / at / "node")
 
     def fellow(self, name: str) -> str:
         """Another node of the same site that is running."""

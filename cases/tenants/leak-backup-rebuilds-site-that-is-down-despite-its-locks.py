@@ -1,4 +1,3 @@
-# Expected to fail: While a site has no catalog or no link node, whoever has a backup and reaches its nodes can rebuild it, locks or not.
 """A copy of a site's records makes no machine a node of it while it has a lock, even while its only link node is down.
 
 In the control that node runs."""

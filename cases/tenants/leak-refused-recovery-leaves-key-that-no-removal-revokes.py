@@ -1,6 +1,6 @@
 """A node whose folder `site recover --data` made again is shut out once it is removed.
 
-After a power cut e3 has lost its folder. The command waits for the other voters, so all three are started, and the site
+After a power cut e3 has lost its folder. The command waits for the other voters, so all three are started, the new key is admitted, and the site
 goes on. In the control e3 keeps its folder."""
 
 import shutil
@@ -21,6 +21,8 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         s.attempt("site", "recover", "--dir", s.home / "e3/node", "--data", s.home / "e3/data")
     for name in VOTERS:
         s.start(name)
+    if not control:
+        s.admit_as_logged("e1", "e3")
     token = need(lambda: s.token("east"), 60, "the catalog")
     is_healthy = until(lambda: s.status("east")["healthy"], 20)
     joined = s.attempt("node", "join", "--token", token, *s.options("e3"))[1]

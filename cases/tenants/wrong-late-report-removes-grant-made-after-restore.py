@@ -17,6 +17,7 @@ def trial(s, control):
 
     def start_host():
         s.start("h1")
+        s.admit_as_logged("h1", "c1")
         s.settle("east")
         memory = s.home / "c1/node/withdrawals.json"
         until(lambda: memory.exists() and "acme" in memory.read_text(), 10)

@@ -47,6 +47,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
 - [A third site's news of an old promotion fenced a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
+- [A second restore trusted a site that had been replaced](leak-second-restore-trusts-site-that-was-replaced.md)
 - [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
@@ -111,7 +112,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
 - [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
-- [A restore revives a pairing that the other site ended](promise-restore-revives-pairing-that-partner-ended.md) (open)
+- [A restore revived a pairing that the other site had ended](promise-restore-revives-pairing-that-partner-ended.md)
 - [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
 - [A restored site refused a hand-over without asking a site that was paired after its backup](promise-restored-site-refuses-without-asking-later-partner.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
@@ -183,6 +184,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
 - [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
+- [`site unpair` succeeded alone on an old agreement](wrong-unpair-succeeds-alone-on-an-old-agreement.md)
 - [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
 - [Half way through an upgrade, `status` said that the sites had not been paired](wrong-upgraded-site-says-it-was-not-paired.md)
@@ -244,6 +246,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A restore of 0.8.0's backup trusted a partner's double](leak-restore-of-last-releases-backup-trusts-partners-double.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
+- [`site backup` overwrote another site's backup](loss-backup-overwrites-another-file.md)
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
@@ -275,6 +278,8 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A catalog node that was given up for lost came back as a second site](loss-removed-catalog-node-returns-as-second-site.md)
 - [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
+- [A restored site deleted a locked copy after another flock's damage](loss-restore-deletes-locked-copy-after-another-flocks-damage.md)
+- [A restored site deleted a locked copy that had lost its top page](loss-restore-deletes-locked-copy-that-lost-its-top-page.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
 - [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
@@ -347,6 +352,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`status` said `ok` while reads stalled](wrong-status-ok-while-reads-stall.md)
 - [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
 - [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
+- [A node of another release was called down](wrong-upgraded-node-is-called-down.md)
 - [A voter that was called lost answers reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md) (open)
 
 ## Moves
@@ -1149,8 +1155,11 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
 - [The audit log shows a project other projects' flocks](leak-audit-shows-project-other-projects-flocks-of-a-plan.md)
 - [A removed machine got back in with the authority's key](leak-authority-key-outlasts-removal.md)
-- [A backup rebuilds a site that is down, though the site has locks](leak-backup-rebuilds-site-that-is-down-despite-its-locks.md) (open)
+- [A backup alone posed as a paired site at its address](leak-backup-alone-poses-as-paired-site-at-its-address.md)
+- [A backup rebuilt a site that was down, though the site had locks](leak-backup-rebuilds-site-that-is-down-despite-its-locks.md)
+- [A backup without a key was plain](leak-backup-without-a-key-is-plain.md)
 - [A browser that trusted a site trusted it for every website](leak-browser-trusts-site-for-every-website.md)
+- [Browsers trusted a site for the names below a link node's](leak-browser-trusts-site-for-names-below-a-link-nodes.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
 - [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)

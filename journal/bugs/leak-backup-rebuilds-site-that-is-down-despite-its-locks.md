@@ -1,16 +1,9 @@
-# A backup rebuilds a site that is down, though the site has locks
+# A backup rebuilt a site that was down, though the site had locks
 
-Open. A model found it by reading [the design of enrolled keys](../enrolled-keys.md).
+**How it showed.** While a site's only link node was down, a machine with a copy of its records restored that copy. Newer locked snapshots were dropped.
 
-**How it shows.** While a site's only link node is down, a machine with a copy of its records and a way to its nodes' ports restores that copy. Locked snapshots that are newer are dropped. An admin's token can make the copy, but cannot stop or remove the last link node.
+**Cause.** Nodes let any holder of a certificate rebuild a site that did not work.
 
-**Why it stays.** The manual promises that this very command brings such a site back, and `loss-rebuilt-site-deletes-locked-snapshot` requires it: with a lock, under a new name and address, and with no step on any survivor.
-The nodes get the same messages from the operator and the thief.
+**Fix.** [A rebuild needs `node admit`](../backup-is-no-identity.md).
 
-| Option, unbuilt | Why it lost |
-|---|---|
-| Under a lock, ask for `node admit` on the survivors | It would close this. It breaks 0.8.0's runbook at the worst time, and each node that was off would need the step |
-| Accept only a lost member's address | The same, for a new machine |
-| Keep the authority's key out of what a token can fetch | Backups are made with tokens, and the rebuild needs that key |
-
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name. `promise-one-admission-rebuilds-a-site` takes the way out.

@@ -37,13 +37,15 @@ impl SiteInit {
     pub async fn run(self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
         let config = self.write_config.unwrap_or_else(|| self.options.dir.join(ADMIN_CONFIG));
         if let Some(backup) = &self.backup {
+            let folder = Folder::new(&self.options.dir);
             let backup = (backup.as_path(), &Keys::in_configs(client_config, &config));
             let done =
                 crate::init_from_backup(self.site, self.options, &config, backup, &self.losses)
                     .await?;
             let text = format!(
-                "{}\nA new admin credential is in {}.\n{KEEP_THE_KEY}",
+                "{}\n{}\nA new admin credential is in {}.\n{KEEP_THE_KEY}",
                 describe(&done),
+                new_key_advice(&folder)?,
                 config.display()
             );
             report(json, json!(done), text);
@@ -84,9 +86,9 @@ impl Join {
     }
 }
 
-/// Let a machine join a site that has locks. Run it on one of the site's nodes
+/// Let a new machine rebuild the site, or join one that has locks. Run it on one of the site's nodes
 ///
-/// The machine's refused `node join` prints this command. The key can then do all that a node can.
+/// The command that was refused on that machine prints this one. The key can then do all that a node can.
 #[derive(Debug, clap::Args)]
 pub struct Admit {
     node: Name,
@@ -99,15 +101,19 @@ pub struct Admit {
 
 fn key_id(text: &str) -> Result<KeyId, &'static str> {
     let is_hash = text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-    is_hash.then(|| KeyId(text.to_lowercase())).ok_or("give the 64 digits that `node join` printed")
+    is_hash.then(|| KeyId(text.to_lowercase())).ok_or("give the 64 digits that the refusal printed")
 }
 
 impl Admit {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let Self { node, key, dir } = self;
-        crate::admit(&Folder::new(dir), &node, &key).await?;
-        let text = format!("Node {node} is admitted. Repeat `node join` on it.");
-        report(json, json!({ "node": node, "key": key }), text);
+        let is_recorded = crate::admit(&Folder::new(dir), &node, &key).await?;
+        let mut text =
+            format!("Node {node} is admitted. Repeat any command that was refused on it.");
+        if !is_recorded {
+            text += "\nThe catalog did not answer, so this node must run to vouch for it.";
+        }
+        report(json, json!({ "node": node, "key": key, "recorded": is_recorded }), text);
         Ok(())
     }
 }
@@ -200,6 +206,7 @@ impl Recover {
                 "\nThis node now has the link role. Put its API in your configuration's `urls`.";
         }
         if !self.data.is_empty() {
+            text += &format!("\n{}", new_key_advice(&folder)?);
             text += "\nThe log lacks this node's other options, such as --capacity and hooks. \
                      Repeat `node join` to give them.";
         }
@@ -236,6 +243,16 @@ impl Restore {
         report(json, json!(done), describe(&done));
         Ok(())
     }
+}
+
+fn new_key_advice(folder: &Folder) -> anyhow::Result<String> {
+    let settings = folder.required_settings()?;
+    Ok(format!(
+        "This node has a new key. If nodes that are off now do not come back, run `{}` on one of \
+         them. If a paired site stays out of reach, run `flockshift site pair {} OTHER`.",
+        crate::admission::admit_command(&settings.name, &folder.key_id()?),
+        settings.site
+    ))
 }
 
 fn describe(done: &Restoration) -> String {

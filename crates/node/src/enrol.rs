@@ -8,7 +8,7 @@ use rpc::{Holder, KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::admission::{Reference, References, Roll};
+use crate::admission::{Reference, References, Roll, admit_command};
 use crate::certificate::SiteAuthority;
 use crate::revoke::{self, Revoked};
 use crate::{Folder, Options, Settings, data};
@@ -163,9 +163,8 @@ async fn require_may_enrol(tx: &Txn, name: &Name, key: &KeyId) -> Result<(), Pro
     // A node can write any record, so a token that could make one could end any lock.
     if flock::Pledge::any_binds(tx).await? {
         return Err(Code::Forbidden.because(format!(
-            "the site has locks, so a token alone adds no node; run `flockshift node admit {name} \
-             {}` on one of its nodes, and join again",
-            key.0
+            "the site has locks, so a token alone adds no node; run `{}` on one of its nodes, and join again",
+            admit_command(name, key)
         )));
     }
     Ok(())

@@ -11,7 +11,7 @@ use catalog::{Dump, Role};
 use format::Name;
 use rpc::{Authority, Endpoint};
 
-use crate::admission::{AllReferred, Roll};
+use crate::admission::Roll;
 use crate::backup::{Backup, Keys, new_key};
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
@@ -49,7 +49,6 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(SiteAuthority::KEY, &authority);
     records.put(&node.name, &node);
     records.put(&node.name, &Enrolment { public_pem: key.public_pem });
-    records.put(AllReferred::KEY, &AllReferred {});
     records.put(&token.key, &Credential::first_admin());
 
     let clients = with_site(config, &settings, token.secret, new_key())?;

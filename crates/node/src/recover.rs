@@ -12,7 +12,7 @@ use rpc::Endpoint;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::admission::rebuilding::{self, Condition};
+use crate::admission::rebuilding::{self, NotAdmitted};
 use crate::logs::{Logs, audit_entry, listed};
 use crate::memory::Memory;
 use crate::refound::Refounded;
@@ -86,8 +86,11 @@ pub async fn recover(
     );
     let none = Dump::new();
     let known = refounded.as_ref().map_or(&none, |it| &it.records);
-    let condition = rebuilding::claim(folder, &endpoint, known).await?;
-    ensure!(condition == Condition::Down, needless(&settings.name));
+    if let Err(error) = rebuilding::claim(folder, &endpoint, known).await {
+        let serves = error.downcast_ref().is_some_and(|it: &NotAdmitted| it.catalog_serves);
+        ensure!(!serves, needless(&settings.name));
+        return Err(error);
+    }
     let logs = Logs::new(folder, &settings, &endpoint, &none, stopped.is_some())?;
     let survey = logs.survey(lost).await?;
     if let Some(refounded) = &refounded {

@@ -17,8 +17,7 @@ use rpc::{Endpoint, KeyId};
 use serde::Serialize;
 use store::Store;
 
-use crate::admission::Roll;
-use crate::admission::rebuilding::{self, Condition};
+use crate::admission::{Roll, partners, rebuilding};
 use crate::backup::{Backup, Keys};
 use crate::enrol::Enrolment;
 use crate::logs::{Dropped, Logs, audit_entry};
@@ -104,14 +103,7 @@ pub(crate) async fn pass_over_logs(
 ) -> anyhow::Result<Restoration> {
     let (mut dump, lost) = (backup.clone(), BTreeSet::from_iter(losses.lost.clone()));
     edit(&mut dump)?;
-    ensure!(
-        rebuilding::claim(folder, endpoint, &backup).await? < Condition::Works,
-        "site {} still works, so a backup alone lets no new machine in; run `site restore` on one \
-         of its nodes, or `node admit {} {}` there and repeat this",
-        settings.site,
-        settings.name,
-        folder.key_id()?.0
-    );
+    rebuilding::claim(folder, endpoint, &backup).await?;
     let logs = Logs::new(folder, settings, endpoint, &backup, true)?;
     let survey = logs.survey(&lost).await?;
     if !losses.force {
@@ -238,6 +230,7 @@ pub(crate) fn rebuild(
         crate::abandoned::note(dump, floor)?;
         site::after_restore(dump, floor, &taken)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node, &taken)?;
+        partners::after_restore(dump)?;
         collect::after_restore(dump);
         disk::after_restore(dump, age)?;
         host::after_restore(dump)

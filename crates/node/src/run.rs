@@ -297,7 +297,7 @@ impl Node {
         let on_failure = stop.clone().drop_guard();
         let (me, wan_router) = (&settings.name, Router::new());
         simulator.iter().for_each(|it| it.clear_at_crash(&wan_router));
-        let guard = partners::guard(doorman, &wan, &wan_router);
+        let guard = partners::guard(doorman, settings.site.clone(), &wan, &wan_router);
         tokio::spawn(stop.clone().run_until_cancelled_owned(guard));
         link::start(
             &settings.site,
@@ -317,6 +317,7 @@ impl Node {
             &wan_router,
             stop.clone(),
         );
+        memory::store_withdrawals_of(&flocks, site.catalog().clone());
         tokio::spawn(revoke::revoke_removed(site.catalog().clone()));
         listen(&wan, wan_address, &wan_router).await?;
 

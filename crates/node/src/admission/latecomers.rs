@@ -2,23 +2,22 @@
 //!
 //! Each shows its [`References`] to those that refuse it. With no catalog to ask, they let it in. A restored
 //! catalog that lacks its key only takes its locks and revoked credentials, since the chain may begin at a
-//! lost machine.
+//! lost machine. A node also tells those whom it refuses itself, so that a rebuilt site hears of its locks.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::keys::KnownKey;
-use catalog::{Catalog, CatalogError, Enrolment, Node, Record, Restored, Txn};
+use catalog::{CatalogError, Enrolment, Node, Restored, Txn};
 use flock::ForgottenSite;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rpc::{Holder, KeyId, Router};
 use serde::{Deserialize, Serialize};
-use site::Reprieve;
 use tokio::time::{sleep, timeout};
 
-use super::{ASK_TIMEOUT, Doorman, References};
+use super::{ASK_TIMEOUT, Doorman, References, ask};
 use crate::enrol;
 use crate::memory::Memory;
 
@@ -29,7 +28,7 @@ const REPEAT_MIN: Duration = Duration::from_secs(2);
 #[derive(Serialize, Deserialize)]
 struct Introduce {
     references: References,
-    /// Its [`Memory`], as JSON.
+    /// The locks and revoked credentials of its [`Memory`], as JSON.
     memory: String,
 }
 
@@ -37,37 +36,6 @@ rpc::method!(Introduce, "node.introduce.v2" -> (), Stranger);
 
 /// The references that were good when they were shown.
 pub(super) type Introduced = Mutex<HashMap<Holder, References>>;
-
-/// Says that every node which is newer than this record has references. Release 0.8.0 gave none.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct AllReferred {}
-
-impl Record for AllReferred {
-    const TABLE: &str = "all_referred";
-}
-
-impl AllReferred {
-    pub const KEY: &str = "site";
-
-    /// Records it, once the nodes that a restored backup of 0.8.0 lacks have had their time.
-    pub async fn note(catalog: Catalog) {
-        let note = async || {
-            if catalog.get::<Self>(Self::KEY).await?.is_none() {
-                catalog.wait::<Reprieve>(Reprieve::KEY, |it| it.is_none()).await?;
-                catalog.put(Self::KEY, &Self {}).await?;
-            }
-            Ok::<_, CatalogError>(())
-        };
-        while note().await.is_err() {
-            sleep(REPEAT_MIN).await;
-        }
-    }
-
-    /// Whether a node may be missing that has nothing but its certificate to show.
-    async fn is_in_doubt(tx: Txn) -> Result<bool, CatalogError> {
-        Ok(tx.get::<Self>(Self::KEY).await?.is_none() && Reprieve::holds(&tx).await?)
-    }
-}
 
 pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
     router.handle_with(doorman, |it, call, word| async move {
@@ -78,16 +46,22 @@ pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
 impl Doorman {
     pub async fn introduce_when_refused(self: Arc<Self>) {
         loop {
-            self.endpoint().taken_for_stranger().await;
+            tokio::select! {
+                () = self.endpoint().taken_for_stranger() => {}
+                () = self.refused_a_member.notified() => {}
+            }
             let folder = self.folder.clone();
             let read = move || {
-                let memory = serde_json::to_string(&Memory::in_folder(&folder)?)?;
+                let memory =
+                    serde_json::to_string(&Memory::in_folder(&folder)?.locks_and_credentials())?;
                 anyhow::Ok(Introduce { references: folder.references()?, memory })
             };
             match rpc::joined(rpc::spawn_blocking(read)).await {
                 Ok(word) => {
                     let peers = self.witnesses();
-                    let calls = peers.iter().map(|it| self.endpoint().call(it, &word, TIMEOUT));
+                    let calls = peers
+                        .iter()
+                        .map(|it| ask(self.endpoint(), it, &word, ASK_TIMEOUT, TIMEOUT));
                     join_all(Vec::from_iter(calls)).await;
                 }
                 Err(error) => tracing::warn!("cannot tell the site who this node is: {error:#}"),
@@ -98,7 +72,12 @@ impl Doorman {
 
     /// Whether they lead back to an enrolled node or, if `or_predecessor`, to a machine whose place this one
     /// has taken.
-    fn is_referred(&self, holder: &Holder, references: &References, or_predecessor: bool) -> bool {
+    pub(super) fn is_referred(
+        &self,
+        holder: &Holder,
+        references: &References,
+        or_predecessor: bool,
+    ) -> bool {
         let is_revoked = |key: &KeyId| self.endpoint().is_revoked(key);
         let counts =
             |(name, key): &(_, _)| !is_revoked(key) || or_predecessor && *name == self.me.name;
@@ -114,18 +93,14 @@ impl Doorman {
 
     async fn hear_latecomer(&self, caller: &Holder, word: &Introduce) -> Option<()> {
         let (catalog, Holder { name, key, .. }) = (&self.catalog, caller);
-        let is_referred = self.is_referred(caller, &word.references, true);
-        if is_referred {
-            self.introduced.lock().insert(caller.clone(), word.references.clone());
-        } else {
-            catalog.transact(AllReferred::is_in_doubt).await.ok()?.then_some(())?;
-        }
+        self.is_referred(caller, &word.references, true).then_some(())?;
+        self.introduced.lock().insert(caller.clone(), word.references.clone());
         catalog.get::<Restored>(Restored::KEY).await.ok()??;
         let memory: Memory = serde_json::from_str(&word.memory).ok()?;
         memory.locks_and_credentials().repeat(catalog).await.ok()?;
 
         // A member that has been missing since the restore is let in, at its own address.
-        (is_referred && !ForgottenSite::has_heard(catalog, name).await.ok()?).then_some(())?;
+        (!ForgottenSite::has_heard(catalog, name).await.ok()?).then_some(())?;
         let peer = catalog.get::<Node>(name).await.ok()??.peer();
         let found = timeout(ASK_TIMEOUT, self.endpoint().connect_to_anyone(&peer)).await;
         (found.ok()?.ok()?.peer() == caller).then_some(())?;

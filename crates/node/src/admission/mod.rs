@@ -1,7 +1,7 @@
 //! Only an enrolled key is a node. See journal/enrolled-keys.md.
 //!
 //! A node judges by its [`Roll`]. About any other key it asks the catalog, or without one the nodes that
-//! it knows, and last of all goes by that key's [`references`]. The authority's signature alone counts only for [`rebuilding`] a site that does not work.
+//! it knows, and last of all goes by that key's [`references`]. The authority's signature alone counts for nothing, not even for [`rebuilding`] the site.
 
 mod latecomers;
 pub(crate) mod partners;
@@ -22,10 +22,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rpc::{Endpoint, Gate, Holder, KeyId, Method, Peer, Router, Standing};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-pub(crate) use self::latecomers::AllReferred;
 pub(crate) use self::references::{Reference, References};
 pub(crate) use self::roll::Roll;
 use crate::Folder;
@@ -35,6 +34,8 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(200);
 /// How many nodes are asked besides the voters. Each time they are the next ones.
 const OTHERS_ASKED: usize = 16;
+/// How long `node admit` waits for a catalog, which is often lost when it is run.
+const ADMIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Asks whether a node's roll has this key under this name.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +53,8 @@ pub(crate) struct Doorman {
     inquiries: AtomicUsize,
     claims: rebuilding::Claims,
     introduced: latecomers::Introduced,
+    refused_a_member: Notify,
+    has_admitted: Notify,
 }
 
 impl Doorman {
@@ -66,6 +69,8 @@ impl Doorman {
             inquiries: AtomicUsize::new(0),
             claims: rebuilding::Claims::default(),
             introduced: latecomers::Introduced::default(),
+            refused_a_member: Notify::new(),
+            has_admitted: Notify::new(),
         });
         catalog.endpoint().set_gate(doorman.clone());
         router.handle_with(&doorman, |it, _, Knows(name, key)| async move {
@@ -83,7 +88,7 @@ impl Doorman {
         let mut news = roll.clone();
         self.change(|roll| roll.update(&news.borrow()));
         tokio::spawn(self.clone().collect_references());
-        tokio::spawn(AllReferred::note(self.catalog.clone()));
+        tokio::spawn(self.clone().record_admitted());
         tokio::spawn(async move {
             while news.changed().await.is_ok() {
                 self.change(|roll| roll.update(&news.borrow()));
@@ -150,11 +155,32 @@ impl Doorman {
         Some(found)
     }
 
-    async fn find_out(&self, holder: &Holder) -> Standing {
-        // A command on this machine may have added to it.
+    /// A command on this machine may have added the key to the stored roll.
+    async fn find_in_folder(&self, holder: &Holder) -> bool {
         let folder = self.folder.clone();
         let stored = rpc::joined(rpc::spawn_blocking(move || folder.roll())).await;
-        if stored.is_ok_and(|roll| roll.is_some_and(|roll| roll.has(holder))) {
+        let Some(stored) = stored.ok().flatten().filter(|it| it.has(holder)) else { return false };
+        if stored.admitted.has(&holder.name, &holder.key) {
+            self.change(|roll| roll.admit(&holder.name, &holder.key));
+            self.has_admitted.notify_one();
+        }
+        true
+    }
+
+    /// Hands the keys of `node admit` to the catalog, where a removal finds them.
+    async fn record_admitted(self: Arc<Self>) {
+        loop {
+            for (name, key) in Vec::from_iter(self.roll().admitted.iter()) {
+                while record_known(&self.catalog, &name, &key).await.is_err() {
+                    sleep(ASK_TIMEOUT).await;
+                }
+            }
+            self.has_admitted.notified().await;
+        }
+    }
+
+    async fn find_out(&self, holder: &Holder) -> Standing {
+        if self.find_in_folder(holder).await {
             return Standing::Enrolled;
         }
         let by_peers = sleep(ASK_PEERS_AFTER).then(|()| self.is_known_to_a_peer(holder));
@@ -185,10 +211,12 @@ impl Gate for Doorman {
         Box::pin(async move {
             let found = self.find_out(&holder).await;
             if found == Standing::Stranger {
-                let Holder { name, key: KeyId(key), .. } = holder;
+                if self.roll().addresses_of(&holder.name).next().is_some() {
+                    self.refused_a_member.notify_one();
+                }
                 tracing::warn!(
-                    "refused a key that is not known to be enrolled; if that machine is yours, run \
-                     `node admit {name} {key}` here"
+                    "refused a key that is not known to be enrolled; if that machine is yours, run `{}` here",
+                    admit_command(&holder.name, &holder.key)
                 );
             }
             found
@@ -214,14 +242,30 @@ fn any<F: Future<Output = bool>>(checks: impl Iterator<Item = F>) -> impl Future
     FuturesUnordered::from_iter(checks).any(std::future::ready)
 }
 
-/// Lets a key in on the word of the node in `folder`, which need not be running.
-pub async fn admit(folder: &Folder, name: &Name, key: &KeyId) -> anyhow::Result<()> {
+pub(crate) fn admit_command(name: &Name, KeyId(key): &KeyId) -> String {
+    format!("flockshift node admit {name} {key}")
+}
+
+async fn record_known(catalog: &Catalog, name: &Name, key: &KeyId) -> Result<(), CatalogError> {
+    let known = &KnownKey::new(name, key);
+    let record = |tx: Txn| async move {
+        if tx.get::<KnownKey>(&known.path()).await?.is_none() {
+            tx.put(&known.path(), known);
+        }
+        Ok(())
+    };
+    catalog.transact(record).await
+}
+
+/// Lets a key in on the word of the node in `folder`, which need not be running. Returns whether the
+/// catalog has it already. Otherwise that node vouches for the key, and records it when it can.
+pub async fn admit(folder: &Folder, name: &Name, key: &KeyId) -> anyhow::Result<bool> {
     folder.require_own()?;
     let catalog = folder.connect_as_node()?;
-    folder.change_roll(|roll| roll.keys.extend([(name.clone(), key.clone())]))?;
-    let known = KnownKey::new(name, key);
-    anyhow::Context::context(
-        catalog.put(&known.path(), &known).await,
-        "only this node admits the key so far; repeat this once the catalog serves",
-    )
+    anyhow::ensure!(
+        !catalog.endpoint().is_revoked(key),
+        "that key was revoked when its node was removed; delete key.pem in that machine's folder, and start again"
+    );
+    folder.change_roll(|roll| roll.admit(name, key))?;
+    Ok(matches!(timeout(ADMIT_TIMEOUT, record_known(&catalog, name, key)).await, Ok(Ok(()))))
 }

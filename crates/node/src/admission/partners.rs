@@ -1,8 +1,8 @@
 //! Only a paired site's enrolled keys speak for it.
 //!
 //! Each site tells the others of its keys whenever they change. News from a key that is itself new counts
-//! if its [`References`] lead back to a known key. A site that has kept none of its keys is believed only at the
-//! addresses that its link nodes had, or once it is paired again.
+//! if its [`References`] lead back to a known key. A site that has kept none of its keys is believed only
+//! once it is paired again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use catalog::keys::{self, KnownKey, NodeKeys, PartnerKeys, Revoked};
-use catalog::{Catalog, CatalogError, Enrolment, Txn};
+use catalog::{Catalog, CatalogError, Dump, Enrolment, Txn};
+use format::Name;
 use futures::StreamExt;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -50,17 +51,21 @@ struct Border {
     doorman: Arc<Doorman>,
     catalog: Catalog,
     wan: Endpoint,
+    /// This site's name.
+    home: Name,
     partners: ArcSwap<BTreeMap<String, PartnerKeys>>,
 }
 
 /// A link node's part. Call it before `wan` is used, and run what it returns.
 pub(crate) fn guard(
     doorman: &Arc<Doorman>,
+    home: Name,
     wan: &Endpoint,
     wan_router: &Router,
 ) -> impl Future<Output = ()> + use<> {
     let (doorman, catalog) = (doorman.clone(), doorman.catalog.clone());
-    let border = Arc::new(Border { doorman, catalog, wan: wan.clone(), partners: <_>::default() });
+    let border =
+        Arc::new(Border { doorman, catalog, wan: wan.clone(), home, partners: <_>::default() });
     wan.set_gate(border.clone());
     wan_router.handle_with(&border, |it, _, AskKeys| async move {
         it.catalog.transact(keys::enrolled).await.ok()
@@ -69,6 +74,16 @@ pub(crate) fn guard(
         it.hear(&call.holder, &news).await.is_some()
     });
     async move { _ = tokio::join!(border.follow(), border.keep_telling()) }
+}
+
+/// A backup of 0.8.0 lists no partner's keys. The restored site then believes nobody, until `site pair`.
+pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (name, PairedSite { ca_pem, .. }) in dump.list()? {
+        if dump.get::<PartnerKeys>(&name)?.is_none_or(|it| it.ca_pem != ca_pem) {
+            dump.put(&name, &PartnerKeys { ca_pem, keys: NodeKeys::default() });
+        }
+    }
+    Ok(())
 }
 
 impl Border {
@@ -177,38 +192,36 @@ impl Border {
         self.catalog.transact(record).await
     }
 
-    /// What a `known` link node says, or if none answers, whoever has the address of one.
-    async fn ask_site(&self, site: &PairedSite, known: &NodeKeys) -> Option<NodeKeys> {
+    /// What a link node with a `known` key says. With no list yet, it is whoever has the address of one.
+    async fn ask_site(&self, site: &PairedSite, known: Option<&NodeKeys>) -> Option<NodeKeys> {
         let ask = |peer| ask(&self.wan, peer, &AskKeys, FAR_TIMEOUT, FAR_TIMEOUT);
         let mut answers = FuturesUnordered::from_iter(site.link_nodes.iter().map(ask));
-        let mut of_successor = None;
         while let Some(answer) = answers.next().await {
-            match answer {
-                Some((it, Some(keys))) if known.has(&it.name, &it.key) => return Some(keys),
-                Some((_, Some(keys))) => of_successor = Some(keys),
-                _ => {}
+            if let Some((it, Some(keys))) = answer
+                && known.is_none_or(|known| known.has(&it.name, &it.key))
+            {
+                return Some(keys);
             }
         }
-        of_successor
+        None
     }
 
     async fn is_enrolled(&self, holder: &Holder) -> Option<bool> {
         let Holder { name, key, .. } = holder;
         let (site, known) = self.site_of(holder).await?;
-        let known = match known {
-            None if let Some(keys) = self.ask_site(&site, &NodeKeys::default()).await => {
-                self.record(&site, &keys, &BTreeSet::new()).await.ok().map(|()| Some(keys))?
-            }
-            known => known,
-        };
-        let Some(known) = known.filter(|it| !it.has(name, key)) else { return Some(true) };
-        if let Some(keys) = self.ask_site(&site, &known).await.filter(|it| it.has(name, key)) {
+        if known.as_ref().is_some_and(|it| it.has(name, key)) {
+            return Some(true);
+        }
+        if let Some(keys) =
+            self.ask_site(&site, known.as_ref()).await.filter(|it| it.has(name, key))
+        {
             return self.record(&site, &keys, &BTreeSet::new()).await.ok().map(|()| true);
         }
         tracing::warn!(
             site = %site.name, node = %name,
             "refused a key that a paired site is not known to have enrolled; if you have rebuilt \
-             that site, run `site pair` again"
+             that site, run `flockshift site pair {} {}`",
+            self.home, site.name
         );
         Some(false)
     }

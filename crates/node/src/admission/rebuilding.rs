@@ -1,61 +1,60 @@
 //! Bringing a site back from a machine whose key no node knows.
 //!
-//! Such a machine has only a backup or a log, and so has a thief. What tells them apart is the site:
-//! each node lets the machine fence it only after finding, with others, that the site does not work.
-//! Only the new epoch enrols its key.
+//! Such a machine has only a backup or a log, and so has a thief. So the operator runs `node admit` on one node
+//! that is left. That node gives the machine a reference, for which the others let it fence them.
+//! Only the new epoch enrols its key there. See journal/backup-is-no-identity.md.
 
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use catalog::{Dump, Node, Role, Taken};
+use catalog::{Dump, Taken};
+use format::Name;
+use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use rpc::{Endpoint, Gate, Holder, KeyId, Peer, Router, Standing};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::roll::Rebuilder;
-use super::{ASK_TIMEOUT, Doorman, Roll, any, ask};
+use super::{ASK_TIMEOUT, Doorman, References, Roll, admit_command, ask};
 use crate::Folder;
 
-/// Outlasts an election, and the restart of a node's process.
-const WATCH_TIME: Duration = Duration::from_secs(4);
-const WATCH_PAUSE: Duration = Duration::from_millis(500);
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 /// From a command's first call to its fence, with the largest log fetched in between.
 const CLAIM_LASTS: Duration = Duration::from_mins(10);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Condition {
-    #[default]
-    Down,
-    /// The catalog confirms changes, but no link node could enrol a machine.
-    LacksLink,
-    Works,
-}
-
-/// Asks how the site looks from a node.
+/// Asks for the standing of a rebuilder.
 #[derive(Serialize, Deserialize)]
-struct Look;
+struct Claim(References);
 
-rpc::method!(Look, "node.look.v1" -> Condition);
-
-/// Asks for the standing of a rebuilder. The answer is `None` if the site works.
-#[derive(Serialize, Deserialize)]
-struct Claim;
-
-rpc::method!(Claim, "node.claim.v1" -> Option<Granted>, Stranger);
+rpc::method!(Claim, "node.claim.v2" -> Result<Granted, Denied>, Stranger);
 
 #[derive(Serialize, Deserialize)]
 struct Granted {
-    /// Left at its default for a caller that is enrolled.
-    condition: Condition,
     roll: Roll,
     revoked: BTreeSet<KeyId>,
+    /// For the caller's key, if the node has that on its roll.
+    references: References,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Denied {
+    catalog_serves: bool,
+}
+
+/// A node does not know the key of the machine that would restore or recover its site.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "this machine has a key that the site does not know, and a backup or a log alone lets no machine \
+     in; run `{command}` on node {by}, and repeat this"
+)]
+pub(crate) struct NotAdmitted {
+    by: Name,
+    command: String,
+    pub catalog_serves: bool,
 }
 
 /// Says that the caller began this epoch, and where its catalog will be. The answer is whether the node will let it in from now on.
@@ -64,17 +63,16 @@ struct Succeed(u64, Peer);
 
 rpc::method!(Succeed, "node.succeed.v1" -> bool, Rebuilder);
 
+/// Asks a node for the latest epoch that it knows of, and for its references.
 #[derive(Serialize, Deserialize)]
-struct AskEpoch;
+struct AskPapers;
 
-rpc::method!(AskEpoch, "node.ask-epoch.v1" -> u64, Stranger);
+rpc::method!(AskPapers, "node.ask-papers.v1" -> (u64, References), Stranger);
 
 #[derive(Default)]
 pub(super) struct Claims {
     /// When each was granted, and in which epoch.
     granted: Mutex<HashMap<Holder, (Instant, u64)>>,
-    /// Held while looking, so that callers who wait together share the result.
-    last_look: tokio::sync::Mutex<Option<(Instant, Condition)>>,
 }
 
 impl Claims {
@@ -86,9 +84,12 @@ impl Claims {
 }
 
 pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
-    router.handle_with(doorman, |it, _, Look| async move { it.look().await });
-    router.handle_with(doorman, |it, _, AskEpoch| async move { it.epoch() });
-    router.handle_with(doorman, |it, call, Claim| async move { it.grant(&call.holder).await });
+    router.handle_with(doorman, |it, _, AskPapers| async move {
+        (it.epoch(), it.stored_references().await)
+    });
+    router.handle_with(doorman, |it, call, Claim(shown)| async move {
+        it.grant(&call.holder, &shown).await
+    });
     router.handle_with(doorman, |it, call, Succeed(epoch, voter)| async move {
         let has_fenced = |before| before < epoch && epoch == it.epoch();
         let is_let_in = it.standing(&call.holder) == Standing::Enrolled
@@ -106,61 +107,30 @@ impl Doorman {
         *self.catalog.latest_restore().borrow()
     }
 
-    /// The best that this node sees within [`WATCH_TIME`].
-    async fn look(&self) -> Condition {
-        let (asked, mut last) = (Instant::now(), self.claims.last_look.lock().await);
-        if let Some((_, seen)) = last.filter(|(ended, _)| *ended > asked) {
-            return seen;
-        }
-        let mut seen = Condition::Down;
-        let watch = async {
-            self.catalog.tick().await.ok()?;
-            seen = Condition::LacksLink;
-            let nodes = self.catalog.list::<Node>("").await.ok()?;
-            let links = nodes.into_iter().map(|(_, it)| it).filter(|it| it.has(Role::Link));
-            let links = Vec::from_iter(links.map(|it| it.peer()));
-            let runs = |peer: Peer| async move { self.endpoint().connect(&peer).await.is_ok() };
-            while !any(links.clone().into_iter().map(runs)).await {
-                sleep(WATCH_PAUSE).await;
+    async fn catalog_serves(&self) -> bool {
+        matches!(timeout(ASK_TIMEOUT, self.catalog.tick()).await, Ok(Ok(_)))
+    }
+
+    /// References count only with no catalog, since `node admit` tells one that serves.
+    async fn grant(&self, holder: &Holder, shown: &References) -> Result<Granted, Denied> {
+        if self.standing(holder) < Standing::Enrolled && !self.find_in_folder(holder).await {
+            let (standing, catalog_serves) =
+                tokio::join!(self.endpoint().standing(holder), self.catalog_serves());
+            let is_let_in = match standing {
+                Standing::Enrolled => true,
+                Standing::Removed => false,
+                _ => !catalog_serves && self.is_referred(holder, shown, false),
+            };
+            if !is_let_in {
+                self.claims.granted.lock().remove(holder);
+                return Err(Denied { catalog_serves });
             }
-            seen = Condition::Works;
-            Some(())
-        };
-        _ = timeout(WATCH_TIME, watch).await;
-        *last = Some((Instant::now(), seen));
-        seen
-    }
-
-    /// The best that this node or another sees, since this one may be cut off from the leader.
-    async fn condition(&self) -> Condition {
-        let ask = |peer: Peer| async move {
-            let seen = self.endpoint().call(&peer, &Look, WATCH_TIME + ASK_TIMEOUT).await;
-            seen.unwrap_or(Condition::Down)
-        };
-        let others = self.witnesses().into_iter().map(|peer| ask(peer).boxed());
-        let mut looks = FuturesUnordered::from_iter(others.chain([self.look().boxed()]));
-        let mut best = Condition::Down;
-        while best < Condition::Works
-            && let Some(seen) = looks.next().await
-        {
-            best = best.max(seen);
-        }
-        best
-    }
-
-    async fn grant(&self, holder: &Holder) -> Option<Granted> {
-        let condition = match self.endpoint().standing(holder).await {
-            Standing::Enrolled => Condition::default(),
-            _ => self.condition().await,
-        };
-        if condition == Condition::Works {
-            self.claims.granted.lock().remove(holder);
-            return None;
         }
         self.claims.granted.lock().insert(holder.clone(), (Instant::now(), self.epoch()));
         let mut roll = Roll::clone(&self.roll());
         roll.peers.extend(self.catalog.voters().borrow().iter().cloned());
-        Some(Granted { condition, roll, revoked: self.endpoint().revoked_keys() })
+        let references = self.refer_with_chain(holder).await;
+        Ok(Granted { roll, revoked: self.endpoint().revoked_keys(), references })
     }
 
     async fn accept_rebuilder(&self, Holder { name, key, .. }: &Holder, epoch: u64) -> bool {
@@ -187,15 +157,19 @@ impl Doorman {
     }
 
     /// For a node that was off while another got a new key by `site init --backup` or `site recover`.
-    /// It takes a machine with the name and the address of a member, unless the site does without.
+    /// It asks whoever has the name and the address of a member for its references.
     pub(super) async fn accept_missed_rebuild(&self, holder: &Holder) -> bool {
         for peer in Vec::from_iter(self.roll().addresses_of(&holder.name).cloned()) {
-            let answer = ask(self.endpoint(), &peer, &AskEpoch, ASK_TIMEOUT, ASK_TIMEOUT).await;
-            let Some((_, epoch)) = answer.filter(|(found, _)| found == holder) else { continue };
-            let condition = self.condition().await;
-            if epoch <= self.epoch() || condition == Condition::Works {
-                // The voters may be waiting for its log. It enrols itself once they serve.
-                return condition == Condition::Down;
+            let answer = ask(self.endpoint(), &peer, &AskPapers, ASK_TIMEOUT, ASK_TIMEOUT).await;
+            let Some((_, (epoch, shown))) = answer.filter(|(found, _)| found == holder) else {
+                continue;
+            };
+            if !self.is_referred(holder, &shown, false) || self.catalog_serves().await {
+                return false;
+            }
+            if epoch <= self.epoch() {
+                // The voters may be waiting for its log.
+                return true;
             }
             // With a full disk this node goes on, and decides again at its next start.
             self.accept_rebuilder(holder, epoch).await;
@@ -226,38 +200,57 @@ impl Gate for Survivors {
     }
 }
 
-/// Gets a command heard by every node that it can find, and returns the best that any of those
-/// that do not know its key sees of the site. Call it before any other use of `endpoint`.
+/// Gets a command heard by every node that it can find, or fails with [`NotAdmitted`].
+/// Call it before any other use of `endpoint`.
 pub(crate) async fn claim(
     folder: &Folder,
     endpoint: &Endpoint,
     records: &Dump,
-) -> anyhow::Result<Condition> {
+) -> anyhow::Result<()> {
     let mut known = Survivors { roll: Roll::in_records(records)?, revoked: folder.refused()?.here };
     known.roll.extend(folder.roll()?.unwrap_or_default());
     known.roll.keys.extend([(endpoint.name().clone(), folder.key_id()?)]);
     known.roll.peers.extend(folder.spares()?);
-    let (mut asked, mut answers, mut best) = (BTreeSet::new(), Vec::new(), Condition::Down);
+    let (mut asked, mut answers, mut denials) = (BTreeSet::new(), Vec::new(), Vec::new());
+    let mut question = Claim(folder.references().unwrap_or_default());
+    let (mut given, mut has_new_references) = (References::default(), false);
     loop {
         let fresh = &known.roll.peers - &asked;
-        let ask = |peer| ask(endpoint, peer, &Claim, 2 * ASK_TIMEOUT, CLAIM_TIMEOUT);
-        answers.extend(join_all(Vec::from_iter(fresh.iter().map(ask))).await.into_iter().flatten());
+        let shown = &question;
+        let ask = |peer| async move {
+            Some((peer, ask(endpoint, peer, shown, 2 * ASK_TIMEOUT, CLAIM_TIMEOUT).await?))
+        };
+        let heard = join_all(Vec::from_iter(fresh.iter().map(ask))).await.into_iter().flatten();
+        answers.extend(heard.map(|(peer, (holder, answer))| (peer.clone(), holder, answer)));
         asked.extend(fresh);
         // Known keys speak first, since they may say that another is of a removed node.
-        answers.sort_by_key(|(holder, _)| known.roll.has(holder));
+        answers.sort_by_key(|(_, holder, _)| known.roll.has(holder));
         match answers.pop() {
-            None => break,
-            Some((holder, _)) if known.standing(&holder) == Standing::Removed => {}
-            Some((_, None)) => best = Condition::Works,
-            Some((_, Some(Granted { condition, roll, revoked }))) => {
-                best = best.max(condition);
+            Some((_, holder, _)) if known.standing(&holder) == Standing::Removed => {}
+            Some((peer, holder, Err(denied))) => denials.push((peer, holder, denied)),
+            Some((_, _, Ok(Granted { roll, revoked, references }))) => {
                 known.roll.extend(roll);
                 known.revoked.extend(revoked);
+                has_new_references |= given.add(references);
             }
+            None if has_new_references && !denials.is_empty() => {
+                has_new_references = false;
+                question.0.add(given.clone());
+                denials.drain(..).for_each(|(peer, ..)| _ = asked.remove(&peer));
+            }
+            None => break,
         }
     }
+    denials.retain(|(_, holder, _)| known.standing(holder) != Standing::Removed);
+    if let Some(by) = denials.iter().map(|(peer, ..)| peer.name.clone()).min() {
+        let command = admit_command(endpoint.name(), &folder.key_id()?);
+        let catalog_serves = denials.iter().any(|(.., denied)| denied.catalog_serves);
+        return Err(NotAdmitted { by, command, catalog_serves }.into());
+    }
+    // For the nodes that are off, and for paired sites. The node asks for them again when it starts.
+    _ = folder.add_references(given);
     endpoint.set_gate(Arc::new(known));
-    Ok(best)
+    Ok(())
 }
 
 /// Has the nodes that a command has fenced let its key in for good, and look for the catalog on it.

@@ -64,12 +64,15 @@ impl Reference {
 pub(crate) struct References(Vec<Reference>);
 
 impl References {
-    /// Keeps one from each author for each key.
-    pub fn add(&mut self, newer: Self) {
+    /// Keeps one from each author for each key. Returns whether any was new.
+    pub fn add(&mut self, newer: Self) -> bool {
         let of = |it: &Reference| (it.key.clone(), it.public_pem.clone());
         let mut seen = BTreeSet::from_iter(self.0.iter().map(of));
-        self.0.splice(0..0, newer.0.into_iter().filter(|it| seen.insert(of(it))));
+        let new = Vec::from_iter(newer.0.into_iter().filter(|it| seen.insert(of(it))));
+        let is_news = !new.is_empty();
+        self.0.splice(0..0, new);
         self.0.truncate(KEPT_MAX);
+        is_news
     }
 
     /// Whether a chain of them leads from a key that `is_known` to the holder's, by no key that `is_revoked`.
@@ -107,24 +110,39 @@ impl FromIterator<Reference> for References {
 }
 
 pub(super) fn serve(doorman: &Arc<Doorman>, router: &Router) {
-    // A key that got in by references gets no more. Their author may have been removed, unknown to this node.
-    router.handle_with(doorman, |it, call, Refer| async move {
-        it.knows(&call.holder).then_some(())?;
-        Reference::new(&it.endpoint().identity().key_pem, &call.holder)
-    });
+    router.handle_with(doorman, |it, call, Refer| async move { it.refer(&call.holder) });
 }
 
 impl Doorman {
+    /// A key that got in by references gets no more. Their author may have been removed, unknown to this node.
+    fn refer(&self, holder: &Holder) -> Option<Reference> {
+        self.knows(holder).then_some(())?;
+        Reference::new(&self.endpoint().identity().key_pem, holder)
+    }
+
+    /// With this node's own, for whoever does not know it.
+    pub(super) async fn refer_with_chain(&self, holder: &Holder) -> References {
+        let Some(reference) = self.refer(holder) else { return References::default() };
+        let mut chain = self.stored_references().await;
+        chain.0.retain(|it| it.is_for(&self.me));
+        chain.add(References(vec![reference]));
+        chain
+    }
+
+    pub(super) async fn stored_references(&self) -> References {
+        let folder = self.folder.clone();
+        rpc::joined(rpc::spawn_blocking(move || folder.references())).await.unwrap_or_default()
+    }
+
     async fn ask_reference(&self, peer: &Peer) -> Option<Reference> {
         self.endpoint().call(peer, &Refer, ASK_TIMEOUT).await.ok().flatten()
     }
 
     /// Those in this node's folder, and those that other nodes give now.
     pub(super) async fn references(&self) -> References {
-        let (folder, peers) = (self.folder.clone(), self.witnesses());
+        let peers = self.witnesses();
         let given = join_all(Vec::from_iter(peers.iter().map(|it| self.ask_reference(it)))).await;
-        let kept = rpc::joined(rpc::spawn_blocking(move || folder.references())).await;
-        let mut all = kept.unwrap_or_default();
+        let mut all = self.stored_references().await;
         all.add(given.into_iter().flatten().collect());
         all
     }

@@ -23,6 +23,9 @@ pub(crate) struct Roll {
     pub epoch: u64,
     /// A machine that has begun a later epoch under a new key, until its catalog has been heard.
     pub rebuilder: Option<Rebuilder>,
+    /// Those that `node admit` was given on this machine, until a catalog lists them.
+    #[serde(default)]
+    pub admitted: NodeKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +48,7 @@ impl Roll {
             peers.extend(it.addresses.iter().map(at));
         }
         let Epoch(epoch) = Epoch::of(restores.get(Restored::KEY));
-        Self { keys: keys::named(bound, known), peers, epoch, rebuilder: None }
+        Self { keys: keys::named(bound, known), peers, epoch, ..Self::default() }
     }
 
     fn of_rows((nodes, bound, known, restores): AllRows) -> Self {
@@ -92,16 +95,26 @@ impl Roll {
 
     pub fn has(&self, Holder { name, key, .. }: &Holder) -> bool {
         self.keys.has(name, key)
+            || self.admitted.has(name, key)
             || self.rebuilder.as_ref().is_some_and(|it| (&it.name, &it.key) == (name, key))
+    }
+
+    pub fn admit(&mut self, name: &Name, key: &KeyId) {
+        if !self.keys.has(name, key) {
+            self.admitted.extend([(name.clone(), key.clone())]);
+        }
     }
 
     pub fn update(&mut self, newer: &Self) {
         let rebuilder = self.rebuilder.take().filter(|it| it.epoch > newer.epoch);
-        *self = Self { rebuilder, ..newer.clone() };
+        let admitted =
+            self.admitted.iter().filter(|(name, key)| !newer.keys.has(name, key)).collect();
+        *self = Self { rebuilder, admitted, ..newer.clone() };
     }
 
     pub fn extend(&mut self, more: Self) {
-        self.keys.extend(more.keys.iter().chain(more.rebuilder.map(|it| (it.name, it.key))));
+        self.keys.extend(more.keys.iter().chain(more.admitted.iter()));
+        self.keys.extend(more.rebuilder.map(|it| (it.name, it.key)));
         self.peers.extend(more.peers);
     }
 
@@ -124,6 +137,20 @@ impl Roll {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_admitted_key_counts_until_a_catalog_lists_it_and_then_as_long_as_one_does() {
+        let holder =
+            Holder { name: "e1".parse().unwrap(), key: KeyId("ab".into()), authority: None };
+        let mut roll = Roll::default();
+        roll.admit(&holder.name, &holder.key);
+        roll.update(&Roll::default());
+        assert!(roll.has(&holder));
+        roll.update(&Roll { keys: roll.admitted.clone(), ..Roll::default() });
+        assert!(roll.has(&holder));
+        roll.update(&Roll::default());
+        assert!(!roll.has(&holder));
+    }
 
     #[test]
     fn a_stored_rebuilder_counts_until_a_catalog_of_its_epoch_is_heard() {
