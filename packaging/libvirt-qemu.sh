@@ -18,11 +18,12 @@ domain() {
     sleep 0.2
   done
 }
-monitor_in() { printf '%s\n' "$1" | sed -n "s/.*id=flockshift,.*,path=\(.*\)'.*/\1/p"; }
+monitor_in() { [ -z "$1" ] || printf '%s\n' "$1" | flockshift libvirt monitor; }
 
 xml=$(domain)
 if [ "$FLOCKSHIFT_ACTION" = kill ]; then
-  [ "$(monitor_in "$xml")" != "$FLOCKSHIFT_MONITOR" ] || virsh destroy "$name"
+  found=$(monitor_in "$xml")
+  [ "$found" != "$FLOCKSHIFT_MONITOR" ] || virsh destroy "$name"
   exit
 fi
 
@@ -38,25 +39,9 @@ for _ in $(seq 50); do
 done
 [ -z "$xml" ] || { echo "libvirt has a domain $name already; destroy it" >&2; exit 1; }
 
-argument() { printf "<qemu:arg value='%s'/>" "$@"; }
-arguments=$(argument -chardev "socket,id=flockshift,server=on,wait=off,path=$FLOCKSHIFT_MONITOR")
-monitor=flockshift
-# All of libvirt's QEMUs are one user, and can dial each other. So that socket only shows that this one
-# lives, and its monitor dials the agent, which checks who it is. Agents before 0.9.0 do not listen.
-if [ -n "${FLOCKSHIFT_AGENT-}" ]; then
-  # QEMU 9.2 renamed the option, and 10.2 dropped the old name.
-  qemu=$(LC_ALL=C virsh version | sed -n 's/^Running hypervisor: QEMU //p')
-  if printf '%s\n' 10.1 "$qemu" | sort -CV; then again=reconnect-ms=100; else again=reconnect=1; fi
-  monitor=flockshift-agent
-  arguments=$arguments$(argument -chardev "socket,id=$monitor,$again,path=$FLOCKSHIFT_AGENT")
-fi
-arguments=$arguments$(argument -mon "chardev=$monitor,mode=control")
-edits=
-if [ "$FLOCKSHIFT_ACTION" = receive ]; then
-  # Another host chose this text.
-  case $FLOCKSHIFT_MACHINE in *[!a-z0-9.-]*) echo "unknown machine type" >&2; exit 1 ;; esac
-  arguments=$arguments$(argument -incoming defer)
-  edits="/<type[ >]/{s/ machine=.[a-z0-9.-]*.//; s/<type/& machine='$FLOCKSHIFT_MACHINE'/}"
-fi
-FLOCKSHIFT_EDITS=$edits FLOCKSHIFT_ARGUMENTS=$arguments FLOCKSHIFT_CREATE=--paused \
-  exec "$(dirname "$0")/libvirt-start" "$@"
+# QEMU 9.2 renamed the option, and 10.2 dropped the old name.
+qemu=$(LC_ALL=C virsh version | sed -n 's/^Running hypervisor: QEMU //p')
+if printf '%s\n' 10.1 "$qemu" | sort -CV; then again=reconnect-ms=100; else again=reconnect=1; fi
+# Another host chose this text.
+case ${FLOCKSHIFT_MACHINE-} in *[!a-z0-9.-]*) echo "unknown machine type" >&2; exit 1 ;; esac
+FLOCKSHIFT_REDIAL=$again FLOCKSHIFT_CREATE=--paused exec "$(dirname "$0")/libvirt-start" "$@"

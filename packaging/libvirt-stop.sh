@@ -3,14 +3,28 @@
 set -eu
 export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
 name=$(echo "$1/$2" | tr / :)
+shift 2
+
+# Once the domain has gone, nothing would show that some of its writes are not in the flock.
+check_disks() {
+  [ -z "${FLOCKSHIFT_FORCED-}" ] || return 0
+  xml=$(virsh dumpxml "$name") || return
+  foreign=$(printf '%s\n' "$xml" | flockshift libvirt foreign-disks "$@") || exit
+  [ -n "$foreign" ] || return 0
+  echo "its disk ${foreign%% *} is not the flock's; merge an overlay with" \
+    "\`virsh blockcommit $name ${foreign%% *} --active --pivot\`, or detach a local disk" >&2
+  exit 1
+}
 
 # A guest that is still booting misses the power button, and one may be off already. The agent
 # ends this loop at its --timeout, so it can sit out a restart of libvirt.
 while :; do
   if running=$(virsh list --name); then
     printf '%s\n' "$running" | grep -qxF -- "$name" || exit 0
-    [ $((${round:=0} % 25)) -ne 0 ] || virsh shutdown "$name" || true
-    round=$((round + 1))
+    if check_disks "$@"; then
+      [ $((${round:=0} % 25)) -ne 0 ] || virsh shutdown "$name" || true
+      round=$((round + 1))
+    fi
   fi
   sleep 0.2
 done

@@ -16,6 +16,7 @@ install -D -s "$binary" "$root/usr/bin/flockshift"
 put 644 packaging/flockshift.service lib/systemd/system/flockshift.service
 put 755 packaging/libvirt-start.sh usr/share/flockshift/libvirt-start
 put 755 packaging/libvirt-qemu.sh usr/share/flockshift/libvirt-qemu
+put 755 packaging/libvirt-disks.sh usr/share/flockshift/libvirt-disks
 put 755 packaging/libvirt-stop.sh usr/share/flockshift/libvirt-stop
 put 755 packaging/libvirt-status.sh usr/share/flockshift/libvirt-status
 put 644 packaging/alerts.yml usr/share/flockshift/alerts.yml

@@ -1,15 +1,22 @@
-# Expected to fail: A guest that reboots while its agent is down boots on a network that was revoked meanwhile.
-"""A guest that reboots after `network revoke` stays off, also if its host's agent was down from before the revocation
-until after the reboot. In the control the agent is back before the reboot. Needs root."""
+"""`network revoke` fails and names the host while that host's agent is down. A guest that has rebooted meanwhile is
+unplugged when the agent is back, with no further command, and the repeated command then succeeds. Needs root.
+
+In the control the network is granted again, and the guest is reached."""
 
 from api_calls import as_project, must
-from bridged_guests import bridged, console, ports
+from bridged_guests import bridged, console
+from client_tools import attempt
 from real_guests import kill_qemus, vm
 from verdict import CONTROL, conclude, enter_namespace, need, shell, until
 
 CARD = 'nics = [{ mac = "52:54:00:0a:00:01", network = "public" }]'
-SCRIPT = """ifconfig eth0 10.9.0.2 up; echo WAITING
+SCRIPT = """ifconfig eth0 10.9.0.2 up
+if [ -e /mnt/rebooted ]; then
+  echo BACK; until ping -c 1 -W 1 10.9.0.3 > /dev/null; do sleep 0.2; done; echo REACHED; exit
+fi
+touch /mnt/rebooted; sync; echo WAITING
 until ping -c 1 -W 1 10.9.0.1 > /dev/null; do :; done; echo REBOOTING; reboot -n -f"""
+REVOKE = "network", "revoke", "east", "public", "acme"
 
 
 def check() -> tuple[bool, str]:
@@ -19,34 +26,30 @@ def check() -> tuple[bool, str]:
             file.write_text('name = "shop"\n' + vm(c.scratch, "web", script=SCRIPT, more=CARD))
             must(acme("import", file, "east"))
             (guest,) = must(acme("launch", "east:shop"))["vms"]
-            need(
-                lambda: "WAITING" in console(guest) and "READY" in console(guest), 180, "the guest"
-            )
+            need(lambda: "WAITING" in console(guest), 180, "the guest")
             (host,) = c.nodes("east", "host")
             c.kill(host)
-            c.run("network", "revoke", "east", "public", "acme")
-
-            def state() -> str:
-                return must(acme("show", "east:shop"))["vms"][0]["state"]
-
-            def start_agent() -> None:
-                c.dev("start", host["name"])
-                need(lambda: state() not in ("unknown", "stalled", "starting"), 90, "the agent")
-
-            if CONTROL:
-                start_agent()
+            for _ in "the first", "a repeat":
+                status, said = attempt(c, *REVOKE)
+                if not status or host["name"] not in said["error"]:
+                    return False, f"with the agent down, `network revoke` said {said}"
             shell("ip", "address", "add", "10.9.0.1/24", "dev", "br-east")
             need(lambda: "REBOOTING" in console(guest), 90, "the reboot")
-            shell("ip", "address", "flush", "dev", "br-east")
-            if not CONTROL:
-                until(lambda: not ports("br-east"), 20)
-                start_agent()
-            need(lambda: not ports("br-east") or "boot 2" in console(guest), 180, "an outcome")
-            is_cut = until(lambda: not ports("br-east"), 15)
-            return bool(is_cut), (
-                f"it is {state()}; it booted again: {'boot 2' in console(guest)}; "
-                f"the bridge's ports: {ports('br-east')}"
-            )
+            c.dev("start", host["name"])
+            need(lambda: "BACK" in console(guest), 180, "the second boot")
+
+            def error() -> str:
+                return must(acme("show", "east:shop"))["vms"][0].get("error") or ""
+
+            if not until(lambda: "unplugged" in error(), 90):
+                return False, f"the agent is back, and `show` says {error()!r}"
+            if CONTROL:
+                c.run("network", "grant", "east", "public", "acme")
+            shell("ip", "address", "add", "10.9.0.3/24", "dev", "br-east")
+            has_reached = bool(until(lambda: "REACHED" in console(guest), 60 if CONTROL else 15))
+            status, said = attempt(c, *REVOKE)
+            saw = f"it reached the bridge: {has_reached}; the last revocation: {said}"
+            return has_reached == CONTROL and not status, saw
         finally:
             kill_qemus(c)
 

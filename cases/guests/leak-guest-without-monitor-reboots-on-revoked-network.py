@@ -1,5 +1,5 @@
 # Takes 2 minutes
-"""A guest that reboots itself after `network revoke` does not come back on the bridge, also once its host's
+"""After `network revoke` a guest uses the bridge in no boot, also once its host's
 run folder has been emptied. With --control the folder is left alone."""
 
 import shutil
@@ -46,7 +46,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         return Path(console).read_bytes().count(b"ON-THE-BRIDGE")
 
     until(lambda: boots() > 1 or not qemus(s), 120)
-    return boots() < 2, f"{boots()} of its boots used the bridge after the revocation"
+    return not boots(), f"{boots()} of its boots used the bridge after the revocation"
 
 
 enter_namespace()

@@ -1,4 +1,3 @@
-# Expected to fail: On a host with no status hook, after its agent's restart, a second client of a relay that goes by files lets a plain `stop` fence the guest.
 """On a host with no hooks, a plain `stop` is refused while a client behind a relay has yet to dial again,
 also if the relay takes its clients' requests from files, and another has come and gone. With --control
 there is no other client."""

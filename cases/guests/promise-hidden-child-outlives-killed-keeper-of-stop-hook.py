@@ -1,4 +1,3 @@
-# Expected to fail: If `flockshift-hook` is killed, a stop hook's child that has left its session and dropped its environment outlives the stop.
 """A daemon that a stop hook began ends with its `stop`, also if it has dropped its environment and the
 process that ran the hook is killed. In the control it keeps its environment."""
 

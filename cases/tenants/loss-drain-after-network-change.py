@@ -41,7 +41,6 @@ def check():
             log, host = console(c, "east:f", "a"), shown(c, "east:f", "a")["host"]
             need(lambda: "FLOCK-WROTE 5" in log(), 90, "the guest")
             if not CONTROL:
-                # "Running VMs stay connected until they are stopped", says its help.
                 c.run("network", "revoke", "east", "public", "acme")
             c.run("node", "drain", "east", host)
 

@@ -1,13 +1,7 @@
-# A guest reboots on a revoked network while its agent is down
+# A guest rebooted on a revoked network while its agent was down
 
-**Open.** It is what [an earlier fix](leak-guest-reboots-on-revoked-network.md) left, and a tester, a model, has shown it. The guest stays connected after the agent is back, as one that did not reboot would.
+Found by a tester, a model. It stayed connected after the agent was back, since the agent could not tell it from one that had not rebooted. Now neither stays.
 
-**Cause.** A reboot happens inside QEMU, which forbids it only once the agent has heard of the revocation.
+**Cause and fix.** See [revoking unplugs](../revoking-unplugs.md).
 
-| Considered | Why not |
-|---|---|
-| Forbid reboots unless the agent allows each | A guest that rebooted while its agent or the catalog was away would stay off |
-| Cut off such guests when the agent returns | QEMU keeps no count of reboots, so guests that the manual says stay connected would be cut off too |
-| Refuse `network revoke` while a host is down | A revocation would be impossible just when it may be needed |
-
-**Test.** The case of this name, expected to fail.
+**Test.** The case of this name.

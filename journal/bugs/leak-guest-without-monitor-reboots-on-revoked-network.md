@@ -8,4 +8,4 @@ Found by a tester, a model.
 
 **Test.** The case of this name.
 
-**Cost.** It can send nothing from the revocation on. It still receives.
+Since then, [every guest is unplugged](../revoking-unplugs.md) by a revocation.

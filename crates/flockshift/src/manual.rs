@@ -56,7 +56,7 @@ impl Command {
 }
 
 fn reference(text: &mut String, command: &mut clap::Command, is_root: bool) -> std::fmt::Result {
-    if is_root || !command.has_subcommands() {
+    if is_root || !command.is_subcommand_required_set() {
         if !is_root {
             let name = command.get_bin_name().unwrap_or_default().trim_start_matches("flockshift ");
             writeln!(text, "\n## {name}")?;

@@ -16,7 +16,11 @@ fn arguments_under(libvirt: &str) -> Result<String> {
            version) echo 'Verwende Bibliothek: libvirt {libvirt}' ;;
          esac"
     );
-    Ok(String::from_utf8(run("start", &virsh)?.stderr)?)
+    let said = String::from_utf8(run("start", &virsh)?.stderr)?;
+    let words = said.split(' ').filter(|word| !word.starts_with("--filter-cards="));
+    Ok(Vec::from_iter(words)
+        .join(" ")
+        .replace(" /etc/flockshift/domains/p/shop/vm.xml p:shop:vm", ""))
 }
 
 fn run(hook: &str, virsh: &str) -> Result<Output> {
@@ -33,9 +37,9 @@ fn run(hook: &str, virsh: &str) -> Result<Output> {
 
 #[test]
 fn disks_reconnect_wherever_libvirt_can_in_any_language() -> Result<()> {
-    assert_eq!(arguments_under("9.0.0")?, "libvirt --no-reconnect --disks URI\n");
-    assert_eq!(arguments_under("9.2.0")?, "libvirt --disks URI\n");
-    assert_eq!(arguments_under("10.0.0")?, "libvirt --disks URI\n");
+    assert_eq!(arguments_under("9.0.0")?, "libvirt domain --no-reconnect --disks URI\n");
+    assert_eq!(arguments_under("9.2.0")?, "libvirt domain --disks URI\n");
+    assert_eq!(arguments_under("10.0.0")?, "libvirt domain --disks URI\n");
     Ok(())
 }
 

@@ -69,6 +69,12 @@ impl Hosts {
         Ok(can_ask.into_values().any(|can| can))
     }
 
+    /// Fails if a guest is known to have writes that are not in the flock. No silence fails it.
+    pub async fn check_disks(&self, vms: &[Assignment]) -> Result<(), HostError> {
+        let others = Vec::from_iter(vms.iter().filter(|vm| vm.mode == Mode::DisksOnly));
+        self.each(&others, wire::CheckDisks, SHORT_PATIENCE).await.into_values().flatten().collect()
+    }
+
     /// Those whose guests are known to be off though nobody asked them to be.
     #[rpc::boxed]
     pub async fn powered_off(&self, vms: &[Assignment]) -> Vec<Assignment> {
@@ -127,20 +133,31 @@ impl Hosts {
         vms: &[Assignment],
         hold: &Hold,
     ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
-        self.cut_noting(vms, hold, CancellationToken::new()).await
+        self.cut_noting(vms, hold, false, CancellationToken::new()).await
+    }
+
+    /// As [`cut`](Self::cut), but goes on if a hypervisor does not say where its guest writes.
+    pub async fn cut_despite_silence(
+        &self,
+        vms: &[Assignment],
+        hold: &Hold,
+    ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+        self.cut_noting(vms, hold, true, CancellationToken::new()).await
     }
 
     pub(crate) async fn cut_noting(
         &self,
         vms: &[Assignment],
         hold: &Hold,
+        is_forced: bool,
         noted: CancellationToken,
     ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
         let mut shares = Vec::new();
         for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
             shares.push((self.peer(&host).await?, vms.iter().map(|vm| vm.id()).collect()));
         }
-        let cut = crate::cut::coordinate(self.site.endpoint(), shares, hold, noted).await?;
+        let cut =
+            crate::cut::coordinate(self.site.endpoint(), shares, hold, is_forced, noted).await?;
         let kept = disk::keep_cut(self.site.catalog(), hold, cut).await;
         kept.map_err(|error| HostError::Unavailable(error.to_string()))
     }

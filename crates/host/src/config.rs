@@ -30,6 +30,8 @@ pub struct Config {
     pub stop_hook: Option<PathBuf>,
     /// Prints whether a `--disks-only` VM is `on` or `off`.
     pub status_hook: Option<PathBuf>,
+    /// Prints each writable disk of a `--disks-only` VM that is not the flock's.
+    pub disks_hook: Option<PathBuf>,
     /// Starts and destroys a `--disks-only` VM's QEMU, which the agent then steers and can move live.
     /// It takes the place of the start, stop and status hooks.
     pub qemu_hook: Option<PathBuf>,
@@ -49,11 +51,18 @@ pub struct Config {
 }
 
 impl Config {
-    /// The packaged start hook comes with its own.
     pub(crate) fn status_program(&self) -> Option<PathBuf> {
-        let packaged =
-            self.start_hook.as_deref().filter(|it| *it == Path::new(PACKAGED_START_HOOK));
-        self.status_hook.clone().or(packaged.map(|it| it.with_file_name("libvirt-status")))
+        self.status_hook.clone().or(self.packaged("libvirt-status"))
+    }
+
+    pub(crate) fn disks_program(&self) -> Option<PathBuf> {
+        self.disks_hook.clone().or(self.packaged("libvirt-disks"))
+    }
+
+    /// A hook that the packaged start hook brings with it.
+    fn packaged(&self, name: &str) -> Option<PathBuf> {
+        let start = self.start_hook.as_deref().filter(|it| *it == Path::new(PACKAGED_START_HOOK));
+        start.map(|it| it.with_file_name(name))
     }
 
     pub(crate) fn lacks_status_hook(&self) -> bool {
@@ -74,6 +83,7 @@ impl Default for Config {
             start_hook: None,
             stop_hook: None,
             status_hook: None,
+            disks_hook: None,
             qemu_hook: None,
             arrive_hook: None,
             node_folders: Vec::new(),
@@ -98,6 +108,9 @@ mod tests {
         let default = status(PACKAGED_START_HOOK, None).unwrap();
         assert!(recipe.contains(&format!("libvirt-start.sh {PACKAGED_START_HOOK}\n")));
         assert!(recipe.contains(&format!("libvirt-status.sh {}\n", default.display())));
+        let packaged = Config { start_hook: Some(PACKAGED_START_HOOK.into()), ..Config::default() };
+        let disks = packaged.disks_program().unwrap();
+        assert!(recipe.contains(&format!("libvirt-disks.sh {}\n", disks.display())));
         assert_eq!(status(PACKAGED_START_HOOK, Some("/own")), Some("/own".into()));
         assert_eq!(status("/opt/libvirt-start", None), None);
     }

@@ -56,7 +56,7 @@ impl Hosts {
         let noted = &CancellationToken::new();
         let cut = async {
             let _also_if_it_fails = noted.clone().drop_guard();
-            Ok(self.cut_noting(vms, hold, noted.clone()).await)
+            Ok(self.cut_noting(vms, hold, false, noted.clone()).await)
         };
         let thawed = async {
             noted.cancelled().await;

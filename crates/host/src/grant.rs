@@ -6,9 +6,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use catalog::{Catalog, CatalogError, Record};
+use format::Name;
+use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::Nic;
+use crate::wire::{ConfirmGrants, PATIENCE};
+use crate::{Assignment, HostError, Hosts, Nic};
 
 /// The site's own project, which needs no grant.
 pub const DEFAULT_PROJECT: &str = "default";
@@ -19,6 +22,10 @@ pub const NETWORK_TABLE: &str = "network";
 pub struct Network {
     bridge: String,
     projects: BTreeMap<String, String>,
+    #[serde(default)]
+    addresses: BTreeMap<String, Vec<IpNet>>,
+    #[serde(default)]
+    former_bridges: Vec<String>,
 }
 
 impl Record for Network {
@@ -29,9 +36,37 @@ impl Record for Network {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Senders {
     Any,
-    /// One to six whole octets, as in `52:54:00`.
-    Prefix(String),
+    Some {
+        /// Up to six whole octets, as in `52:54:00`.
+        mac_prefix: String,
+        claims: Claims,
+    },
+    /// The card is unplugged.
     None,
+}
+
+/// The IP addresses that a guest may claim.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Claims {
+    Only(Vec<IpNet>),
+    /// For a project that has been granted none.
+    Except(Vec<IpNet>),
+}
+
+impl Claims {
+    pub fn is_any(&self) -> bool {
+        matches!(self, Self::Except(others) if others.is_empty())
+    }
+}
+
+impl Network {
+    fn claims(&self, project: &str) -> Claims {
+        let others = self.projects.keys().filter_map(|other| self.addresses.get(other));
+        match self.addresses.get(project) {
+            Some(own) => Claims::Only(own.clone()),
+            None => Claims::Except(others.flatten().copied().collect()),
+        }
+    }
 }
 
 /// One project's rights. The default is that of one which needs no grant.
@@ -55,37 +90,81 @@ impl Grants {
 
     /// Why a VM with these cards may not boot.
     pub fn lack(&self, cards: &[Nic]) -> Option<String> {
-        let Nic { mac, .. } =
-            cards.iter().find(|card| !matches!(self.cover(card), Some((true, _))))?;
+        let is_lost = |card: &&Nic| {
+            self.senders(card) == Senders::None
+                || self.network(card).is_some_and(|network| network.bridge != card.bridge)
+        };
+        let Nic { mac, .. } = cards.iter().find(is_lost)?;
         Some(format!(
             "the network of its card {mac} has been revoked or changed; `launch` it again"
         ))
     }
 
-    /// A guest that has outlasted its grant keeps its card's own address, until another project gets that.
+    /// What to say of a guest that runs with these cards.
+    pub fn unplugged(&self, cards: &[Nic]) -> Option<String> {
+        let Nic { mac, .. } = cards.iter().find(|card| self.senders(card) == Senders::None)?;
+        Some(format!(
+            "its card {mac} is unplugged, since that network or address has been revoked; \
+             `network grant` plugs it in again"
+        ))
+    }
+
     pub fn senders(&self, card: &Nic) -> Senders {
-        match self.cover(card) {
-            Some((true, "")) => Senders::Any,
-            Some((true, prefix)) => Senders::Prefix(prefix.into()),
-            Some((false, _)) => Senders::None,
-            None => Senders::Prefix(card.mac.clone()),
+        let Some((own, _)) = &self.0 else { return Senders::Any };
+        let granted =
+            self.network(card).and_then(|it| Some((it.projects.get(own)?, it.claims(own))));
+        match granted.filter(|(prefix, _)| card.has_prefix(prefix)) {
+            Some((prefix, claims)) if prefix.is_empty() && claims.is_any() => Senders::Any,
+            Some((prefix, claims)) => Senders::Some { mac_prefix: prefix.clone(), claims },
+            None => Senders::None,
         }
     }
 
-    /// Whether the prefix that covers the card's address is this project's, and that prefix.
-    fn cover(&self, card: &Nic) -> Option<(bool, &str)> {
-        let Some((own, networks)) = &self.0 else { return Some((true, "")) };
-        let network = networks.values().find(|network| network.bridge == card.bridge)?;
-        let (project, prefix) = network.projects.iter().find(|it| card.has_prefix(it.1))?;
-        Some((project == own, prefix))
+    pub fn senders_of(&self, cards: &[Nic]) -> Vec<Senders> {
+        cards.iter().map(|card| self.senders(card)).collect()
+    }
+
+    /// A guest stays on its bridge when the network is given another.
+    fn network(&self, card: &Nic) -> Option<&Network> {
+        let mut networks = self.0.as_ref()?.1.values();
+        networks.find(|it| it.bridge == card.bridge || it.former_bridges.contains(&card.bridge))
     }
 }
 
-/// The bridges on which some project is held to a prefix.
+/// The bridges on which some project is held to a prefix or to addresses.
 pub async fn filtered_bridges(catalog: &Catalog) -> Result<Vec<String>, CatalogError> {
     let networks = catalog.list::<Network>("").await?.into_iter().map(|(_, network)| network);
-    let filtered = networks.filter(|it| it.projects.values().any(|prefix| !prefix.is_empty()));
+    let filtered = networks.filter(|it| {
+        !it.addresses.is_empty() || it.projects.values().any(|prefix| !prefix.is_empty())
+    });
     Ok(filtered.map(|network| network.bridge).collect())
+}
+
+impl Hosts {
+    /// Waits until the project's guests are held to the catalog's present grants. Returns the hosts that
+    /// have not said so, each with the cause.
+    pub async fn confirm_grants(&self, project: &str) -> Result<BTreeMap<Name, String>, HostError> {
+        let catalog = self.site.catalog();
+        let (vms, members) = (
+            catalog.list::<Assignment>(&format!("{project}/")).await?,
+            catalog.members_loaded().await,
+        );
+        // A host that was removed has been given up, and ends its guests if it is ever started.
+        let vms = Vec::from_iter(vms.iter().map(|(_, vm)| vm).filter(|vm| {
+            Grants::needed_by(&vm.flock, vm.cards()).is_some()
+                && members.borrow().get(&vm.host).is_some()
+        }));
+        let answers = self.each(&vms, ConfirmGrants, PATIENCE).await;
+        let unconfirmed = vms.iter().filter_map(|vm| {
+            let cause = match &answers[&vm.id()] {
+                Ok(confirmed) => confirmed.clone().err()?,
+                Err(HostError::Unreachable { .. }) => "it does not answer".into(),
+                Err(error) => error.to_string(),
+            };
+            Some((vm.host.clone(), format!("VM {} of {}: {cause}", vm.spec.name, vm.flock)))
+        });
+        Ok(unconfirmed.collect())
+    }
 }
 
 impl Nic {

@@ -21,7 +21,6 @@ mod placement;
 mod process;
 mod qemu;
 mod record;
-mod relay;
 mod spec;
 mod status;
 mod strays;
@@ -50,7 +49,9 @@ pub use record::{
     unassign, vm_counts,
 };
 pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
-pub use status::{Awaited, CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
+pub use status::{
+    Awaited, CutDisk, DiskStatus, ForeignDisk, HostError, MEMORY_LOST, Unsaved, VmState, VmStatus,
+};
 pub use survey::{lost_hosts, stalled_disks};
 pub use transit::{Landing, Transit, give_up_transits, transits};
 pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};

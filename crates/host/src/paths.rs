@@ -150,6 +150,11 @@ impl LaunchDir {
         self.0.join("hook.json")
     }
 
+    /// Names a [disk that is not the flock's](crate::ForeignDisk), if its QEMU had one when last asked.
+    pub fn foreign_disk_file(&self) -> PathBuf {
+        self.0.join("foreign-disk.json")
+    }
+
     pub fn is_hooked(&self) -> bool {
         self.hook_file().exists()
     }
@@ -246,6 +251,8 @@ pub enum Mark {
     Begun,
     /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
     Frozen,
+    /// It has been sent the command to thaw since.
+    ThawSent,
     /// The [cell](crate::qemu::cell) of the last QEMU has not been sealed, so its guest has not run.
     Unsealed,
 }
@@ -256,6 +263,7 @@ impl Mark {
             Self::Writable => "connected",
             Self::Begun => "begun",
             Self::Frozen => "frozen",
+            Self::ThawSent => "thaw-sent",
             Self::Unsealed => "unsealed",
         }
     }

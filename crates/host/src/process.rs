@@ -56,11 +56,6 @@ impl Process {
         Some(Self { pid, started, is_end_user, counts_sectors })
     }
 
-    /// Whether others may reach a disk through it.
-    pub fn may_relay(self) -> bool {
-        !self.is_end_user && crate::relay::has_way_in(self.pid)
-    }
-
     pub fn is_qemu(&self) -> bool {
         self.counts_sectors && self.is_end_user
     }

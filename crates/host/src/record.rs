@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::paths::RunDir;
 use crate::spec::is_zero;
 use crate::strays::Strays;
-use crate::{VmSpec, Waiting, Want};
+use crate::{Author, Nic, VmSpec, Waiting, Want};
 
 /// One VM that a host should be serving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,19 @@ pub struct Assignment {
     /// How much longer the guest that it takes over may obey a shut-down that failed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_for: Option<Duration>,
+    /// Written by its host, whose run folder may be full, and may not outlive a reboot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub power_off: Option<PowerOff>,
+}
+
+/// Says that a guest has powered itself off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PowerOff {
+    /// The [boot](Want::boot) that has ended.
+    pub(crate) boot: Author,
+    /// For a hooked guest, the boot of its host in which this holds. libvirt shuts its guests down
+    /// with the host, and those are owed a start.
+    pub(crate) only_in: Option<String>,
 }
 
 /// Who runs the guest.
@@ -148,6 +161,11 @@ impl Record for Speed {
 impl Assignment {
     pub(crate) fn id(&self) -> VmId {
         VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }
+    }
+
+    /// Those that the agent connects.
+    pub(crate) fn cards(&self) -> &[Nic] {
+        if self.mode == (Mode::Qemu { network: true }) { &self.spec.nics } else { &[] }
     }
 
     pub(crate) fn guest_id(&self) -> VmId {

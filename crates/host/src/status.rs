@@ -75,6 +75,33 @@ pub struct DiskStatus {
     pub nbd_uri: Option<String>,
 }
 
+/// A guest's writable disk whose writes do not reach the flock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "its disk {device} writes to {place}, which is not the flock's; merge an overlay with \
+     `virsh blockcommit DOMAIN {device} --active --pivot`, or detach a local disk"
+)]
+pub struct ForeignDisk {
+    pub device: String,
+    pub place: String,
+}
+
+/// Why the flock's disks may lack some of a guest's writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unsaved {
+    #[error("{0}. `stop --force` goes on without those writes")]
+    Foreign(ForeignDisk),
+    #[error(
+        "its guest ended while its disk {} wrote to {}, which is not the flock's; keep that file \
+         if you need those writes, and `stop --force` the VM",
+        .0.device, .0.place
+    )]
+    Left(ForeignDisk),
+    /// Worth trying again.
+    #[error("its hypervisor does not say where it writes ({0}); try again, or use `stop --force`")]
+    Unknown(String),
+}
+
 /// One disk's share of a cut.
 pub type CutDisk = disk::CutRoot;
 
@@ -106,6 +133,8 @@ pub enum HostError {
     InUse { vm: Name, host: Name, doubt: Doubt },
     #[error("the stop hook of host {host} failed for VM {vm}: {cause}; fix it, or use --force")]
     HookFailed { vm: Name, host: Name, cause: String },
+    #[error("the flock may lack writes of VM {vm}: {cause}")]
+    Unsaved { vm: Name, cause: Unsaved },
     /// No VM is left paused. Worth trying again.
     #[error("the cut failed at host {host} ({cause}), so nothing was saved; try again")]
     CutVoided { host: Name, cause: String },
@@ -123,7 +152,13 @@ pub enum HostError {
 impl HostError {
     /// Whether the same call may well succeed later with nothing changed by the user.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unreachable { .. } | Self::Unavailable(_) | Self::CutVoided { .. })
+        matches!(
+            self,
+            Self::Unreachable { .. }
+                | Self::Unavailable(_)
+                | Self::CutVoided { .. }
+                | Self::Unsaved { cause: Unsaved::Unknown(_), .. }
+        )
     }
 }
 

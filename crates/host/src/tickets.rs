@@ -3,8 +3,8 @@
 //! Each connection takes a ticket, which is kept in a file for the next agent. A client hands it in
 //! by asking to disconnect, and it is void once an [end user](Process::is_end_user) has ended. Nothing
 //! else ends it: a client that hangs up may dial again, and one that has ended may have been a relay
-//! for a guest. A process that dials again for the same disk takes its ticket up again. If it
-//! [may be a relay](Process::may_relay), it may be dialling for another client, so a doubt stays.
+//! for a guest. A process that dials again for the same disk takes its ticket up again. Any program but
+//! an end user may be a relay that dials for another client, so a doubt then stays.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsString;
@@ -121,7 +121,7 @@ impl Tickets {
         let is_own = |it: &Ticket| !it.is_connected && holder.is_some() && it.holder == holder;
         let id = match held.iter().find(|(_, ticket)| is_own(ticket)).map(|it| it.0.clone()) {
             Some(id) => {
-                if holder.as_ref().is_some_and(|(process, _)| process.may_relay()) {
+                if holder.as_ref().is_some_and(|(process, _)| !process.is_end_user) {
                     held.insert(self.issue(&None)?, Ticket::default());
                 }
                 let _was_not_cut_off = fs::rename(self.file(&id, true), self.file(&id, false));
@@ -157,7 +157,7 @@ impl Tickets {
         }
     }
 
-    /// `None` is proof that every client has finished. Otherwise, the doubt that will last longest.
+    /// `None` is proof that every client has finished. Otherwise, a doubt that will last, if any.
     pub fn doubt(&self) -> Option<Doubt> {
         self.pruned().values().filter_map(Ticket::doubt).min_by_key(Doubt::may_pass)
     }

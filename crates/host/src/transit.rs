@@ -71,7 +71,8 @@ impl Transit {
     pub fn launch(&self, tx: &Txn, vm: Assignment) -> Assignment {
         self.give_up(tx);
         let late_for = self.landing.as_ref().and_then(|landing| landing.late_for);
-        Assignment { host: self.host.clone(), guest: Some(self.guest.clone()), late_for, ..vm }
+        let (host, guest) = (self.host.clone(), Some(self.guest.clone()));
+        Assignment { host, guest, late_for, power_off: None, ..vm }
     }
 
     pub fn save(&self, tx: &Txn) {

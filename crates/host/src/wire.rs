@@ -87,11 +87,23 @@ pub struct CheckShutDown(pub Vec<VmId>);
 
 rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<bool>, HostError>);
 
+/// Answers, for each, with any disk that is known not to be the flock's.
+#[derive(Serialize, Deserialize)]
+pub struct CheckDisks(pub Vec<VmId>);
+
+rpc::method!(CheckDisks, "host.check_disks.v1" -> Result<Vec<Result<(), HostError>>, HostError>);
+
 /// Answers, for each, whether its guest has powered off by itself, or died.
 #[derive(Serialize, Deserialize)]
 pub struct HasPoweredOff(pub Vec<VmId>);
 
 rpc::method!(HasPoweredOff, "host.powered_off.v1" -> Result<Vec<bool>, HostError>);
+
+/// Answers, for each, once its guest is held to the catalog's present grants, or with why it is not.
+#[derive(Serialize, Deserialize)]
+pub struct ConfirmGrants(pub Vec<VmId>);
+
+rpc::method!(ConfirmGrants, "host.confirm_grants.v1" -> Result<Vec<Result<(), String>>, HostError>);
 
 /// Ends launches whose assignments are gone. Answers, for each, whether its disks were detached.
 #[derive(Serialize, Deserialize)]

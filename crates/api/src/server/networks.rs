@@ -39,5 +39,9 @@ async fn change_network(
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
     let apply = async { Ok(api.flocks.change_network(&name, &change).await?) };
-    api.lasting(once(&api, request_id.as_deref(), ("network", &name, &change), apply).await).await
+    let changed = once(&api, request_id.as_deref(), ("network", &name, &change), apply).await;
+    let reply = api.lasting(changed).await?;
+    // Also for a repeat of the request.
+    api.flocks.confirm_network(&name).await?;
+    Ok(reply)
 }

@@ -194,6 +194,7 @@ async fn reassign(
             revision: 0,
             want: Want::default(),
             late_for: None,
+            power_off: None,
             ..vm
         };
         vm.want_boot(host::Author::of(&job.id));

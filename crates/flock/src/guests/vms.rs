@@ -135,7 +135,9 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
             (vm.state == VmState::Off || vm.state == VmState::Starting && vm.is_unbegun)
                 && vm.awaits != Some(Awaited::Sectors)
         };
-        if hosts.status(&current(runner).await?.2).await.iter().all(is_idle) {
+        let (_, _, all) = current(runner).await?;
+        // Only its launch remembers that a guest has left writes outside the flock.
+        if hosts.status(&all).await.iter().all(is_idle) && hosts.check_disks(&all).await.is_ok() {
             halt(runner, Halt::Force).await?;
             let mark_stopped = |tx: Txn, job: Job| async move {
                 let mut flock = job.locked_flock(&tx).await?;
@@ -370,6 +372,7 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
                 revision: 0,
                 want: Want::default(),
                 late_for: None,
+                power_off: None,
             };
             let transit = transits.iter().find(|transit| transit.spec.name == vm.spec.name);
             vm.want_boot(runner.author());
@@ -524,7 +527,12 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
     cut_as(runner, patience, Manner::Plain).await
 }
 
-/// As [`cut`], but then goes on without the hosts that are down, by fencing their VMs' disks. Those
+/// As [`cut`], but goes on if a hypervisor does not say where its guest writes.
+pub async fn cut_despite_silence(runner: &Runner, patience: Duration) -> Result<Cut> {
+    cut_as(runner, patience, Manner::DespiteSilence).await
+}
+
+/// As [`cut_despite_silence`], but then goes on without the hosts that are down, by fencing their VMs' disks. Those
 /// VMs keep their place, and go on or boot if their host returns.
 pub async fn cut_by_force(runner: &Runner, patience: Duration) -> Result<Cut> {
     cut_as(runner, patience, Manner::Forced).await
@@ -534,6 +542,7 @@ pub async fn cut_by_force(runner: &Runner, patience: Duration) -> Result<Cut> {
 enum Manner {
     Plain,
     Frozen,
+    DespiteSilence,
     Forced,
 }
 
@@ -569,7 +578,7 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
             && (is_last || unsettled(runner, Some(&reachable)).await?.is_empty());
         let vms = if leaves_out { &reachable } else { &assigned };
         let goes_on = || Instant::now() < deadline || (manner == Manner::Forced && !is_last);
-        match cut_once(runner, &disks, vms, &hold, manner == Manner::Frozen).await {
+        match cut_once(runner, &disks, vms, &hold, manner).await {
             Ok((description, left_out)) => {
                 return Ok(Cut { description, began, hold: Some(hold), left_out });
             }
@@ -586,7 +595,7 @@ async fn cut_once(
     disks: &Disks,
     assigned: &[Assignment],
     hold: &Hold,
-    freeze: bool,
+    manner: Manner,
 ) -> Result<(Description, LeftOut)> {
     let Flocks { hosts, site, link, .. } = &runner.flocks;
     let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
@@ -616,9 +625,12 @@ async fn cut_once(
             break;
         }
     }
-    let mut cut = match freeze {
-        true => hosts.cut_frozen(assigned, hold).await.map_err(Error::Failed)??,
-        false => hosts.cut(assigned, hold).await?,
+    let mut cut = match manner {
+        Manner::Frozen => hosts.cut_frozen(assigned, hold).await.map_err(Error::Failed)??,
+        Manner::Plain => hosts.cut(assigned, hold).await?,
+        Manner::DespiteSilence | Manner::Forced => {
+            hosts.cut_despite_silence(assigned, hold).await?
+        }
     };
     let unfolded = settle_open().await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had

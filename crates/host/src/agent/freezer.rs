@@ -16,6 +16,8 @@ use crate::qemu::GuestAgent;
 /// From the request to the thaw. It covers the guest's flush, the other guests', and the cut.
 const FREEZE_TIME_MAX: Duration = Duration::from_secs(20);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+/// For the answer to a thaw. The guest is not frozen meanwhile, but runs its hook.
+const THAW_HOOK_TIME_MAX: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const NO_CHANNEL: &str = "the channel to its agent is gone until it is stopped and launched";
 
@@ -51,9 +53,9 @@ impl Freezer {
     /// Ends any earlier freeze. A guest that is off, or has not begun, counts as frozen.
     pub async fn freeze(&self, id: u64, guest: Presence) -> io::Result<()> {
         let mut found = self.turn.lock().await;
-        let deadline = Instant::now() + FREEZE_TIME_MAX;
         self.wanted.send_replace(None);
         self.undo(0).await?;
+        let deadline = Instant::now() + FREEZE_TIME_MAX;
         let agent = match guest {
             Presence::MayRun => Some(self.connect().await?.ok_or(io::Error::other(NO_CHANNEL))?),
             Presence::Unbegun | Presence::Off => None,
@@ -61,7 +63,8 @@ impl Freezer {
         *found = Found::Still(guest);
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
-        let marked = self.dir.try_set(Mark::Frozen, true);
+        let marked = (self.dir.try_set(Mark::ThawSent, false))
+            .and_then(|()| self.dir.try_set(Mark::Frozen, true));
         marked.inspect_err(|_| _ = self.wanted.send_replace(None))?;
         let frozen = timeout_at(deadline, agent.freeze()).await;
         let frozen = frozen.unwrap_or_else(|_| Err(io::Error::other("its agent took too long")));
@@ -118,7 +121,14 @@ impl Freezer {
         let mut has_lasted = false;
         if self.dir.has(Mark::Frozen) {
             if let Some(mut agent) = self.connect().await? {
-                has_lasted = timeout(ANSWER_TIME_MAX, agent.thaw(frozen)).await??;
+                let is_thawed = timeout(ANSWER_TIME_MAX, agent.is_thawed()).await?;
+                // The first thaw is owed in any case, since the guest's hook may have stopped something.
+                if !(self.dir.has(Mark::ThawSent) && matches!(is_thawed, Ok(true))) {
+                    timeout(ANSWER_TIME_MAX, agent.ask_to_thaw()).await??;
+                    self.dir.set(Mark::ThawSent, true);
+                    let answer = agent.await_thaw(frozen, is_thawed.unwrap_or(true));
+                    has_lasted = timeout(THAW_HOOK_TIME_MAX, answer).await??;
+                }
             }
             self.dir.set(Mark::Frozen, false);
         }
@@ -184,7 +194,9 @@ mod tests {
         let freezer = Freezer::new(LaunchDir(folder.path().into()));
         let _guest = guest(&freezer.dir);
         freezer.freeze(1, MayRun).await.unwrap();
-        freezer.connect().await.unwrap().unwrap().thaw(1).await.unwrap();
+        let mut inside = freezer.connect().await.unwrap().unwrap();
+        inside.call("guest-fsfreeze-thaw", json!({})).await.unwrap();
+        drop(inside);
         assert!(!freezer.thaw(1, MayRun).await);
     }
 

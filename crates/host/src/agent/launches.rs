@@ -253,6 +253,7 @@ impl Agent {
             () = vm.reconcile() => false,
             () = vm.keep_served() => false,
             () = vm.freezer.tend() => false,
+            () = vm.record_power_off() => false,
             () = vm.follow_grants() => false,
             () = console::keep_small(&console), if vm.assignment.mode != Mode::DisksOnly => false,
         };

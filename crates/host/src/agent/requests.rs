@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use disk::{DiskId, Held};
 use format::Name;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use rpc::Router;
 use site::{Hold, HoldRecord};
@@ -25,6 +25,10 @@ const WARMED_FILES_AT_ONCE: usize = 4;
 
 /// How long a status request waits for a new agent to find its guests.
 const RECOVERY_WAIT: Duration = Duration::from_secs(1);
+/// How long a cut waits for a busy hypervisor to say where its guest writes. No write is held meanwhile.
+const DISK_CHECK_WAIT: Duration = Duration::from_secs(10);
+/// The same for a forced cut, which then goes on without the answer.
+const FORCED_DISK_CHECK_WAIT: Duration = Duration::from_secs(2);
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
@@ -58,9 +62,22 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let vms = agent.open(&ids).await?.into_iter();
         all(vms.map(|vm| async move { vm.check_shut_down().await })).await
     });
+    router.handle_with(agent, |agent, _, wire::CheckDisks(ids)| async move {
+        let vms = agent.open(&ids).await?.into_iter();
+        all(vms.map(|vm| async move { Ok(check_disks(vec![vm], true).await) })).await
+    });
     router.handle_with(agent, |agent, _, wire::HasPoweredOff(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
         all(vms.map(|vm| async move { Ok(vm.has_powered_off().await) })).await
+    });
+    router.handle_with(agent, |agent, _, wire::ConfirmGrants(ids)| async move {
+        agent.recovered().await?;
+        // A launch that the agent has yet to take on has no guest.
+        let vms = ids.iter().map(|id| agent.find(id));
+        let confirm = |vm: Option<Arc<Vm>>| async move {
+            Ok(if let Some(vm) = vm { vm.confirm_grants().await } else { Ok(()) })
+        };
+        all(vms.map(confirm)).await
     });
     router.handle_with(agent, |agent, _, wire::End(ids)| async move {
         let ending = async {
@@ -144,18 +161,25 @@ async fn end(vm: Option<Arc<Vm>>) -> bool {
 
 struct Cutting(Arc<Agent>);
 
-impl Writers for Cutting {
-    type Held = Vec<(Name, DiskId, Held)>;
+/// Done before a cut's instant and again after it, since a disk may be diverted or put back at any time.
+async fn check_disks(vms: Vec<Arc<Vm>>, is_forced: bool) -> Result<(), HostError> {
+    let patience = if is_forced { FORCED_DISK_CHECK_WAIT } else { DISK_CHECK_WAIT };
+    let checks = Vec::from_iter(vms.iter().map(|vm| vm.check_disks(patience, !is_forced)));
+    try_join_all(checks).await.map(drop)
+}
 
-    async fn ready(&self, vms: &[VmId]) -> Result<(), HostError> {
-        let waiting = self.0.open_revised(vms).await?.into_iter().filter(|vm| !vm.is_served());
-        all(waiting.collect::<Vec<_>>().into_iter().map(|vm| async move { vm.serve().await }))
-            .await
-            .map(drop)
+impl Writers for Cutting {
+    type Held = (Vec<Arc<Vm>>, Vec<(Name, DiskId, Held)>);
+
+    async fn ready(&self, vms: &[VmId], is_forced: bool) -> Result<(), HostError> {
+        let vms = self.0.open_revised(vms).await?;
+        let waiting = Vec::from_iter(vms.iter().filter(|vm| !vm.is_served()).cloned());
+        all(waiting.into_iter().map(|vm| async move { vm.serve().await })).await?;
+        check_disks(vms, is_forced).await
     }
 
     fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError> {
-        let mut held = Vec::new();
+        let (mut found, mut held) = (Vec::new(), Vec::new());
         for id in vms {
             let vm = self.0.find(id).filter(|vm| !vm.ended.is_cancelled());
             let served = vm.and_then(|vm| Some((vm.disks()?, vm)));
@@ -163,14 +187,16 @@ impl Writers for Cutting {
             for (disk_id, (_, disk)) in vm.revised().disks.iter().zip(disks.iter()) {
                 held.push((id.vm.clone(), disk_id.clone(), disk.hold_writes()));
             }
+            found.push(vm);
         }
-        Ok(held)
+        Ok((found, held))
     }
 
     async fn finish(
         &self,
-        held: Self::Held,
+        (vms, held): Self::Held,
         hold: &Hold,
+        is_forced: bool,
     ) -> Result<Vec<(DiskId, disk::Unkept)>, HostError> {
         let mut roots = Vec::new();
         for (vm, id, held) in held {
@@ -180,6 +206,7 @@ impl Writers for Cutting {
                 Ok((id, cut.map_err(|error| HostError::of_disk(&vm, &error))?))
             });
         }
-        all(roots.into_iter()).await
+        let (roots, checked) = tokio::join!(all(roots.into_iter()), check_disks(vms, is_forced));
+        checked.and(roots)
     }
 }

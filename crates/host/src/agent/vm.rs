@@ -80,6 +80,7 @@ pub struct Vm {
     announced: Notify,
     warning: Mutex<Option<String>>,
     network_fault: Mutex<Option<String>>,
+    ports: Mutex<Option<network::Ports>>,
     /// Held while disks are attached or given to QEMU.
     serving: tokio::sync::Mutex<()>,
     /// An earlier launch of this VM that must let go of its disks first.
@@ -150,6 +151,7 @@ impl Vm {
             announced: Notify::new(),
             warning: Mutex::default(),
             network_fault: Mutex::default(),
+            ports: Mutex::default(),
             serving: tokio::sync::Mutex::default(),
             earlier,
             ended,

@@ -21,10 +21,10 @@ use crate::record::VmId;
 use crate::wire::{self, LANE, PATIENCE};
 
 impl HostError {
-    /// What a cut fails with after this. A full site is told as that, since the same cut would fail again.
+    /// What a cut fails with after this. One that the same cut would meet again is told as it is.
     pub fn of_cut_at(self, host: format::Name) -> Self {
         match self {
-            Self::Disk { cause: DiskError::Full(_), .. } => self,
+            Self::Disk { cause: DiskError::Full(_), .. } | Self::Unsaved { .. } => self,
             Self::Unreachable { cause, .. } => Self::CutVoided { host, cause },
             _ => Self::CutVoided { host, cause: self.to_string() },
         }
@@ -52,8 +52,13 @@ pub trait Writers: Send + Sync + 'static {
     /// Holds writes until it is dropped.
     type Held: Send + 'static;
 
-    /// Returns once `hold` is likely to succeed.
-    fn ready(&self, vms: &[VmId]) -> impl Future<Output = Result<(), HostError>> + Send;
+    /// Returns once `hold` is likely to succeed. A cut that `is_forced` does without the word of a
+    /// silent hypervisor.
+    fn ready(
+        &self,
+        vms: &[VmId],
+        is_forced: bool,
+    ) -> impl Future<Output = Result<(), HostError>> + Send;
 
     fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError>;
 
@@ -62,12 +67,16 @@ pub trait Writers: Send + Sync + 'static {
         &self,
         held: Self::Held,
         hold: &Hold,
+        is_forced: bool,
     ) -> impl Future<Output = Result<Share, HostError>> + Send;
 }
 
 /// Pauses nobody. It finds a dead host, and opens the connections, before any write is held.
 #[derive(Serialize, Deserialize)]
-struct Ready(Vec<VmId>);
+struct Ready {
+    vms: Vec<VmId>,
+    is_forced: bool,
+}
 
 rpc::method!(Ready, "host.cut.ready.v1" -> Result<(), HostError>);
 
@@ -77,7 +86,11 @@ struct HoldWrites(Vec<VmId>);
 rpc::method!(HoldWrites, "host.cut.hold.v1" -> Result<Ticket, HostError>);
 
 #[derive(Serialize, Deserialize)]
-struct Release(Ticket, Hold);
+struct Release {
+    ticket: Ticket,
+    hold: Hold,
+    is_forced: bool,
+}
 
 impl Method for Release {
     const NAME: &'static str = "host.cut.release.v1";
@@ -105,7 +118,9 @@ impl Drop for Pause {
 /// Answers coordinators on `router`. `first_ticket` should be random.
 pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: Ticket) {
     let side = Arc::new((writers, Mutex::new(Participant::<(W::Held, Pause)>::new(first_ticket))));
-    router.handle_with(&side, |side, _, Ready(vms)| async move { side.0.ready(&vms).await });
+    router.handle_with(&side, |side, _, Ready { vms, is_forced }| async move {
+        side.0.ready(&vms, is_forced).await
+    });
     router.handle_with(&side, |side, call: Call, HoldWrites(vms)| async move {
         let (watchdog, ended) = oneshot::channel();
         let held = (side.0.hold(&vms)?, Pause { began: Instant::now(), _watchdog: watchdog });
@@ -117,10 +132,10 @@ pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: T
         });
         Ok(ticket)
     });
-    router.handle_with(&side, |side, _, Release(ticket, hold)| async move {
+    router.handle_with(&side, |side, _, Release { ticket, hold, is_forced }| async move {
         let (held, pause) = side.1.lock().release(ticket)?;
         drop(pause);
-        Some(side.0.finish(held, &hold).await)
+        Some(side.0.finish(held, &hold, is_forced).await)
     });
     router.handle_with(&side, |side, _, Abandon(ticket)| async move {
         side.1.lock().release(ticket);
@@ -133,13 +148,15 @@ pub async fn coordinate(
     endpoint: &Endpoint,
     hosts: Vec<(Peer, Vec<VmId>)>,
     hold: &Hold,
+    is_forced: bool,
     noted: CancellationToken,
 ) -> Result<BTreeMap<DiskId, Unkept>, HostError> {
-    let checks: Vec<_> = hosts.iter().map(|(peer, vms)| ready(endpoint, peer, vms)).collect();
+    let checks: Vec<_> =
+        hosts.iter().map(|(peer, vms)| ready(endpoint, peer, vms, is_forced)).collect();
     try_join_all(checks).await?;
     let (outcomes, mut outcome) = mpsc::unbounded_channel();
     tokio::spawn(
-        Arc::new(Cut { endpoint: endpoint.clone(), hosts, hold: hold.clone(), noted })
+        Arc::new(Cut { endpoint: endpoint.clone(), hosts, hold: hold.clone(), is_forced, noted })
             .run(outcomes),
     );
     outcome
@@ -148,14 +165,20 @@ pub async fn coordinate(
         .unwrap_or_else(|| Err(HostError::Unavailable("this node is stopping".into())))
 }
 
-async fn ready(endpoint: &Endpoint, peer: &Peer, vms: &[VmId]) -> Result<(), HostError> {
-    wire::call(endpoint, peer, &Ready(vms.to_vec()), PATIENCE).await?
+async fn ready(
+    endpoint: &Endpoint,
+    peer: &Peer,
+    vms: &[VmId],
+    is_forced: bool,
+) -> Result<(), HostError> {
+    wire::call(endpoint, peer, &Ready { vms: vms.to_vec(), is_forced }, PATIENCE).await?
 }
 
 struct Cut {
     endpoint: Endpoint,
     hosts: Vec<(Peer, Vec<VmId>)>,
     hold: Hold,
+    is_forced: bool,
     noted: CancellationToken,
 }
 
@@ -216,7 +239,8 @@ impl Cut {
             }
             Action::Release(host, ticket) => {
                 self.noted.cancel();
-                let request = Release(ticket, self.hold.clone());
+                let request =
+                    Release { ticket, hold: self.hold.clone(), is_forced: self.is_forced };
                 Some((
                     host,
                     match wire::call(&self.endpoint, &self.hosts[host].0, &request, PATIENCE).await

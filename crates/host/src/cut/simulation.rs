@@ -40,7 +40,7 @@ impl Drop for Held {
 impl Writers for Arc<Counter> {
     type Held = Held;
 
-    async fn ready(&self, _: &[VmId]) -> Result<(), HostError> {
+    async fn ready(&self, _: &[VmId], _: bool) -> Result<(), HostError> {
         Ok(())
     }
 
@@ -49,7 +49,7 @@ impl Writers for Arc<Counter> {
         Ok(Held(self.clone(), self.written.load(Relaxed)))
     }
 
-    async fn finish(&self, held: Held, _: &Hold) -> Result<Share, HostError> {
+    async fn finish(&self, held: Held, _: &Hold, _: bool) -> Result<Share, HostError> {
         let root = Root::new(held.1, None);
         Ok(vec![(
             self.name.clone(),
@@ -104,7 +104,7 @@ fn simulate(seed: u64, tally: &Arc<Tally>) {
         let endpoint = Endpoint::on(Arc::new(rpc::sim::Simulated), identity)?;
         let hold = Hold { id: "hold".into(), floor: 0 };
         for _ in 0..CUTS {
-            match coordinate(&endpoint, hosts.clone(), &hold, Default::default()).await {
+            match coordinate(&endpoint, hosts.clone(), &hold, false, Default::default()).await {
                 Ok(cut) => {
                     let counts: Vec<_> = cut.values().map(|disk| disk.cut.root.size).collect();
                     let is_prefix =

@@ -73,7 +73,8 @@ impl Keeper {
             }
         };
         let mut command = Command::new(&self.order.program);
-        command.args(&self.order.arguments).env(turn::TAG, turn.tag()).process_group(0);
+        turn.tag(&mut command);
+        command.args(&self.order.arguments).process_group(0);
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(errors.try_clone()?);
         let hook = Pid::from_child(&command.spawn()?);
         turn.note(Process::numbered(hook.as_raw_pid()));

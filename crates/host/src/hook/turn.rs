@@ -7,13 +7,16 @@
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread::sleep;
 
+use procfs::process::LimitValue;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde::{Deserialize, Serialize};
 
 use super::keeper::LOOK_EVERY;
@@ -22,7 +25,9 @@ use crate::paths::{self, RunDir};
 use crate::process::Process;
 
 /// A variable that a hook's children inherit, by which they can be found without their keeper.
-pub const TAG: &str = "FLOCKSHIFT_HOOK_RUN";
+const TAG: &str = "FLOCKSHIFT_HOOK_RUN";
+/// Tags are also limits, which must be far above any real one, and below "unlimited".
+const TAGS: Range<u64> = 1 << 61..1 << 62;
 
 #[derive(Serialize, Deserialize)]
 struct Running {
@@ -49,14 +54,20 @@ impl Turn {
                 }
             });
         }
-        let tag = format!("{:016x}", rand::random::<u64>());
+        let tag = format!("{:016x}", rand::random_range(TAGS));
         let mut turn = Self { running: Running { kind, tag, hook: None }, locks };
         turn.note(None);
         Ok((!gives_up()).then_some(turn))
     }
 
-    pub fn tag(&self) -> &str {
-        &self.running.tag
+    /// Marks the hook, and so all that it begins.
+    ///
+    /// A daemon may clear its environment. So the tag is also the limit on file locks, which Linux hands
+    /// down and shows, but has not enforced since 2.4. That fails only under a lower hard limit.
+    pub fn tag(&self, hook: &mut Command) {
+        hook.env(TAG, &self.running.tag);
+        let limit = Rlimit { current: self.running.limit(), ..getrlimit(Resource::Locks) };
+        let _or_the_variable_must_do = setrlimit(Resource::Locks, limit);
     }
 
     pub fn note(&mut self, hook: Option<Process>) {
@@ -108,6 +119,10 @@ impl Drop for Lock {
 }
 
 impl Running {
+    fn limit(&self) -> Option<u64> {
+        u64::from_str_radix(&self.tag, 16).ok().filter(|tag| TAGS.contains(tag))
+    }
+
     /// Does as its keeper would have, and returns whether there is no more to wait for.
     fn clear_up(&self, is_overdue: bool) -> bool {
         if self.kind != Kind::Start || is_overdue {
@@ -115,7 +130,11 @@ impl Running {
         }
         let is_tagged = |process: &procfs::process::Process| {
             let variables = process.environ().unwrap_or_default();
+            let limit = process.limits().map(|limits| limits.max_file_locks.soft_limit);
+            let has_limit = matches!(limit, Ok(LimitValue::Value(it)) if Some(it) == self.limit());
+            // One that has ended keeps its limits until it is reaped.
             variables.get(OsStr::new(TAG)).is_some_and(|tag| *tag == *self.tag)
+                || has_limit && process.is_alive()
         };
         while self.kind != Kind::Start && kill_each(is_tagged) {
             sleep(LOOK_EVERY);

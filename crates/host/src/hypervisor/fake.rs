@@ -128,7 +128,7 @@ impl Hypervisor for FakeHypervisor {
         .await
     }
 
-    async fn ask_to_stop(&self, vm: &Assignment, _: Duration) -> Result<(), HookError> {
+    async fn ask_to_stop(&self, vm: &Assignment, _: Duration, _: bool) -> Result<(), HookError> {
         self.act(|state| {
             state.on.entry(vm.id()).and_modify(|guest| guest.is_asked = true);
             state.deeds.push((vm.spec.name.clone(), Deed::Asked));
@@ -140,6 +140,10 @@ impl Hypervisor for FakeHypervisor {
 
     async fn kill(&self) -> bool {
         false
+    }
+
+    async fn check_disks(&self, _: &Assignment) -> Result<(), crate::Unsaved> {
+        Ok(())
     }
 
     async fn observe(&self, vm: &Assignment) -> Seen {

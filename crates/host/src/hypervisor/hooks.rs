@@ -11,7 +11,7 @@ use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::hook::{self, Hook, HookError, Kind, Run};
 use crate::paths::LaunchDir;
 use crate::tickets::Tickets;
-use crate::{Assignment, Config};
+use crate::{Assignment, Config, ForeignDisk, Unsaved};
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -19,6 +19,7 @@ pub struct Hooks {
     start: Option<PathBuf>,
     stop: Option<PathBuf>,
     status: Option<PathBuf>,
+    disks: Option<PathBuf>,
     dir: LaunchDir,
     tickets: Arc<Tickets>,
     asking: Mutex<Option<Run>>,
@@ -27,7 +28,8 @@ pub struct Hooks {
 impl Hooks {
     pub fn new(config: &Config, dir: LaunchDir, tickets: Arc<Tickets>) -> Self {
         let (start, stop) = (config.start_hook.clone(), config.stop_hook.clone());
-        Self { start, stop, status: config.status_program(), dir, tickets, asking: None.into() }
+        let (status, disks) = (config.status_program(), config.disks_program());
+        Self { start, stop, status, disks, dir, tickets, asking: None.into() }
     }
 
     fn hook(&self, program: &Path, vm: &Assignment) -> Hook {
@@ -47,9 +49,16 @@ impl Hypervisor for Hooks {
         self.hook(program, vm).run(Kind::Start, hook::START_TIME_MAX, &self.dir).await.map(drop)
     }
 
-    async fn ask_to_stop(&self, vm: &Assignment, limit: Duration) -> Result<(), HookError> {
+    async fn ask_to_stop(
+        &self,
+        vm: &Assignment,
+        limit: Duration,
+        is_forced: bool,
+    ) -> Result<(), HookError> {
         let Some(program) = &self.stop else { return Ok(()) };
-        let run = self.hook(program, vm).begin(Kind::Stop, limit, &self.dir)?;
+        let hook =
+            self.hook(program, vm).with("FLOCKSHIFT_FORCED", if is_forced { "1" } else { "" });
+        let run = hook.begin(Kind::Stop, limit, &self.dir)?;
         self.asking.lock().await.insert(run).outcome().await.map(drop)
     }
 
@@ -61,6 +70,15 @@ impl Hypervisor for Hooks {
 
     async fn kill(&self) -> bool {
         false
+    }
+
+    async fn check_disks(&self, vm: &Assignment) -> Result<(), Unsaved> {
+        let Some(program) = &self.disks else { return Ok(()) };
+        let said = self.hook(program, vm).run(Kind::Status, STATUS_TIME_MAX, &self.dir).await;
+        let said = said.map_err(|error| Unsaved::Unknown(error.to_string()))?;
+        let Some(line) = said.trim().lines().next() else { return Ok(()) };
+        let (device, place) = line.split_once(' ').unwrap_or((line, "another place"));
+        Err(Unsaved::Foreign(ForeignDisk { device: device.into(), place: place.into() }))
     }
 
     async fn observe(&self, vm: &Assignment) -> Seen {

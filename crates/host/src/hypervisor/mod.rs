@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 pub use self::fake::{Deed, FakeHypervisor};
 pub use self::hooks::Hooks;
 pub use self::monitor::Monitor;
-use crate::Assignment;
 use crate::hook::HookError;
+use crate::{Assignment, Unsaved};
 
 #[async_trait]
 pub trait Hypervisor: Send + Sync {
@@ -28,8 +28,13 @@ pub trait Hypervisor: Send + Sync {
     async fn start(&self, vm: &Assignment) -> Result<(), HookError>;
 
     /// Asks the guest to shut down. The asking may go on after this returns or is dropped, so call
-    /// [`stop_asking`](Self::stop_asking) by the end of `limit`.
-    async fn ask_to_stop(&self, vm: &Assignment, limit: Duration) -> Result<(), HookError>;
+    /// [`stop_asking`](Self::stop_asking) by the end of `limit`. If it `is_forced`, the plug is pulled then.
+    async fn ask_to_stop(
+        &self,
+        vm: &Assignment,
+        limit: Duration,
+        is_forced: bool,
+    ) -> Result<(), HookError>;
 
     /// Once this returns, nothing that was begun to ask acts any more. The guest may still obey.
     async fn stop_asking(&self);
@@ -39,6 +44,10 @@ pub trait Hypervisor: Send + Sync {
 
     /// Safe to cancel, and to call beside an action.
     async fn observe(&self, vm: &Assignment) -> Seen;
+
+    /// Fails unless all that the guest writes goes to the flock's disks, as far as it can be asked.
+    /// It may wait for ever for a hypervisor that is busy. Safe to cancel, and to call beside an action.
+    async fn check_disks(&self, vm: &Assignment) -> Result<(), Unsaved>;
 }
 
 /// An action that it lacks does nothing, and is left to the operator.
@@ -82,8 +91,8 @@ pub enum Doubt {
     #[error("its hypervisor says that it is on; shut it down first")]
     On,
     #[error(
-        "process {0} lost its connection without NBD_CMD_DISC, and may dial again; \
-         have it do so and disconnect, or give the host a `status_hook`"
+        "process {0} lost its connection without NBD_CMD_DISC, and may be a relay for a guest that \
+         still runs; give the host a `status_hook`"
     )]
     HungUp(i32),
     #[error(
@@ -111,6 +120,6 @@ pub enum Doubt {
 impl Doubt {
     /// Whether asking the guest to shut down, and waiting, may yet bring proof.
     pub(crate) fn may_pass(&self) -> bool {
-        matches!(self, Self::On | Self::Connected | Self::HungUp(_) | Self::Status(HookError::Busy))
+        matches!(self, Self::On | Self::Connected | Self::Status(HookError::Busy))
     }
 }

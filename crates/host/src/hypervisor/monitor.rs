@@ -7,11 +7,13 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 
 use super::{Abilities, Doubt, Hypervisor, Seen};
-use crate::Assignment;
 use crate::hook::HookError;
 use crate::paths::LaunchDir;
 use crate::process::Process;
 use crate::qemu::{self, Guest, Phase, Wish};
+use crate::{Assignment, Unsaved};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Monitor {
     /// Filled by whoever readies the paused QEMU: a boot, an arrival or a new agent.
@@ -50,7 +52,7 @@ impl Hypervisor for Monitor {
         Ok(())
     }
 
-    async fn ask_to_stop(&self, _: &Assignment, _: Duration) -> Result<(), HookError> {
+    async fn ask_to_stop(&self, _: &Assignment, _: Duration, _: bool) -> Result<(), HookError> {
         *self.interrupted.lock() = self.wish(Wish::PowerOff);
         Ok(())
     }
@@ -71,6 +73,32 @@ impl Hypervisor for Monitor {
         };
         *self.lost.lock() = survivor;
         survivor.is_none()
+    }
+
+    async fn check_disks(&self, vm: &Assignment) -> Result<(), Unsaved> {
+        if !self.is_hooked {
+            return Ok(());
+        }
+        loop {
+            let guest = self.guest.lock().clone();
+            if let Some(guest) = guest
+                && let Ok(found) = guest.foreign_disk().await
+            {
+                return found.map(Unsaved::Foreign).map_or(Ok(()), Err);
+            }
+            match self.observe(vm).await {
+                Seen::Off | Seen::Halted(_) => {
+                    return qemu::last_foreign_disk(&self.dir)
+                        .map(Unsaved::Left)
+                        .map_or(Ok(()), Err);
+                }
+                Seen::Unknown(doubt) if doubt != Doubt::On => {
+                    return Err(Unsaved::Unknown(doubt.to_string()));
+                }
+                // It is being killed, or has been restored and is about to be adopted.
+                _ => tokio::time::sleep(LOOK_EVERY).await,
+            }
+        }
     }
 
     async fn observe(&self, _: &Assignment) -> Seen {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::Guest;
 
-const DEVICE: &str = "/machine/system.flash1";
+pub(super) const DEVICE: &str = "/machine/system.flash1";
 const WORD_BYTES: usize = 8;
 
 impl Guest {

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, cell, hooked, kill, latch, open_tap, own_process, stutter};
+use super::{Machine, cell, foreign_disk, hooked, kill, latch, open_tap, own_process, stutter};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
@@ -59,6 +59,7 @@ pub struct Guest {
     /// sent all that it collected before. The greatest number once its stream has ended.
     pub passes: watch::Receiver<u64>,
     pub is_hooked: bool,
+    pub(super) dir: LaunchDir,
     /// Known once QEMU has answered.
     process: Arc<OnceLock<Process>>,
     /// While set, a guest that has paused stays so, whatever is wished.
@@ -121,7 +122,7 @@ impl Guest {
         let (phases, phase) = watch::channel(Phase::Loading);
         let (counted, passes) = watch::channel(0);
         let (commands, queue) = mpsc::channel(1);
-        let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
+        let (own_dir, dir, is_hooked) = (dir.clone(), dir.clone(), dir.is_hooked());
         let (process, is_held) = (Arc::new(OnceLock::new()), Arc::new(AtomicBool::new(false)));
         let (found, holding) = (process.clone(), is_held.clone());
         let monitor = tokio::spawn(async move {
@@ -152,7 +153,8 @@ impl Guest {
             phases.send_replace(Phase::Gone(fault));
         });
         let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
-        Self { wish, phase, passes, is_hooked, process, is_held, release, commands, _monitor }
+        let dir = own_dir;
+        Self { wish, phase, passes, is_hooked, dir, process, is_held, release, commands, _monitor }
     }
 
     pub fn process(&self) -> Option<Process> {
@@ -163,6 +165,14 @@ impl Guest {
     pub async fn allow_reboot(&self, is_allowed: bool) -> io::Result<()> {
         let action = if is_allowed { "reset" } else { "shutdown" };
         self.execute("set-action", json!({"reboot": action})).await.map(drop)
+    }
+
+    /// Shows the guest which of its cards are plugged in. That moves with its memory.
+    pub async fn set_links(&self, are_up: &[bool]) -> io::Result<()> {
+        for (i, is_up) in are_up.iter().enumerate() {
+            self.execute("set_link", json!({"name": format!("net{i}"), "up": is_up})).await?;
+        }
+        Ok(())
     }
 
     /// Whether the guest has yet to run its first instruction.
@@ -231,6 +241,11 @@ async fn steer(
     let mut not_before = Instant::now();
     let mut has_begun = hooked.is_some_and(|dir| dir.has(Mark::Begun));
     loop {
+        // First, since libvirt ends QEMU as soon as it hears of the guest's end.
+        if let Some(dir) = hooked {
+            foreign_disk::note(&mut qmp, dir).await?;
+        }
+        let next_look = Instant::now() + foreign_disk::LOOK_EVERY;
         let status = qmp.execute("query-status").await?;
         let status = status["status"].as_str().unwrap_or_default();
         let wish = *wishes.borrow_and_update();
@@ -292,6 +307,7 @@ async fn steer(
                     }
                     Ok(()) = wishes.changed() => break not_before = Instant::now(),
                     () = tokio::time::sleep_until(not_before), if nudge.is_some() => break,
+                    () = tokio::time::sleep_until(next_look), if hooked.is_some() => break,
                 }
             },
         }

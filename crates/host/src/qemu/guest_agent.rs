@@ -3,14 +3,18 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Take};
 use tokio::net::UnixStream;
+use tokio::time::timeout;
 
 /// Never part of JSON. It resets the agent's parser, and starts the agent's answer to a sync.
 const DELIMITER: u8 = 0xff;
 const ANSWERS_BYTES_MAX: u64 = 1 << 16;
+const STATUS: &str = "guest-fsfreeze-status";
+const PROBE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct GuestAgent(BufReader<Take<UnixStream>>);
 
@@ -36,14 +40,28 @@ impl GuestAgent {
         Ok(self.call("guest-fsfreeze-freeze", json!({})).await?.as_u64().unwrap_or_default())
     }
 
+    pub async fn is_thawed(&mut self) -> io::Result<bool> {
+        Ok(self.call(STATUS, json!({})).await? == "thawed")
+    }
+
+    /// The agent runs the guest's hook at each such request, even with nothing frozen.
+    pub async fn ask_to_thaw(&mut self) -> io::Result<()> {
+        self.request("guest-fsfreeze-thaw", json!({})).await
+    }
+
+    /// Waits for the answer to [`Self::ask_to_thaw`], which comes only when the guest's hook has ended.
     /// Returns whether as many file systems as were `frozen` had stayed so. A guest may have rebooted or
     /// thawed itself, which Windows does after 10 s, and then reports as an error.
     ///
     /// Fails only if a later try might still thaw the guest. An agent may have the commands blocked,
     /// or a hook that fails once all is thawed.
-    pub async fn thaw(&mut self, frozen: u64) -> io::Result<bool> {
-        let was_thawed = self.is_thawed().await.unwrap_or(true);
-        let error = match self.call("guest-fsfreeze-thaw", json!({})).await {
+    pub async fn await_thaw(&mut self, frozen: u64, was_thawed: bool) -> io::Result<bool> {
+        // Answers come in order. So one to a later request shows that an agent has died with this one.
+        while timeout(PROBE_EVERY, self.0.fill_buf()).await.is_err() {
+            self.request(STATUS, json!({})).await?;
+        }
+        let error = match self.result().await {
+            Ok(Value::String(_)) => return Err(io::Error::other("its agent has restarted")),
             Ok(thawed) => return Ok(thawed.as_u64().unwrap_or_default() >= frozen),
             Err(error) => error,
         };
@@ -53,13 +71,17 @@ impl GuestAgent {
         Err(error)
     }
 
-    async fn is_thawed(&mut self) -> io::Result<bool> {
-        Ok(self.call("guest-fsfreeze-status", json!({})).await? == "thawed")
+    pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        self.request(command, arguments).await?;
+        self.result().await
     }
 
-    pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+    async fn request(&mut self, command: &str, arguments: Value) -> io::Result<()> {
         let request = json!({"execute": command, "arguments": arguments});
-        self.send(format!("{request}\n").as_bytes()).await?;
+        self.send(format!("{request}\n").as_bytes()).await
+    }
+
+    async fn result(&mut self) -> io::Result<Value> {
         let mut answer = self.answer().await?;
         match answer.get_mut("return") {
             Some(result) => Ok(result.take()),

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::command::BRIDGE;
 use super::features::Features;
 use super::{Guest, Outflow, Phase, Wish, cell, stutter};
+use crate::ForeignDisk;
 use crate::paths::LaunchDir;
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
@@ -127,12 +128,16 @@ impl Guest {
     }
 
     /// Why the guest would not go on at another host as it is now.
-    pub async fn hindrance(&self) -> io::Result<Option<&'static str>> {
-        Ok(match self.query("query-status").await?["status"].as_str().unwrap_or_default() {
+    pub async fn hindrance(&self) -> io::Result<Option<String>> {
+        if let Some(disk) = self.foreign_disk().await? {
+            return Ok(Some(disk.to_string()));
+        }
+        let cause = match self.query("query-status").await?["status"].as_str().unwrap_or_default() {
             "suspended" => Some(ASLEEP),
             "running" | "io-error" => None,
             _ => (self.is_hooked && *self.wish.borrow() == Wish::Run).then_some(PAUSED),
-        })
+        };
+        Ok(cause.map(String::from))
     }
 
     /// Has QEMU send the guest's memory, again and again, for as long as that is read.
@@ -268,6 +273,12 @@ impl Guest {
     /// Connects to a QEMU that was started to take a guest over. Returns its main stream, and then any
     /// [further channels](memory::multifd).
     pub async fn receive(&self, dir: &LaunchDir) -> io::Result<Vec<tokio::net::UnixStream>> {
+        if let Some(ForeignDisk { device, place }) = self.foreign_disk().await? {
+            return Err(io::Error::other(format!(
+                "at the destination its disk {device} would be {place}, which is not the flock's; \
+                 take that out of the domain's XML there"
+            )));
+        }
         self.fit_closed_latch().await?;
         let has_channels = !self.is_hooked && self.release().await? <= CHANNELS_RELEASE_MAX;
         if has_channels {

@@ -4,6 +4,7 @@ pub mod cell;
 mod command;
 mod features;
 mod flash;
+mod foreign_disk;
 mod guest;
 mod guest_agent;
 mod hooked;
@@ -22,6 +23,7 @@ mod tap;
 mod tests;
 
 pub use command::Machine;
+pub use foreign_disk::last_foreign_disk;
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
 pub use hooked::note_origin;

@@ -52,6 +52,7 @@ async fn assign(
         leaders: Default::default(),
         want: Want { power: Power::Wait, ..Want::default() },
         late_for: None,
+        power_off: None,
     };
     let record = |tx: Txn| async move {
         if let Some(root) = root {

@@ -167,7 +167,7 @@ async fn a_client_that_hangs_up_counts_until_it_is_known_to_have_gone() {
     cluster.restart(0).await;
     assert_eq!(doubt(&cluster, launch).await, hung_up, "another client's leaving proves nothing");
 
-    // This process listens on the network, as a relay does.
+    // This process is not known to be an end user.
     connect(&launch.status).await.disconnect().await;
     for _ in ["the agent that saw it", "the next"] {
         assert_eq!(doubt(&cluster, launch).await, Some(Doubt::Untraceable));

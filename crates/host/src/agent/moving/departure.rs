@@ -261,6 +261,10 @@ impl Pump {
             Err(error) = weighing => return Err(error.to_string()),
         }
         guest.close_latch().await.map_err(|error| error.to_string())?;
+        // One may have been added between the last look and the pause.
+        if let Some(disk) = guest.foreign_disk().await.map_err(|error| error.to_string())? {
+            return Err(disk.to_string());
+        }
         let mut programmed = self.flash.take_programmed();
         if programmed.is_empty() {
             let changed = guest.changed_flash().await.map_err(|error| error.to_string())?;

@@ -86,7 +86,7 @@ pub struct Held {
     /// The guest may have run on, so the memory that has left must never be used.
     void: CancellationToken,
     /// Why it is void, if the guest itself is the cause.
-    hindrance: OnceLock<&'static str>,
+    hindrance: OnceLock<String>,
 }
 
 impl Transits {
@@ -136,7 +136,7 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, transits: &[
     let pause = async {
         // One that sleeps or that its hypervisor has paused is left as it is, and so stays so.
         if let Some(cause) = guest.hindrance().await? {
-            transits.iter().for_each(|held| held.keep_here(cause));
+            transits.iter().for_each(|held| held.keep_here(&cause));
             return Ok(false);
         }
         let frozen = transits.iter().filter(|held| held.dir.has(Mark::Frozen));
@@ -164,8 +164,8 @@ impl Held {
         HostError::Immovable { vm: self.transit.spec.name.clone(), cause: cause.to_string() }
     }
 
-    fn keep_here(&self, cause: &'static str) {
-        self.hindrance.get_or_init(|| cause);
+    fn keep_here(&self, cause: &str) {
+        self.hindrance.get_or_init(|| cause.into());
         self.void.cancel();
     }
 
@@ -175,7 +175,7 @@ impl Held {
     ) -> Result<T, HostError> {
         let done = self.void.run_until_cancelled(work).await.filter(|_| !self.void.is_cancelled());
         let interrupted = format!("it was interrupted on host {}; try again", self.transit.host);
-        done.unwrap_or_else(|| Err(self.fault(self.hindrance.get().unwrap_or(&&*interrupted))))
+        done.unwrap_or_else(|| Err(self.fault(self.hindrance.get().unwrap_or(&interrupted))))
     }
 }
 

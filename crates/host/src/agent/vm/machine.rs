@@ -336,7 +336,9 @@ impl Machine {
                 (self.attempt.has_asked, self.attempt.is_insisting) = (false, true);
                 return self.attempt.rests_until = Some(now + LOOK_EVERY);
             }
-            HostError::HookFailed { .. } => return self.attempt.outcome = Some(Err(error)),
+            HostError::HookFailed { .. } | HostError::Unsaved { .. } => {
+                return self.attempt.outcome = Some(Err(error));
+            }
             _ if action == Action::Serve => self.disk_fault = Some(error.to_string()),
             HostError::DidNotStart { cause, .. } if self.abilities.steers => {
                 return (self.state.life, self.fault) = (Life::Failed, Some(cause.clone()));

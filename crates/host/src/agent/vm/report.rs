@@ -9,10 +9,10 @@ use super::machine::{GRACE, LOOKS, Machine};
 use super::state::{LATE_POWER_OFF, Life};
 use crate::agent::freezer::Presence;
 use crate::hypervisor::{Doubt, Seen};
-use crate::qemu::Phase;
+use crate::qemu::{Phase, last_foreign_disk};
 use crate::status::MEMORY_LOST;
 use crate::wire::Report;
-use crate::{Awaited, HostError, VmState, Want};
+use crate::{Awaited, ForeignDisk, HostError, Mode, Unsaved, VmState, Want};
 
 const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
 
@@ -45,9 +45,42 @@ impl Vm {
         Report { outcome, ..self.report() }
     }
 
-    /// Fails if a shut-down could bring no proof. Returns whether there is a way to ask the guest.
+    /// Fails unless the flock's disks get all that the guest writes. A hypervisor that stays silent
+    /// for the `patience` fails it only if its answer `is_needed`.
+    pub async fn check_disks(&self, patience: Duration, is_needed: bool) -> Result<(), HostError> {
+        if self.assignment.mode != Mode::DisksOnly {
+            return Ok(());
+        }
+        let check = async {
+            self.machine().await;
+            match self.is_steered && self.is_unbegun() {
+                // Its QEMU may be slow to come up, and has written nothing.
+                true => self.left_behind(),
+                false => self.hypervisor.check_disks(&self.revised()).await,
+            }
+        };
+        let silence = || Err(Unsaved::Unknown(format!("no answer for {patience:?}")));
+        match timeout(patience, check).await.unwrap_or_else(|_| silence()) {
+            Err(Unsaved::Unknown(_)) if !is_needed => Ok(()),
+            checked => checked.map_err(|cause| HostError::Unsaved { vm: self.name(), cause }),
+        }
+    }
+
+    /// For a guest that has ended.
+    pub(super) fn left_behind(&self) -> Result<(), Unsaved> {
+        self.last_foreign_disk().map(Unsaved::Left).map_or(Ok(()), Err)
+    }
+
+    fn last_foreign_disk(&self) -> Option<ForeignDisk> {
+        let is_hooked = self.is_steered && self.assignment.mode == Mode::DisksOnly;
+        is_hooked.then(|| last_foreign_disk(&self.dir))?
+    }
+
+    /// Fails if a shut-down could bring no proof, or would leave writes behind. Returns whether there is a way to ask the guest.
     pub async fn check_shut_down(&self) -> Result<bool, HostError> {
         self.machine().await;
+        // A busy hypervisor has until the guest's end, when this is checked again.
+        self.check_disks(GRACE, false).await?;
         let (can_ask, deadline) = (self.hypervisor.abilities().stops, Instant::now() + GRACE);
         let mut pauses = LOOKS;
         while let Some(doubt) = self.doubt().await.filter(|it| !(can_ask && it.may_pass())) {
@@ -71,6 +104,7 @@ impl Vm {
             && machine.state.life == Life::Begun
             && !machine.state.may_obey(self.host.now());
         (machine.is_over() || may_have)
+            && self.left_behind().is_ok()
             && matches!(self.observe().await, Seen::Off | Seen::Halted(_))
     }
 
@@ -126,6 +160,7 @@ impl Vm {
         let error = (last_words.or(machine.disk_fault.clone()).or(machine.fault.clone()))
             .or(has_failed.then(|| "its QEMU died or did not start; `launch` it again".into()))
             .or(awaits.map(|it| it.to_string()))
+            .or_else(|| self.foreign_disk_warning(state))
             .or(self.network_fault.lock().clone())
             .or(self.warning.lock().clone())
             .or(known.has_lost_memory.then(|| MEMORY_LOST.into()))
@@ -137,7 +172,8 @@ impl Vm {
         let is_untouched =
             || !self.was_foreign && !is_served && self.gate.tickets.doubt().is_none();
         let is_unbegun = matches!(known.life, Life::Unbegun | Life::Failed)
-            && (self.is_steered || known.is_shut || is_untouched());
+            && (self.is_steered || known.is_shut || is_untouched())
+            && self.left_behind().is_ok();
         Report {
             state,
             is_served,
@@ -148,6 +184,11 @@ impl Vm {
             time_left,
             outcome: None,
         }
+    }
+
+    fn foreign_disk_warning(&self, state: VmState) -> Option<String> {
+        let disk = self.last_foreign_disk()?;
+        Some(if state == VmState::Off { Unsaved::Left(disk).to_string() } else { disk.to_string() })
     }
 
     /// What the operator should know of someone else's guest.

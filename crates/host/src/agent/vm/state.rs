@@ -10,7 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::paths::{self, LaunchDir};
-use crate::{Assignment, Author};
+use crate::record::PowerOff;
+use crate::{Assignment, Author, Mode};
 
 /// Since 1970, by this host's clock.
 pub type Time = Duration;
@@ -62,7 +63,15 @@ pub enum Life {
 impl State {
     /// `None` while the file cannot be read for now.
     pub fn load(dir: &LaunchDir, vm: &Assignment, now: Time) -> Option<Self> {
-        Self::of_file(std::fs::read(dir.state_file()), dir, vm, now)
+        let state = Self::of_file(std::fs::read(dir.state_file()), dir, vm, now)?;
+        let has_powered_off = vm.power_off.as_ref().is_some_and(|it| {
+            it.boot == vm.want.boot
+                && it.only_in.as_ref().is_none_or(|it| *it == state.machine_boot)
+        });
+        Some(match has_powered_off {
+            true => Self { life: Life::Ended, boot: vm.want.boot, ..state },
+            false => state,
+        })
     }
 
     fn of_file(
@@ -103,6 +112,13 @@ impl State {
         file.write_all_at(format!("{:FILE_BYTES$}", serde_json::to_string(self)?).as_bytes(), 0)
     }
 
+    /// What the catalog should say of a steered guest. One that died is owed a boot after its host's.
+    pub fn power_off(&self, vm: &Assignment) -> Option<PowerOff> {
+        let only_in = (vm.mode == Mode::DisksOnly).then(|| self.machine_boot.clone());
+        (self.life == Life::Ended && !self.has_died)
+            .then_some(PowerOff { boot: self.boot, only_in })
+    }
+
     pub fn may_obey(&self, now: Time) -> bool {
         self.obeys_until.is_some_and(|until| now < until)
     }
@@ -137,6 +153,23 @@ mod tests {
         assert!(dir.has(paths::Mark::Writable));
         std::fs::write(dir.0.join("connected"), "an earlier boot").unwrap();
         assert!(!dir.has(paths::Mark::Writable));
+    }
+
+    #[test]
+    fn the_catalog_keeps_a_power_off_until_the_next_launch() {
+        let (_folder, dir, vm) = launch();
+        let ended = State { life: Life::Ended, ..State::load(&dir, &vm, Time::ZERO).unwrap() };
+        let stays_off = |state: State, mode| {
+            let vm = Assignment { mode, ..vm.clone() };
+            let vm = Assignment { power_off: state.power_off(&vm), ..vm };
+            State::load(&dir, &vm, Time::ZERO).unwrap().life == Life::Ended
+        };
+        let (own, hooked) = (Mode::Qemu { network: true }, Mode::DisksOnly);
+        let rebooted = State { machine_boot: "an earlier boot".into(), ..ended.clone() };
+        assert!(stays_off(ended.clone(), hooked) && stays_off(rebooted.clone(), own));
+        assert!(!stays_off(rebooted, hooked));
+        assert!(!stays_off(State { has_died: true, ..ended.clone() }, own));
+        assert!(!stays_off(State { boot: Author::of("an earlier launch"), ..ended }, own));
     }
 
     #[test]

@@ -175,6 +175,8 @@ impl Vm {
                 Guest::spawn(config, &machine).await
             }
             (Mode::DisksOnly, Some(program)) => {
+                // The guest would find its disks as they were before the overlay.
+                self.left_behind().map_err(|cause| self.did_not_start(cause))?;
                 self.dir.set(Mark::Begun, false);
                 Guest::spawn_by_hook(program, &vm.flock, &vm.spec, None, &self.dir).await
             }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use catalog::Txn;
 use futures::FutureExt;
 use futures::future::{Fuse, OptionFuture};
 use tokio::time::{sleep, timeout};
@@ -11,10 +12,11 @@ use tokio::time::{sleep, timeout};
 use super::Vm;
 use super::machine::{Action, Event, Machine};
 use super::state::{Life, State};
-use crate::HostError;
+use crate::agent::persist;
 use crate::hook::HookError;
 use crate::hypervisor::{Doubt, Seen};
 use crate::qemu::Phase;
+use crate::{Assignment, HostError, Power};
 
 const FILE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// For QEMU to say that its guest runs. It goes on being told to.
@@ -80,6 +82,26 @@ impl Vm {
         }
     }
 
+    /// Keeps the catalog's record of the guest's power-off up to date. Never returns.
+    pub async fn record_power_off(&self) {
+        let (vm, mut recorded) = (&self.assignment, self.assignment.power_off.clone());
+        while self.is_steered
+            && let Some(machine) = self.show(|it| it.state.power_off(vm) != recorded).await
+        {
+            recorded = machine.state.power_off(vm);
+            let power_off = &recorded;
+            let write = |tx: Txn| async move {
+                let now = tx.get::<Assignment>(&vm.id().key()).await?;
+                if let Some(now) = now.filter(|now| now.launch == vm.launch) {
+                    Assignment { power_off: power_off.clone(), ..now }.save(&tx);
+                }
+                Ok(())
+            };
+            Box::pin(persist(|| self.host.site.catalog().transact(write))).await;
+        }
+        std::future::pending().await
+    }
+
     async fn other_phase(&self, known: Option<Phase>) -> Option<Phase> {
         let mut phases = self.guest.lock().as_ref()?.phase.clone();
         phases.wait_for(|now| Some(now) != known.as_ref()).await.ok().as_deref().cloned()
@@ -102,21 +124,29 @@ impl Vm {
             Action::Spawn => self.spawn().await?,
             Action::Start => self.start(is_boot).await?,
             Action::Ask { limit } => {
-                let asked = self.hypervisor.ask_to_stop(&self.revised(), limit).await;
+                let is_forced =
+                    matches!(self.wants.borrow().power, Power::Off { is_forced: true, .. });
+                let asked = self.hypervisor.ask_to_stop(&self.revised(), limit, is_forced).await;
                 if let Err(HookError::Failed(cause)) = asked {
                     let (vm, host) = (self.name(), self.host.me.clone());
                     return Err(HostError::HookFailed { vm, host, cause });
                 }
             }
             Action::StopAsking => self.hypervisor.stop_asking().await,
-            Action::Prove => return Ok(self.shut_gate().await.map_or(Event::Done, Event::Doubted)),
+            Action::Prove => {
+                if let Some(doubt) = self.shut_gate().await {
+                    return Ok(Event::Doubted(doubt));
+                }
+                self.left_behind()
+                    .map_err(|cause| HostError::Unsaved { vm: self.name(), cause })?;
+            }
             Action::Kill => _ = self.hypervisor.kill().await,
         }
         Ok(Event::Done)
     }
 
     async fn start(self: &Arc<Self>, is_boot: bool) -> Result<(), HostError> {
-        self.require_grants_to_boot().await?;
+        self.heed_grants_before_start().await?;
         if is_boot && self.gate.is_vacant() {
             self.begin_boot();
         }

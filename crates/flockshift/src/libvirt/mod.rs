@@ -1,5 +1,9 @@
 //! Disk elements for a libvirt domain that runs on a flock's served disks.
 
+mod domain;
+mod hooks;
+mod xml;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
@@ -8,6 +12,7 @@ use format::{Fingerprint, Name};
 use nbd::{Address, Uri};
 use serde_json::json;
 
+use self::xml::escape;
 use crate::args::{self, Target};
 use crate::session::Session;
 
@@ -19,13 +24,22 @@ const LARGE_SECTORS: &str = "\n  <blockio logical_block_size='4096' physical_blo
 
 /// Print libvirt disk XML for a flock that was launched with --disks-only
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Libvirt {
-    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock, required_unless_present = "disks")]
+    #[command(subcommand)]
+    for_hook: Option<hooks::Command>,
+    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock, required_unless_present = "disks", conflicts_with = "disks")]
     target: Option<Target>,
     /// [default: every VM]
     vm: Option<Name>,
+    #[command(flatten)]
+    of_hook: Disks,
+}
+
+#[derive(clap::Args)]
+struct Disks {
     /// One VM's disks, as a hook is given them. No site is asked, so no credential is needed
-    #[arg(long, value_name = "URI", num_args = 1.., conflicts_with = "target")]
+    #[arg(long, value_name = "URI", num_args = 1..)]
     disks: Vec<String>,
     /// Those of --disks whose sectors have 4,096 bytes, by name. A hook is given them in the variable
     #[arg(long, value_name = "DISKS", value_delimiter = ',', env = "FLOCKSHIFT_LARGE_SECTORS")]
@@ -39,13 +53,21 @@ pub struct Libvirt {
     no_reconnect: bool,
 }
 
+impl Disks {
+    fn elements(&self) -> anyhow::Result<String> {
+        let is_large = |disk: &str| self.large_sectors.iter().any(|large| large == disk);
+        let is_flash = |disk: &str| disk == self.firmware_vars;
+        elements(self.disks.iter().map(String::as_str), is_large, is_flash, !self.no_reconnect)
+    }
+}
+
 impl Libvirt {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        if let Some(command) = self.for_hook {
+            return command.run(session);
+        }
         let Some(target) = &self.target else {
-            let is_large = |disk: &str| self.large_sectors.iter().any(|large| large == disk);
-            let (uris, is_flash) =
-                (self.disks.iter().map(String::as_str), |disk: &str| disk == self.firmware_vars);
-            let xml = elements(uris, is_large, is_flash, !self.no_reconnect)?;
+            let xml = self.of_hook.elements()?;
             return session.print(&json!({ "xml": xml }), xml);
         };
         let FlockView { mut vms, large_sectors, firmware_vars, .. } = session.view(target).await?;
@@ -60,7 +82,7 @@ impl Libvirt {
                 || format!("the disks are not served; run `launch {target} --disks-only`");
             xml.insert(
                 &vm.name,
-                disks(vm, &large_sectors, firmware_vars.as_deref(), !self.no_reconnect)
+                disks(vm, &large_sectors, firmware_vars.as_deref(), !self.of_hook.no_reconnect)
                     .with_context(unserved)?,
             );
         }
@@ -98,8 +120,7 @@ fn elements<'a>(
     let mut xml = String::new();
     let element = format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>");
     let reconnect = if reconnect { element.as_str() } else { "" };
-    let parse = |uri: &str| uri.parse().ok().with_context(|| format!("{uri:?} is not an NBD URI"));
-    let uris: Vec<Uri> = uris.map(parse).collect::<anyhow::Result<_>>()?;
+    let uris = parse_uris(uris)?;
     let guest_disks = uris.iter().filter(|uri| !is_flash(&uri.export));
     for (uri, letter) in guest_disks.zip('a'..='z') {
         let host = match &uri.address {
@@ -130,6 +151,10 @@ fn elements<'a>(
     Ok(xml)
 }
 
+fn parse_uris<'a>(uris: impl Iterator<Item = &'a str>) -> anyhow::Result<Vec<Uri>> {
+    uris.map(|uri| uri.parse().ok().with_context(|| format!("{uri:?} is not an NBD URI"))).collect()
+}
+
 /// libvirt takes only some ASCII here. A name with more keeps what it can, and a hash tells it apart.
 fn serial(disk: &str) -> String {
     let is_taken = |c: &char| c.is_ascii_alphanumeric() || "_.-".contains(*c);
@@ -138,10 +163,6 @@ fn serial(disk: &str) -> String {
     }
     let hash = format!("{:08x}", Fingerprint::of_data(disk.as_bytes()).prefix() as u32);
     String::from_iter(disk.chars().filter(is_taken).take(SERIAL_CHARS - hash.len())) + &hash
-}
-
-fn escape(text: &str) -> String {
-    text.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;")
 }
 
 #[cfg(test)]

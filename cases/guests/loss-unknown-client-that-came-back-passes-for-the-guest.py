@@ -1,5 +1,6 @@
-"""On a host with no hooks, a client that is no relay blocks a plain `stop` after an agent's restart, until it has dialled
-again and left cleanly. With --control the agent is not restarted."""
+"""On a host with no hooks, an unknown program whose connection an agent's restart has broken may be a relay. So a plain
+`stop` is refused, also once it has dialled again and left cleanly, and `--force` then keeps its write.
+With --control the agent is not restarted, and a plain `stop` works once the client has left."""
 
 from cluster import cluster
 from nbd import Disk
@@ -22,7 +23,13 @@ def check():
             return False, "a plain stop succeeded before the client had left"
         (disk if CONTROL else Disk(uri(c, "east:shop"))).close()
         error = attempt(c, "stop", "east:shop")[1]
-        return not error, error or "the stop worked once the client had left"
+        if CONTROL or not error:
+            return CONTROL and not error, error or "the stop worked once the client had left"
+        c.run("stop", "east:shop", "--force")
+        c.run("launch", "east:shop", "--disks-only")
+        is_kept = Disk(uri(c, "east:shop")).read(0, 4) == b"data"
+        has_advice = "status_hook" in error and "--force" in error
+        return is_kept and has_advice, f"{error}; after `--force` the write is kept: {is_kept}"
 
 
 conclude(check)
