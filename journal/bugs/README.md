@@ -584,6 +584,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
 - [A move that is cancelled during its shut-down keeps guests down until `--timeout`](hang-cancelled-move-keeps-guests-down-until-timeout.md)
+- [A comment in a domain's XML left a domain that no stop ended](hang-comment-in-domain-xml-leaves-domain-that-no-stop-ends.md)
 - [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
 - [A drain held its flock when a waiting VM's new host died](hang-drain-holds-flock-when-waiting-vms-new-host-dies.md)
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
@@ -610,6 +611,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A resize holds the whole guest while storage is stopped](hang-resize-holds-guest-while-storage-is-stopped.md) (open)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [A guest's slow thaw hook was run for ever](hang-slow-thaw-hook-is-run-for-ever.md)
 - [A guest that is being slowed must run on if its agent dies](hang-slowed-guest-stays-stopped-when-agent-dies.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A stalled disk stopped all of its node's VMs](hang-stalled-disk-stops-its-nodes-vms.md)
@@ -620,13 +622,15 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A stop waited behind a launch that had no room](hang-stop-waits-behind-launch-with-no-room.md)
 - [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
-- [A guest reboots on a revoked network while its agent is down](leak-guest-reboots-on-revoked-network-while-agent-is-down.md) (open)
+- [A comment in a domain's XML lifted its card's filter](leak-comment-in-domain-xml-lifts-address-filter.md)
+- [A guest rebooted on a revoked network while its agent was down](leak-guest-reboots-on-revoked-network-while-agent-is-down.md)
 - [A guest without a monitor rebooted onto a revoked network](leak-guest-without-monitor-reboots-on-revoked-network.md)
 - [Hooks inherited the node's capabilities](leak-hook-inherits-nodes-capabilities.md)
 - [A libvirt guest could dial the monitor of a domain that was starting](leak-libvirt-guest-dials-monitor-of-starting-domain.md)
 - [A libvirt guest could reach the others' disks, monitors and addresses](leak-libvirt-guest-reaches-other-guests.md)
 - [The agent's QEMU could read the node's key, and open other VMs' disks](leak-qemu-opens-nodes-key-and-other-disks.md)
 - [A running guest kept addresses that its project had lost](leak-running-guest-keeps-addresses-it-has-lost.md)
+- [A running guest stayed on a revoked network](leak-running-guest-stays-on-revoked-network.md)
 - [An agent killed the guests of a container with the same run folder](loss-agent-kills-guest-of-container-with-same-run-folder.md)
 - [A host must keep its guests when its run folder changes](loss-changed-run-folder-strands-guests.md)
 - [A dead host used up the timeout of other hosts' guests](loss-dead-host-uses-up-other-guests-timeout.md)
@@ -643,23 +647,30 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
 - [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
 - [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
+- [A guest that ended under an overlay was moved without it](loss-guest-that-ended-under-libvirt-overlay-is-moved.md)
 - [A large write was lost with its host and one storage node](loss-large-write-dies-with-its-host-and-one-node.md)
 - [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
 - [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
+- [A live move left a guest's writes in libvirt's overlay](loss-live-move-leaves-writes-in-libvirt-overlay.md)
+- [A live move swapped a guest's local disk](loss-live-move-swaps-libvirt-guests-local-disk.md)
+- [A move left a guest's writes in libvirt's overlay](loss-move-leaves-writes-in-libvirt-overlay.md)
 - [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
 - [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
-- [A probe through a relay that goes by files passes for the guest](loss-probe-through-relay-by-files-passes-for-the-guest.md) (open)
+- [A probe through a relay that went by files passed for the guest](loss-probe-through-relay-by-files-passes-for-the-guest.md)
 - [A probe through a relay passed for the guest](loss-probe-through-relay-passes-for-the-guest.md)
 - [A QEMU hook that outlived its agent ran beside its next run, and both started a QEMU](loss-qemu-hook-overlaps-its-next-run.md)
 - [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
+- [A snapshot lacked the writes in libvirt's overlay](loss-snapshot-lacks-writes-in-libvirt-overlay.md)
+- [A QEMU that does not answer must not pass the check of its disks](loss-snapshot-trusts-hooked-qemu-that-does-not-answer.md)
 - [A start hook outlived its agent, and two guests wrote one disk](loss-start-hook-outlives-agent-and-boots-second-guest.md)
 - [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
+- [A start hook's guest left its writes in libvirt's overlay](loss-start-hooks-guest-leaves-writes-in-libvirt-overlay.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
 - [A guest that had obeyed a `stop` was booted again, and then fenced](loss-stop-fences-guest-of-rebooted-host.md)
@@ -677,6 +688,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
 - [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
+- [An unknown client that dials again and leaves cleanly proves nothing](loss-unknown-client-that-came-back-passes-for-the-guest.md)
 - [The QEMU hook destroyed a domain that was being restored](promise-agent-destroys-domain-being-restored.md)
 - [An agent that restarts during a launch starts its VM ahead of its turn](promise-agent-restart-in-launch-ignores-after.md)
 - [An agent's death in a live move broke `virsh save`](promise-agents-death-in-live-move-breaks-virsh-save.md)
@@ -720,7 +732,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A guest waited for a piece that borrowed from itself](promise-guest-waits-for-piece-that-borrows-from-itself.md)
 - [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
-- [A stop hook's hidden child outlives a killed `flockshift-hook`](promise-hidden-child-outlives-killed-keeper-of-stop-hook.md) (open)
+- [A stop hook's hidden child outlived a killed `flockshift-hook`](promise-hidden-child-outlives-killed-keeper-of-stop-hook.md)
 - [A hook's QEMU that waited for its disk was killed](promise-hooked-qemu-that-waits-for-its-disk-is-killed.md)
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
@@ -733,6 +745,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
+- [A libvirt guest of an old machine type did not boot](promise-libvirt-guest-of-old-machine-type-does-not-boot.md)
 - [A libvirt guest on a network of Open vSwitch did not boot](promise-libvirt-guest-on-switch-network-does-not-boot.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
 - [A restart of libvirt during a stop left the guest off](promise-libvirt-restart-in-stop-leaves-guest-off.md)
@@ -746,6 +759,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
+- [A new bridge must not unplug running guests](promise-new-bridge-unplugs-running-guest.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md) (open)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
@@ -760,13 +774,13 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
 - [Root's node booted no guest if it lay in a user's closed home](promise-roots-node-in-a-users-home-boots-no-guest.md)
 - [A slow status hook was killed before its limit](promise-slow-status-hook-is-killed-early.md)
+- [A slow thaw hook failed every snapshot](promise-slow-thaw-hook-fails-every-snapshot.md)
 - [A snapshot was saved with a guest that was no longer frozen](promise-snapshot-is-saved-with-guest-no-longer-frozen.md)
 - [A start hook outlived a host that was removed](promise-start-hook-outlives-removed-host.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
 - [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
 - [`stop` booted a destroyed guest that was launched since its agent's restart](promise-stop-boots-destroyed-guest-that-was-launched-since-restart.md)
 - [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
-- [A direct client that dials again and leaves cleanly must allow a plain `stop`](promise-stop-fails-for-direct-client-that-came-back.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
 - [`stop` fails once for a QEMU that ended during the upgrade from 0.6.0](promise-stop-fails-for-qemu-that-ended-during-upgrade.md)
@@ -791,6 +805,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
+- [An agent forgot that a guest had powered off](wrong-agent-forgets-that-guest-powered-off.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
 - [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
@@ -1163,6 +1178,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A dry run's time told a project what others store](leak-dry-run-time-tells-what-others-store.md)
 - [An export tells whether another project has a chunk](leak-export-tells-whether-another-project-has-a-chunk.md)
+- [A guest could claim another project's IP address](leak-guest-claims-another-projects-ip-address.md)
 - [A guest that rebooted itself came up on a revoked network](leak-guest-reboots-on-revoked-network.md)
 - [A guest could send from another project's MAC address](leak-guest-sends-from-another-projects-address.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
@@ -1172,6 +1188,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md) (open)
 - [A rebuilt site obeyed a revoked admin](leak-rebuilt-site-obeys-revoked-admin.md)
 - [A refused recovery left a key that no removal revoked](leak-refused-recovery-leaves-key-that-no-removal-revokes.md)
+- [Repeating a grant dropped its MAC prefix](leak-repeated-grant-drops-mac-prefix.md)
 - [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
 - [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
