@@ -886,6 +886,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
 - [A clock that was wrong from a node's start replaced a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md)
 - [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
+- [A damaged journal entry cost the flushed writes after it, and a damaged header a whole copy](loss-damaged-journal-entry-costs-later-flushed-writes.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A deleted flush log shortened journals unnoticed](loss-deleted-flush-log-shortens-journals.md)
@@ -896,9 +897,11 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An import missed writes to a backing file](loss-import-misses-writes-to-backing-file.md)
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A journal folder without its log files dropped flushed writes](loss-journal-folder-without-its-log-files-drops-flushed-writes.md)
 - [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
 - [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
 - [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
+- [One damaged journal entry cost all the earlier flushed writes](loss-one-damaged-journal-entry-costs-all-earlier-flushed-writes.md)
 - [One passing read error made a node delete its flush log](loss-passing-read-error-deletes-flush-log.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
@@ -967,6 +970,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A launch of a waiting snapshot lacked its writes](wrong-launch-of-waiting-snapshot-lacks-its-writes.md)
 - [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
 - [`nbdcopy` missed the end of a lengthened disk](wrong-nbdcopy-misses-flushed-end-of-lengthened-disk.md)
+- [A storage node logged that a folded journal was damaged](wrong-node-calls-folded-journal-damaged.md)
 - [One Ctrl-C failed an import that had committed](wrong-one-ctrl-c-fails-import-that-committed.md)
 - [A partial export had data where it listed holes](wrong-partial-export-has-data-where-it-lists-holes.md)
 - [`qemu-img convert` copied an unaligned write as zeros](wrong-qemu-img-copies-unaligned-write-as-zeros.md)
@@ -1074,6 +1078,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [Collection swept writes below a page in an unread stretch](loss-gc-sweeps-writes-under-page-in-unread-stretch.md)
 - [A `gc` from before a restore must not end its protection](loss-gc-under-way-ends-restores-reprieve.md)
+- [A last copy was lost with its file under `gaps/`](loss-last-copy-goes-with-its-file-under-gaps.md)
 - [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
@@ -1139,6 +1144,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
 - [`status` counted copies that a full node lacked](wrong-status-counts-copies-that-full-node-lacks.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
+- [`status` was healthy after every copy of a snapshot had gone back](wrong-status-is-healthy-after-every-copy-went-back.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)

@@ -255,8 +255,7 @@ impl Shared {
     ) -> Result<Vec<Arc<Entry>>, DiskError> {
         // A segment that someone has replaced meanwhile is being deleted, and the last copy left
         // might be a short one on an old disk.
-        let now = self.catalog.get::<DiskRecord>(id).await?;
-        if now.is_none_or(|now| now.journal != record.journal) {
+        if !record.is_journal_current(&self.catalog, id).await? {
             return Err(DiskError::Unavailable(format!("disk {id} changed meanwhile; try again")));
         }
         match recovered {
@@ -265,9 +264,7 @@ impl Shared {
                 Ok(Vec::new())
             }
             Err(DiskError::Damaged(problem)) => {
-                let segments = record.journal.segments.iter().map(|segment| segment.id).collect();
-                let unreadable = Unreadable { problem: problem.clone(), segments };
-                self.site.catalog().put(id, &unreadable).await?;
+                self.site.catalog().put(id, &Unreadable::of(&record.journal, &problem)).await?;
                 Err(DiskError::Damaged(problem))
             }
             recovered => recovered,

@@ -109,6 +109,27 @@ impl Entry {
         }
     }
 
+    /// Every entry of such a stream that is sound in some copy, also beyond damage. It finds the next
+    /// by trying each position, and passes over any that a disk of `size` cannot have.
+    ///
+    /// Beyond damage, a guest's data could pose as an entry. As data or zeros that only changes the
+    /// guest's own disk, but names could reach other disks' chunks, so those are passed over too.
+    pub fn decode_around_damage(start: u64, copies: &[Bytes], size: u64) -> Vec<Entry> {
+        let length = copies.iter().map(Bytes::len).max().unwrap_or(0);
+        let (mut entries, mut at) = (Vec::new(), 0);
+        while at < length {
+            let mut likely = copies.iter().filter(|copy| may_begin(copy.get(at..), size));
+            match likely.find_map(|copy| Self::decode(start + at as u64, &copy.slice(at..))) {
+                Some(entry) => {
+                    at = (entry.end() - start) as usize;
+                    entries.push(entry);
+                }
+                None => at += 1,
+            }
+        }
+        entries
+    }
+
     fn decode(position: u64, stream: &Bytes) -> Option<Entry> {
         let mut header = stream.get(..HEADER_BYTES)?;
         let (sum, kind) = (header.get_u64_le(), header.get_u8());
@@ -129,6 +150,15 @@ impl Entry {
             _budget: None,
         })
     }
+}
+
+/// Whether these bytes look like data or zeroes for a disk of `size`. It spares most checksums.
+fn may_begin(stream: Option<&[u8]>, size: u64) -> bool {
+    let Some(mut header) = stream.and_then(|it| it.get(SUM_BYTES..HEADER_BYTES)) else {
+        return false;
+    };
+    matches!(header.get_u8(), DATA | ZEROES)
+        && header.get_u64_le().saturating_add(header.get_u64_le()) <= crate::whole_sectors(size)
 }
 
 #[cfg(test)]
@@ -164,6 +194,31 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn damage_costs_only_the_entries_that_it_touches_in_every_copy(
+            lengths in prop::collection::vec(0..300usize, 1..20),
+            spoilt in prop::collection::vec(prop::collection::vec((0..4000usize, 1..200usize), 0..4), 1..4),
+        ) {
+            let (mut stream, mut places) = (Vec::new(), Vec::new());
+            for length in lengths {
+                let data = (length > 0).then(|| vec![DATA; length].into());
+                let start = stream.len();
+                Entry::new(7 + start as u64, 0..length.max(1) as u64, data).encode(&mut stream);
+                places.push(start..stream.len());
+            }
+            let copies = Vec::from_iter(spoilt.iter().map(|stretches| {
+                let mut copy = stream.clone();
+                for &(at, length) in stretches {
+                    copy.iter_mut().skip(at).take(length).for_each(|byte| *byte = 0);
+                }
+                Bytes::from(copy)
+            }));
+            places.retain(|it| copies.iter().any(|copy| copy[it.clone()] == stream[it.clone()]));
+            let found = Entry::decode_around_damage(7, &copies, 512);
+            let found = found.iter().map(|it| it.position as usize - 7..it.end() as usize - 7);
+            prop_assert_eq!(Vec::from_iter(found), places);
+        }
+
         #[test]
         fn damage_ends_the_stream_at_the_entry_before(at in 0..53usize, flip in 1..=255u8) {
             let mut stream = two_entries();

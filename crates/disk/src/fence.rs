@@ -1,6 +1,8 @@
 //! Taking a disk away from its writer, alive or dead, and settling its journal into its root.
 
-use format::Fingerprint;
+use std::sync::Arc;
+
+use format::{Fingerprint, Root};
 use futures::FutureExt;
 use link::Link;
 use site::{Hold, Lookup, Proof, Site};
@@ -8,8 +10,11 @@ use tree::{ReadError, Why};
 
 use crate::disks::{Need, Shared};
 use crate::draft::Draft;
+use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
+use crate::journal::{Remains, Unreadable, remains};
+use crate::named::resolve;
 use crate::record::{DiskRecord, Lease, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 use crate::{DiskError, DiskState};
@@ -26,6 +31,9 @@ const ATTEMPTS_MAX: u32 = 4;
 /// If a write needs a chunk that is lost, the disk is `Damaged`. Its journal then stays open, and
 /// its root gains all the other writes that it can, for whoever gives the journal up. So it is with
 /// a disk that is `Doubtful`, whose journal must be kept.
+///
+/// If the journal itself has lost a write, the disk is `Damaged` too. Its root gains the writes before
+/// that one, and so stays a state that the disk had. [`DiskState::past_damage`] gains the rest.
 pub async fn fence(
     site: &Site,
     link: &Link,
@@ -113,10 +121,91 @@ async fn settle(
     hold: &Hold,
 ) -> Result<DiskState, DiskError> {
     let id = lease.disk.as_str();
-    let entries = shared.recover(id, &parent).await?;
+    let (entries, damage) = match shared.recover(id, &parent).await {
+        Err(DiskError::Damaged(problem)) => match remains(&shared.nodes, id, &parent).await? {
+            Some(Remains { unbroken, later }) => {
+                let begins = unbroken.last().map_or(parent.journal.folded, |last| last.end());
+                let entries = resolve(&shared.site, id, &parent, unbroken).boxed().await?;
+                (entries, Some(JournalDamage { problem, begins, later }))
+            }
+            None => return Err(DiskError::Damaged(problem)),
+        },
+        entries => (entries?, None),
+    };
+    let Folded { root, end, lack } = fold(shared, id, &parent, parent.root, &entries, hold).await?;
+    let past_damage = match damage.as_ref().filter(|it| !it.later.is_empty()) {
+        Some(damage) => match fold(shared, id, &parent, root, &damage.later, hold).boxed().await {
+            Err(DiskError::Damaged(_) | DiskError::Doubtful(_)) => None,
+            folded => Some(folded?.root),
+        },
+        None => None,
+    };
+
+    let (lease, is_whole, damage, parent) = (&lease, lack.is_none(), &damage, &parent);
+    let commit = |tx| async move {
+        let mut record = DiskRecord::require(&tx, id).await?;
+        if record.lease(id) != *lease {
+            return Err(DiskError::Superseded(id.to_owned()));
+        }
+        let before = record.journal.clone();
+        // With none left, another caller has settled it first.
+        if !before.segments.is_empty() {
+            record.require_edition(parent.edition)?;
+            record.require_length(root)?;
+            if (damage.is_some() || !is_whole) && before.folded != parent.journal.folded {
+                return Err(DiskError::Unavailable(format!(
+                    "disk {id} changed meanwhile; try again"
+                )));
+            }
+            hold.require(&tx).await?;
+            hold.close(&tx);
+            (record.root, record.journal.has_left_out) = (root, Some(!is_whole));
+            // Unless it is whole, it is replayed over writes of its own, which comes to the same.
+            if let Some(JournalDamage { problem, begins, .. }) = damage {
+                record.journal.fold_to(if is_whole { *begins } else { before.folded });
+                record.journal.past_damage = past_damage.or(record.journal.past_damage);
+                tx.put(id, &Unreadable::of(&record.journal, problem));
+            } else if is_whole {
+                record.journal.fold_to(end);
+                record.journal.close(rand::random());
+                record.set_floor(&tx, id, None);
+            }
+            record.save(&tx, id);
+        }
+        Ok((record.state(), Vec::from_iter(before.dropped_from(&record.journal))))
+    };
+    let (state, spent) = shared.catalog.transact(commit).await?;
+    shared.nodes.discard(spent);
+    let damaged = damage.as_ref().map(|it| DiskError::Damaged(it.problem.clone()));
+    lack.or(damaged).filter(|_| state.journal_open).map_or(Ok(state), Err)
+}
+
+/// Where a journal first lacks an entry, and the sound entries after that.
+struct JournalDamage {
+    problem: String,
+    begins: u64,
+    later: Vec<Arc<Entry>>,
+}
+
+struct Folded {
+    root: Root,
+    end: u64,
+    /// Why some writes were left out.
+    lack: Option<DiskError>,
+}
+
+/// Adds the entries to `root`, but for writes to parts of blocks whose chunks cannot be had.
+async fn fold(
+    shared: &Shared,
+    id: &str,
+    parent: &DiskRecord,
+    root: Root,
+    entries: &[Arc<Entry>],
+    hold: &Hold,
+) -> Result<Folded, DiskError> {
     let reader = &shared.reader(parent.arriving.as_ref(), Need::Ahead);
     let (nearby, sink) = (&shared.nearby(parent.arriving.is_some()), &shared.sink(hold, true));
-    let empty = &Draft::new(parent.root, parent.journal.folded);
+    let empty = &Draft::new(root, parent.journal.folded);
     let fold = |pending| async move {
         let draft = empty.extend(reader, sink, pending).await?;
         let (end, effort) = (draft.position, Effort::Least);
@@ -130,22 +219,22 @@ async fn settle(
         doubt();
         Some(explain(id, hole, !entries.is_empty()))
     };
-    let (mut folded, mut holes) = (fold(empty.pending(&entries)?).await, Vec::new());
-    if let Some(lack) = lack_behind(&shared.site, &parent, folded.as_ref().err()).await? {
+    let (mut folded, mut holes) = (fold(empty.pending(entries)?).await, Vec::new());
+    if let Some(lack) = lack_behind(&shared.site, parent, folded.as_ref().err()).await? {
         holes.push(lack);
-        let mut pending = empty.pending(&entries)?;
+        let mut pending = empty.pending(entries)?;
         let unreadable = pending.unreadable(reader).await.into_iter();
         let (blocks, chunks): (Vec<_>, Vec<_>) =
             unreadable.filter_map(|(block, error)| Some((block, error.absent()?))).unzip();
         let lookups = shared.site.look_up(&chunks).await?;
         for ((block, chunk), lookup) in blocks.iter().zip(chunks).zip(lookups) {
-            if let Some(lack) = Lack::of(&parent, chunk, lookup) {
+            if let Some(lack) = Lack::of(parent, chunk, lookup) {
                 pending.leave_out(block);
                 holes.push(lack);
             }
         }
         folded = fold(pending).await;
-        if let Some(lack) = lack_behind(&shared.site, &parent, folded.as_ref().err()).await? {
+        if let Some(lack) = lack_behind(&shared.site, parent, folded.as_ref().err()).await? {
             holes.push(lack);
             return Err(unfoldable(&holes).expect("there is a hole"));
         }
@@ -154,39 +243,7 @@ async fn settle(
         doubt();
     }
     let (root, end) = folded?;
-
-    let (lease, is_whole) = (&lease, holes.is_empty());
-    let commit = |tx| async move {
-        let mut record = DiskRecord::require(&tx, id).await?;
-        if record.lease(id) != *lease {
-            return Err(DiskError::Superseded(id.to_owned()));
-        }
-        let before = record.journal.clone();
-        // With none left, another caller has settled it first.
-        if !before.segments.is_empty() {
-            record.require_edition(parent.edition)?;
-            record.require_length(root)?;
-            hold.require(&tx).await?;
-            hold.close(&tx);
-            (record.root, record.journal.has_left_out) = (root, Some(!is_whole));
-            // Otherwise it is replayed over writes of its own, which comes to the same.
-            if is_whole {
-                record.journal.fold_to(end);
-                record.journal.close(rand::random());
-                record.set_floor(&tx, id, None);
-            }
-            record.save(&tx, id);
-        }
-        Ok((record.state(), Vec::from_iter(before.dropped_from(&record.journal))))
-    };
-    let (state, spent) = shared.catalog.transact(commit).await?;
-    if state.journal_open
-        && let Some(error) = unfoldable(&holes)
-    {
-        return Err(error);
-    }
-    shared.nodes.discard(spent);
-    Ok(state)
+    Ok(Folded { root, end, lack: unfoldable(&holes) })
 }
 
 /// A chunk that a fence does not wait for.

@@ -171,7 +171,11 @@ pub(crate) async fn renew(nodes: &Nodes, disk: &str) -> Result<(), DiskError> {
     if seen.journal.floor.is_none_or(|floor| floor >= *fresh) {
         return Ok(());
     }
-    let unfolded = recover(nodes, disk, seen).await?;
+    let unfolded = recover(nodes, disk, seen).await;
+    if unfolded.is_err() && !seen.is_journal_current(catalog, disk).await? {
+        return Ok(());
+    }
+    let unfolded = unfolded?;
     let end = unfolded.last().map_or(seen.journal.folded, |entry| entry.end());
     if let Some(start) = seen.journal.start().filter(|start| *start < seen.journal.folded) {
         // Only a backup needs the folded entries, so damage among them does not stop the renewal.

@@ -1,6 +1,6 @@
 //! A disk's record in the catalog, and the pin that always changes with it.
 
-use catalog::{CatalogError, Dump, Record, Restored, Txn};
+use catalog::{Catalog, CatalogError, Dump, Record, Restored, Txn};
 use format::{Name, Root};
 use link::Transfer;
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,9 @@ pub struct DiskState {
     /// If not, `root` has every write that has been flushed.
     #[serde(default)]
     pub has_journal: bool,
+    /// If a fence has found a write damaged, `root` ends before it, and this has the sound ones after it too.
+    #[serde(default)]
+    pub past_damage: Option<Root>,
     /// The transfer that is still bringing the disk's data.
     pub arriving: Option<Transfer>,
 }
@@ -145,6 +148,7 @@ impl DiskRecord {
     fn pin(&self) -> Pin {
         let kept = self.cuts.iter().flat_map(|cut| cut.roots.iter().copied());
         let mut roots: Vec<Root> = kept.chain([self.root]).chain(self.profile).collect();
+        roots.extend(self.journal.past_damage);
         roots.sort_unstable();
         roots.dedup();
         let covered_by = self.arriving.as_ref().map(|arriving| arriving.transfer.hold.id.clone());
@@ -163,9 +167,19 @@ impl DiskRecord {
             attachment: self.attachment,
             holder: self.holder.clone(),
             has_journal: !self.journal.segments.is_empty(),
+            past_damage: self.journal.past_damage,
             journal_open: self.holder.is_some() || !self.journal.segments.is_empty(),
             arriving: self.arriving.as_ref().map(|arriving| arriving.transfer.clone()),
         }
+    }
+
+    /// Whether the catalog still has this journal. If not, what its nodes said of it means nothing.
+    pub async fn is_journal_current(
+        &self,
+        catalog: &Catalog,
+        id: &str,
+    ) -> Result<bool, CatalogError> {
+        Ok(catalog.get::<Self>(id).await?.is_some_and(|now| now.journal == self.journal))
     }
 
     pub fn lease(&self, id: &str) -> Lease {

@@ -69,6 +69,8 @@ pub async fn replace_root(
         tx.delete::<Donor>(id);
     }
     (record.root, record.edition, record.rest) = (root, record.edition + 1, None);
+    // It may lack what the old root lacked. The next fence makes it again.
+    record.journal.past_damage = None;
     record.pin_former(tx, id, former);
     record.tell_holder(tx, id);
     record.save(tx, id);

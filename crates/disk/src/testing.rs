@@ -103,6 +103,30 @@ pub async fn journal_by_name(site: &Site, id: &str, image: &[u8], is_folded: boo
     site.catalog().transact(save).await.unwrap();
 }
 
+/// Leaves what a host does that dies after flushing these writes, by offset.
+pub async fn journal(site: &Site, id: &str, writes: impl Iterator<Item = (u64, Bytes)>) {
+    let mut record: DiskRecord = site.catalog().get(id).await.unwrap().unwrap();
+    let mut position = record.journal.folded;
+    let entries = Vec::from_iter(writes.map(|(offset, data)| {
+        let entry = Entry::new(position, offset..offset + data.len() as u64, Some(data));
+        position = entry.end();
+        Arc::new(entry)
+    }));
+    Nodes::new(site.clone()).extend(id, &mut record.journal, &entries).await;
+    site.catalog().put(id, &record).await.unwrap();
+}
+
+/// The files of the segments that the catalog lists for a disk.
+pub async fn journal_files(cluster: &Cluster, id: &str) -> Vec<std::path::PathBuf> {
+    let record: DiskRecord = cluster.site().catalog().get(id).await.unwrap().unwrap();
+    let files = record.journal.segments.iter().flat_map(|segment| {
+        let holders =
+            (0..cluster.size()).filter(|node| segment.nodes.contains(&cluster.name(*node)));
+        holders.map(|node| cluster.dir(node).join(format!("journal/{:016x}.segment", segment.id)))
+    });
+    files.collect()
+}
+
 /// Does what a journal's nodes do once its host has been down for a while.
 pub async fn renew_hold(site: &Site, id: &str) {
     crate::named::renew(&Nodes::new(site.clone()), id).await.unwrap();

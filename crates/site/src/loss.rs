@@ -25,6 +25,9 @@ pub struct Loss {
     pub floor: u64,
     /// The last `floor` for which [`Damage`] has been recorded in full.
     pub surveyed: u64,
+    /// The last `floor` that was raised only because owners had restarted together.
+    #[serde(default)]
+    pub precaution: u64,
 }
 
 impl Record for Loss {
@@ -43,6 +46,11 @@ impl Loss {
     pub async fn may_last(tx: &Txn) -> Result<bool, CatalogError> {
         let (loss, is_damaged) = futures::try_join!(Self::read(tx), has_any::<Damage>(tx))?;
         Ok(is_damaged || loss.surveyed < loss.floor)
+    }
+
+    /// Whether nothing but restarts gives reason for the next survey.
+    pub fn is_precaution(&self) -> bool {
+        self.precaution == self.floor
     }
 
     /// The lowest floor that trusts no seal given out up to generation `g`.
@@ -157,11 +165,11 @@ pub(crate) async fn note_restart(tx: &Txn, node: &Name) -> Result<u64, CatalogEr
     Ok(Loss::read(tx).await?.floor)
 }
 
-/// Voids every seal if owners that could have confirmed a chunk have restarted together, unless
-/// that was done after `node` started. Nobody could tell if they all went back to older disks.
+/// Records a [`Loss`] if owners that could have confirmed a chunk have restarted together, unless
+/// that was done after `node` started. Only a survey can tell if they all went back to older disks.
 ///
-/// That is seldom so, so no flock is surveyed. It is apart from [`note_restart`] so that the nodes
-/// of a whole site that starts do not all conflict with each other.
+/// It is apart from [`note_restart`] so that the nodes of a whole site that starts do not all
+/// conflict with each other.
 pub(crate) async fn doubt_restarts(tx: &Txn, node: &Name, floor: u64) -> Result<(), CatalogError> {
     let known = Loss::read(tx).await?;
     let Some(layout) = layout_at_stake(tx, node).await?.filter(|_| known.floor == floor) else {
@@ -173,9 +181,9 @@ pub(crate) async fn doubt_restarts(tx: &Txn, node: &Name, floor: u64) -> Result<
     let behind = BTreeSet::from_iter(behind.chain(emptied.into_iter().map(|(name, _)| name)));
     if leaves_bare(&layout, node, |name| behind.contains(name.as_str())) {
         Loss::record(tx).await?;
-        if known.surveyed >= known.floor {
-            let floor = Loss::read(tx).await?.floor;
-            tx.put(Loss::KEY, &Loss { floor, surveyed: floor });
+        if known.surveyed >= known.floor || known.is_precaution() {
+            let now = Loss::read(tx).await?;
+            tx.put(Loss::KEY, &Loss { precaution: now.floor, ..now });
         }
     }
     Ok(())

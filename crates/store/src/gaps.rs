@@ -2,7 +2,8 @@
 //!
 //! Nobody knows which records they hold, so the index lacks them and their packs look deader than
 //! they are. Such a pack is left alone, and the records are taken in once they read again. Each gap
-//! is an empty file named `PACK-START-END`, which is durable before any checkpoint passes it.
+//! is an empty file named `PACK-START-END`, which is durable before any checkpoint passes it. Checkpoints
+//! list the gaps too, so the loss of those files costs nothing.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -31,8 +32,8 @@ pub struct Gaps {
 }
 
 impl Gaps {
-    pub fn open(dir: &Path) -> Result<Self> {
-        let mut open = BTreeSet::new();
+    pub fn open<'a>(dir: &Path, checkpointed: impl Iterator<Item = &'a Gap>) -> Result<Self> {
+        let mut open = BTreeSet::from_iter(checkpointed.copied());
         match fs::read_dir(dir) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             files => {
@@ -66,6 +67,10 @@ impl Gaps {
         !self.open.lock().is_empty()
     }
 
+    pub fn all(&self) -> BTreeSet<Gap> {
+        self.open.lock().clone()
+    }
+
     pub fn packs(&self) -> BTreeSet<u32> {
         self.open.lock().iter().map(|gap| gap.pack).collect()
     }
@@ -73,7 +78,10 @@ impl Gaps {
     /// Not synced, since filling a gap twice does no harm.
     fn forget(&self, gap: Gap) -> Result<()> {
         self.open.lock().remove(&gap);
-        Ok(fs::remove_file(self.path(gap))?)
+        match fs::remove_file(self.path(gap)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => Ok(removed?),
+        }
     }
 
     fn path(&self, Gap { pack, start, end }: Gap) -> PathBuf {
@@ -89,7 +97,7 @@ fn parse_name(name: &str) -> Option<Gap> {
 impl Node {
     /// Tries one byte of each gap, and fills those that give it.
     pub fn fill_gaps(&self) -> Result<()> {
-        let mut gaps = Vec::from_iter(self.gaps.open.lock().iter().copied());
+        let mut gaps = Vec::from_iter(self.gaps.all());
         gaps.shuffle(&mut rand::rng());
         let mut failures = 0;
         while let Some(gap) = gaps.pop().filter(|_| failures < RETRY_FAILURES_MAX) {
@@ -105,11 +113,11 @@ impl Node {
     /// Scrubbing then replaces their packs.
     pub fn write_off_gaps(&self) -> Result<()> {
         let _alone = self.compacting.lock();
-        let gaps = self.gaps.open.lock().clone();
-        gaps.into_iter().try_for_each(|gap| {
+        for gap in self.gaps.all() {
             tracing::info!(?gap, "nothing needs a part of the log that cannot be read");
-            self.gaps.forget(gap)
-        })
+            self.gaps.forget(gap)?;
+        }
+        self.checkpoint_if(|ledger| !ledger.gaps.is_empty())
     }
 
     /// The records come out of turn, so deletions and seals are left out, and each chunk gets a stamp

@@ -71,7 +71,7 @@ impl Index {
         };
         let ledger = match index.check(index.tree.get(LEDGER_KEY, SeqNo::MAX))?.as_deref() {
             None if index.tree.table_count() == 0 => None,
-            Some([VERSION, ledger @ ..]) => Some(index.decode(ledger)?),
+            Some([VERSION, ledger @ ..]) => Some(index.decode_ledger(ledger)?),
             _ => return Err(damaged(dir, "it has no ledger of this version")),
         };
         Ok((index, ledger))
@@ -87,6 +87,15 @@ impl Index {
 
     fn decode<T: serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
         postcard::from_bytes(bytes).map_err(|error| damaged(&self.dir, error))
+    }
+
+    fn decode_ledger(&self, bytes: &[u8]) -> Result<Ledger> {
+        let taken = postcard::take_from_bytes::<Ledger>(bytes);
+        let (mut ledger, gaps) = taken.map_err(|error| damaged(&self.dir, error))?;
+        if !gaps.is_empty() {
+            ledger.gaps = self.decode(gaps)?;
+        }
+        Ok(ledger)
     }
 
     pub fn get(&self, id: Fingerprint) -> Result<Option<Slot>> {
@@ -172,8 +181,8 @@ impl Index {
 
     /// Sets the entries so far aside for [`Self::flush`]. The caller holds the writers' lock.
     pub fn freeze(&self, ledger: &Ledger) {
-        let value = postcard::to_extend(ledger, vec![VERSION]).expect("a ledger is plain data");
-        *self.frozen_ledger.lock() = Some(value);
+        let value = postcard::to_extend(&(ledger, &ledger.gaps), vec![VERSION]);
+        *self.frozen_ledger.lock() = Some(value.expect("a ledger is plain data"));
         self.recent.freeze();
     }
 

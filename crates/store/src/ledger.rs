@@ -1,6 +1,6 @@
 //! Running totals over the index. They are saved with each checkpoint, so a restart never scans it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, RangeInclusive};
 
 use format::Fingerprint;
@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::edit::Slot;
 use crate::history::{Change, History};
-use crate::pack::Position;
+use crate::pack::{Gap, Position};
 
 /// Digests are kept for each value of this many top bits of the prefix.
 pub const DIGEST_BITS: u32 = 14;
@@ -70,6 +70,10 @@ pub struct Ledger {
     /// Only packs that hold a live chunk.
     pub packs: BTreeMap<u32, PackUse>,
     buckets: BTreeMap<u16, Digest>,
+    /// The [gaps](crate::gaps) as of the last checkpoint. They are stored after the rest, where releases
+    /// up to 0.9.0 stored nothing.
+    #[serde(skip)]
+    pub gaps: BTreeSet<Gap>,
     /// Index entries and log bytes written since the last checkpoint.
     #[serde(skip)]
     pub unsaved: (u64, u64),

@@ -234,6 +234,7 @@ impl Node {
 
     pub fn freeze(&self, ledger: &mut Ledger) {
         ledger.tidy();
+        ledger.gaps = self.gaps.all();
         ledger.unsaved = (0, 0);
         self.index.freeze(ledger);
     }

@@ -40,7 +40,7 @@ pub struct Place {
 }
 
 /// A stretch of a pack that gave an I/O error.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Gap {
     pub pack: u32,
     pub start: u32,

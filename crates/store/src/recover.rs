@@ -46,7 +46,7 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
     let folder_lock = claim(dir)?;
     let packs = Packs::open(&dir.join("packs"))?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
-    let gaps = Gaps::open(&dir.join("gaps"))?;
+    let gaps = Gaps::open(&dir.join("gaps"), ledger.iter().flat_map(|it| &it.gaps))?;
     let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs, &gaps), Ok)?;
     folder_lock.0.sync_all()?;
     let node = Node {

@@ -94,7 +94,7 @@ fn run(node: &Node) {
 fn tidy(node: &Node, quiet: bool) -> Result<()> {
     node.retry_unreadable()?;
     // An idle node gives the memory of its unsaved entries back.
-    node.checkpoint_if(|ledger| quiet && ledger.unsaved.0 > 0)?;
+    node.checkpoint_if(|ledger| quiet && (ledger.unsaved.0 > 0 || ledger.gaps != node.gaps.all()))?;
     while !node.wake.stopping() && node.index.compact()? {}
     match node.compacting.try_lock() {
         Some(_alone) => node.compact_packs(quiet),

@@ -2,7 +2,7 @@
 //!
 //! Everything here is a plain function, so that the model checker drives the code that ships.
 
-use format::Name;
+use format::{Name, Root};
 use serde::{Deserialize, Serialize};
 
 /// The segments that hold a journal from `folded` onward.
@@ -30,6 +30,9 @@ pub(crate) struct Chain {
     /// which were never acknowledged and which the hold does not keep.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub renewed_to: Option<u64>,
+    /// If the entry at `folded` is lost, the disk's root with the sound entries after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub past_damage: Option<Root>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +54,7 @@ impl Chain {
             return false;
         }
         (self.ticket, self.from_backup, self.renewed_to) = (segment.id, false, None);
+        self.past_damage = None;
         self.segments.retain(|earlier| earlier.start < segment.start);
         self.segments.push(segment);
         self.fold_to(self.folded);
@@ -59,6 +63,7 @@ impl Chain {
 
     /// Notes that the root now includes everything before `position`.
     pub fn fold_to(&mut self, position: u64) {
+        self.past_damage.take_if(|_| position != self.folded);
         self.folded = position;
         let spent = self.segments.iter().skip(1).take_while(|next| next.start <= position).count();
         self.segments.drain(..spent);
@@ -67,6 +72,7 @@ impl Chain {
     /// Drops every segment. Nothing unfolded may have been acknowledged, now or later.
     pub fn close(&mut self, new_ticket: u64) {
         self.segments.clear();
+        self.past_damage = None;
         (self.ticket, self.from_backup, self.renewed_to) = (new_ticket, false, None);
     }
 

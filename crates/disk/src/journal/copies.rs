@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use site::{AdminError, Health, Site, State, Trouble};
 
-use super::chain::Segment;
+use super::chain::{Chain, Segment};
 use super::nodes::Nodes;
 use super::spread::{COPIES_MIN, Spread, is_staying, share_a_rack, takers};
 use crate::DiskId;
@@ -31,6 +31,15 @@ struct Copies {
 pub(crate) struct Unreadable {
     pub problem: String,
     pub segments: Vec<u64>,
+}
+
+impl Unreadable {
+    pub fn of(journal: &Chain, problem: &str) -> Self {
+        Self {
+            problem: problem.into(),
+            segments: journal.segments.iter().map(|it| it.id).collect(),
+        }
+    }
 }
 
 impl Record for Unreadable {

@@ -1,12 +1,10 @@
 //! One segment on one node's disk.
 //!
-//! The file is `FSJ2`, the label's length (4 bytes), the label (postcard), an XXH3 of the label
-//! (8 bytes), the mark, and then the journal's bytes from the label's start onward. `FSJ1` has no mark.
+//! The file is a [header](super::header), and then the journal's bytes from the label's start onward.
 //!
-//! The mark is a position (8 bytes) and its XXH3 (8 bytes). All before that position has been synced,
-//! so a bad entry there is damage and not a torn tail. It is written after each sync, since a tear
-//! would otherwise pass for damage, and is then synced too, or damage would pass for a tear.
-//! Small flushes go to the [flush log](super::flush_log) instead, and reach the mark later.
+//! The header's mark is written after each sync, since a tear would otherwise pass for damage, and is
+//! then synced too, or damage would pass for a tear. Small flushes go to the
+//! [flush log](super::flush_log) instead, once the mark says so, and reach the mark later.
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
@@ -24,36 +22,24 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
-use serde::{Deserialize, Serialize};
 use site::is_unreadable;
 use tokio::sync::watch;
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::header::{self, Label, Mark, Version};
 use super::wire::{Refusal, SLICE_BYTES, Slice};
-use crate::DiskId;
 use crate::entry::Entry;
 
-const MAGIC: &[u8; 4] = b"FSJ2";
-const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
-const MARK_BYTES: usize = 16;
 const SECTOR_BYTES: usize = 4096;
 const LABEL_BYTES_MAX: usize = 64 << 10;
 /// An earlier append that takes longer than this was lost with its connection.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
-
-/// Whose a segment is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Label {
-    pub disk: DiskId,
-    pub ticket: u64,
-    pub start: u64,
-}
 
 pub(super) struct SegmentFile {
     pub label: Label,
     path: PathBuf,
     /// Without it, the file is opened for each use.
     kept_open: Option<Arc<File>>,
+    version: Version,
     header_bytes: u64,
     tail: Mutex<Tail>,
     /// Follows the tail's end, for appends that have overtaken an earlier one.
@@ -67,6 +53,10 @@ struct Tail {
     end: u64,
     /// How far the file and the flush log together are durable, once the file's name is.
     durable: Option<u64>,
+    /// What the next sync makes [`Mark::log_sector`].
+    log_sector: Option<u64>,
+    /// Whether the durable mark names the flush log.
+    may_use_log: bool,
     /// The bytes before this have been given back to the file system.
     freed_to: u64,
     open: bool,
@@ -77,17 +67,13 @@ struct Tail {
 
 impl SegmentFile {
     pub fn create(path: PathBuf, label: Label) -> io::Result<Self> {
-        let encoded = postcard::to_stdvec(&label).map_err(io::Error::other)?;
-        let length = (encoded.len() as u32).to_le_bytes();
-        let header =
-            [MAGIC, &length, &encoded[..], &xxh3_64(&encoded).to_le_bytes(), &mark(label.start)]
-                .concat();
+        let header = header::encode(&label);
         let mut file = File::create_new(&path)?;
         if let Err(error) = file.write_all(&header) {
             fs::remove_file(&path)?;
             return Err(error);
         }
-        Ok(Self::new(path, file, label, header.len() as u64, None))
+        Ok(Self::new(path, file, (label, Version::LATEST, header.len() as u64), None))
     }
 
     /// Opens a file that an earlier process made. Returns `None` if its header is torn or damaged.
@@ -100,22 +86,25 @@ impl SegmentFile {
             file.read_exact_at(&mut head, 0).map(|()| head)
         };
         let mut head = read(SECTOR_BYTES)?;
-        if parse_header(&head).is_none() {
+        if header::parse(&head).is_none() {
             head = read(LABEL_BYTES_MAX)?;
         }
-        if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'3'..=b'9').contains(v)) {
+        if header::is_of_later_release(&head) {
             let message = format!("{} is from a later release; run that release", path.display());
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
-        let Some((label, header_bytes)) = parse_header(&head) else { return Ok(None) };
-        let found = length - header_bytes;
-        Ok(Some(Self::new(path, file, label, header_bytes, Some(found))))
+        let Some(header) = header::parse(&head) else { return Ok(None) };
+        let found = length - header.2;
+        Ok(Some(Self::new(path, file, header, Some(found))))
     }
 
-    fn new(path: PathBuf, file: File, label: Label, header_bytes: u64, found: Option<u64>) -> Self {
+    fn new(path: PathBuf, file: File, header: (Label, Version, u64), found: Option<u64>) -> Self {
+        let (label, version, header_bytes) = header;
         let tail = Tail {
             end: label.start + found.unwrap_or(0),
             durable: None,
+            log_sector: None,
+            may_use_log: false,
             freed_to: label.start,
             is_appending: false,
             open: found.is_none(),
@@ -124,7 +113,8 @@ impl SegmentFile {
         };
         let turn = watch::Sender::new(if tail.open { tail.end } else { u64::MAX });
         let (tail, synced) = (Mutex::new(tail), Mutex::new(None));
-        Self { label, path, kept_open: Some(Arc::new(file)), header_bytes, tail, turn, synced }
+        let kept_open = Some(Arc::new(file));
+        Self { label, path, kept_open, version, header_bytes, tail, turn, synced }
     }
 
     pub fn without_descriptor(self) -> Self {
@@ -166,9 +156,12 @@ impl SegmentFile {
             return Ok(0);
         }
         let file = self.open_to_write()?;
-        if self.marked()? < range.end {
+        let mark = self.mark()?;
+        if mark.position < range.end {
             match self.sync() {
-                Err(Refusal::Closed) => self.set_mark(&file, range.end)?,
+                Err(Refusal::Closed) => {
+                    self.set_mark(&file, Mark { position: range.end, ..mark })?
+                }
                 synced => synced?,
             }
         }
@@ -221,21 +214,44 @@ impl SegmentFile {
         self.sync_to(wanted)
     }
 
+    /// Has the next sync note that the flush log, which has come to `sector`, may have later flushes.
+    /// Returns whether an earlier one has.
+    pub fn ask_for_log(&self, sector: u64) -> bool {
+        let mut tail = self.tail.lock();
+        if tail.open {
+            tail.log_sector = tail.log_sector.max(Some(sector));
+        }
+        tail.may_use_log
+    }
+
     /// Syncs what only the flush log has made durable.
     pub fn take_over_from_log(&self) -> Result<(), Refusal> {
         let logged = self.tail.lock().durable;
         self.sync_to(logged.unwrap_or(0))
     }
 
+    /// Closes the segment, and leaves it in no need of the flush log.
+    pub fn part_from_log(&self) -> Result<(), Refusal> {
+        let mut tail = self.tail.lock();
+        self.close(&mut tail);
+        let has_asked = tail.log_sector.take().is_some();
+        drop(tail);
+        if has_asked { self.sync() } else { Ok(()) }
+    }
+
     fn sync_to(&self, wanted: u64) -> Result<(), Refusal> {
         let mut synced = self.synced.lock();
-        let end = match &*self.tail.lock() {
-            Tail { vouched: true, end, .. } => *end,
+        let (end, log_sector, may_use_log) = match &*self.tail.lock() {
+            Tail { vouched: true, end, log_sector, may_use_log, .. } => {
+                (*end, *log_sector, *may_use_log)
+            }
             _ => return Err(Refusal::Closed),
         };
         let file = self.file()?;
         let outcome = match *synced {
-            Some(synced) if synced >= wanted => return Ok(()),
+            Some(synced) if synced >= wanted && (log_sector.is_some() || !may_use_log) => {
+                return Ok(());
+            }
             Some(_) => file.sync_data(),
             None => file.sync_all().and_then(|()| sync_parent(&self.path)),
         };
@@ -244,7 +260,7 @@ impl SegmentFile {
             if self.kept_open.is_none() {
                 self.read_sound(&file, synced.unwrap_or(self.label.start)..end)?;
             }
-            self.set_mark(&file, end)
+            self.set_mark(&file, Mark { position: end, log_sector })
         });
         if outcome.is_err() {
             // The kernel may have dropped the pages, and a second fsync would not say so.
@@ -254,12 +270,14 @@ impl SegmentFile {
         }
         outcome?;
         *synced = Some(end);
+        self.tail.lock().may_use_log = log_sector.is_some();
         self.note_durable(end);
         Ok(())
     }
 
-    fn set_mark(&self, file: &File, position: u64) -> io::Result<()> {
-        file.write_all_at(&mark(position), self.header_bytes - MARK_BYTES as u64)?;
+    fn set_mark(&self, file: &File, mark: Mark) -> io::Result<()> {
+        let bytes = mark.encode(self.version);
+        file.write_all_at(&bytes, self.header_bytes - bytes.len() as u64)?;
         file.sync_data()
     }
 
@@ -308,7 +326,8 @@ impl SegmentFile {
         parts: impl Iterator<Item = &'a (u64, &'a [u8])>,
         flushed: u64,
     ) -> io::Result<u64> {
-        let marked = self.marked()?;
+        let mark = self.mark()?;
+        let marked = mark.position;
         let mut file = self.open_to_write()?;
         for (at, bytes) in parts.filter(|(at, bytes)| at + bytes.len() as u64 > marked) {
             file.write_all_at(bytes, self.offset_of(*at))?;
@@ -319,26 +338,41 @@ impl SegmentFile {
         file.read_to_end(&mut rest)?;
         let sound_to = Entry::decode_all(marked, &[rest.into()]).last().map_or(marked, Entry::end);
         if flushed.min(sound_to) > marked {
-            self.set_mark(&file, flushed.min(sound_to))?;
+            self.set_mark(&file, Mark { position: flushed.min(sound_to), ..mark })?;
         }
         Ok(sound_to)
     }
 
-    /// A position up to which this copy is known to have been synced. It may have been further.
-    pub fn synced_to(&self) -> Result<u64, Refusal> {
-        let durable = self.tail.lock().durable;
-        Ok(self.marked()?.max(durable.unwrap_or(0)))
+    /// Whether its mark would say if it needed the flush log. Those of earlier releases do not.
+    pub fn notes_log(&self) -> bool {
+        self.version == Version::LATEST
     }
 
-    fn marked(&self) -> io::Result<u64> {
+    /// Notes that a file which an earlier process made has all that the flush log had for it.
+    pub fn forget_log(&self) -> io::Result<()> {
+        match self.sound_mark()? {
+            Some(mark @ Mark { log_sector: Some(_), .. }) => {
+                self.set_mark(&self.open_to_write()?, Mark { log_sector: None, ..mark })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A bad entry before this position is damage. With the mark itself damaged, any may be.
+    pub fn synced_to(&self) -> Result<u64, Refusal> {
+        let Tail { durable, end, .. } = *self.tail.lock();
+        Ok(self.sound_mark()?.map_or(end, |mark| mark.position).max(durable.unwrap_or(0)))
+    }
+
+    /// A damaged mark vouches for nothing.
+    fn mark(&self) -> io::Result<Mark> {
+        Ok(self.sound_mark()?.unwrap_or(Mark { position: self.label.start, log_sector: None }))
+    }
+
+    pub fn sound_mark(&self) -> io::Result<Option<Mark>> {
         let mut head = vec![0; self.header_bytes as usize];
         self.file()?.read_exact_at(&mut head, 0)?;
-        let found = head.last_chunk::<MARK_BYTES>().filter(|_| head.starts_with(MAGIC));
-        let position = |found: &[u8; MARK_BYTES]| {
-            let position = u64::from_le_bytes(*found.first_chunk()?);
-            (mark(position) == *found).then_some(position)
-        };
-        Ok(found.and_then(position).unwrap_or(self.label.start))
+        Ok(Mark::ending(&head, self.version, &self.label))
     }
 
     pub fn fence_and_read(&self, position: u64) -> Result<Slice, Refusal> {
@@ -396,6 +430,14 @@ impl SegmentFile {
     }
 }
 
+/// A file's own bytes from `offset`, for one whose header cannot be read.
+pub(super) fn read_raw(path: &Path, offset: u64) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let left = file.metadata()?.len().saturating_sub(offset);
+    let mut bytes = vec![0; left.min(SLICE_BYTES as u64) as usize];
+    read_around_bad_sectors(&file, &mut bytes, offset).map(|()| bytes.into())
+}
+
 fn read_around_bad_sectors(file: &File, bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
     let ragged = offset.next_multiple_of(SECTOR_BYTES as u64) - offset;
     let (first, rest) = bytes.split_at_mut(bytes.len().min(ragged as usize));
@@ -407,23 +449,6 @@ fn read_around_bad_sectors(file: &File, bytes: &mut [u8], mut offset: u64) -> io
         offset += sector.len() as u64;
     }
     Ok(())
-}
-
-fn mark(position: u64) -> [u8; MARK_BYTES] {
-    (u128::from(xxh3_64(&position.to_le_bytes())) << 64 | u128::from(position)).to_le_bytes()
-}
-
-pub(super) fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
-    let (mark_bytes, rest) = match head.split_first_chunk()? {
-        (MAGIC, rest) => (MARK_BYTES, rest),
-        (MAGIC_WITHOUT_MARK, rest) => (0, rest),
-        _ => return None,
-    };
-    let (length, rest) = rest.split_first_chunk()?;
-    let (label, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let (sum, rest) = rest.split_first_chunk()?;
-    (u64::from_le_bytes(*sum) == xxh3_64(label)).then_some(())?;
-    Some((postcard::from_bytes(label).ok()?, (head.len() - rest.get(mark_bytes..)?.len()) as u64))
 }
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {

@@ -3,7 +3,8 @@
 //! Syncing a segment's own file takes two, and the file system's journal. So the unsynced bytes of
 //! every waiting segment are copied to one [ring](super::ring) that is only ever overwritten. The files
 //! are synced in the background, before the ring comes round. Nothing waits for the ring: without
-//! one, or without room in it, a flush syncs its file. See journal/flush-log.md.
+//! one, or without room in it, a flush syncs its file. So does the first flush of each segment, which
+//! notes in its [mark](super::header::Mark) that it needs this log. See journal/flush-log.md.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,7 +17,6 @@ use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_setfl};
 
 use super::file::{SegmentFile, sync_parent};
-use super::replay::unspent;
 use super::ring::{Cursor, PAGE_BYTES, PAGE_SECTORS, SECTOR_BYTES, sectors_for};
 use super::room::spare_bytes;
 use super::summary::{SEGMENTS_MAX, SUMMARY_BYTES, Summary};
@@ -29,6 +29,9 @@ const FLUSH_BYTES_MAX: u64 = 256 << 10;
 /// A node makes its ring after this many small flushes, so one whose guests seldom flush has none.
 const FLUSHES_BEFORE_RING: u32 = 32;
 const FLUSHES_BEFORE_RETRY: u32 = 4096;
+/// Each log counts its sectors from a random multiple of this, which tells it from any other.
+const SECTORS_PER_LOG: u64 = 1 << 42;
+const LOGS: u64 = 1 << 21;
 
 /// Is told, on any thread, when what had been appended is durable.
 pub(super) type Done = Box<dyn FnOnce(Result<(), Refusal>) + Send>;
@@ -42,6 +45,10 @@ struct State {
     ring: Slot,
     waiting: BTreeMap<u64, Flush>,
     kept_from: u64,
+    /// The ring's sectors before this one are durable.
+    synced_to: u64,
+    /// Segments still need the log of an earlier process, so no new one may take its place.
+    is_earlier_needed: bool,
     /// The segments that have been logged since the last checkpoint began.
     owed: BTreeMap<u64, Weak<SegmentFile>>,
     is_checkpointing: bool,
@@ -78,17 +85,33 @@ impl Flush {
 
 impl FlushLog {
     pub fn new(path: PathBuf) -> Arc<Self> {
-        let (waiting, owed, is_checkpointing) = Default::default();
-        let ring = Slot::Absent { flushes_left: FLUSHES_BEFORE_RING };
-        let state = State { ring, waiting, kept_from: RING_SECTORS, owed, is_checkpointing };
+        let state = State {
+            ring: Slot::Absent { flushes_left: FLUSHES_BEFORE_RING },
+            waiting: BTreeMap::new(),
+            kept_from: 0,
+            synced_to: 0,
+            is_earlier_needed: true,
+            owed: BTreeMap::new(),
+            is_checkpointing: false,
+        };
         Arc::new(Self { path, state: Mutex::new(state) })
+    }
+
+    /// Takes in that no segment needs the log of an earlier process, and deletes that.
+    pub fn drop_earlier(&self) {
+        if self.state.lock().is_earlier_needed {
+            // One that stays, or comes back after a power cut, is replayed again to no effect.
+            _ = fs::remove_file(&self.path);
+            self.state.lock().is_earlier_needed = false;
+        }
     }
 
     pub fn flush(self: &Arc<Self>, id: u64, file: Arc<SegmentFile>, done: Done) {
         let is_small = file.unsynced().is_some_and(|it| it.end - it.start <= FLUSH_BYTES_MAX);
         let (mut state, log) = (self.state.lock(), self.clone());
+        let State { synced_to, is_earlier_needed, .. } = *state;
         match &mut state.ring {
-            Slot::Idle(_) | Slot::Committing if is_small => {
+            Slot::Idle(_) | Slot::Committing if file.ask_for_log(synced_to) && is_small => {
                 let new = || Flush { file, waiters: Vec::new() };
                 state.waiting.entry(id).or_insert_with(new).waiters.push(done);
                 if let Slot::Idle(ring) = std::mem::replace(&mut state.ring, Slot::Committing) {
@@ -97,6 +120,7 @@ impl FlushLog {
                 }
                 return;
             }
+            Slot::Absent { .. } if is_earlier_needed => {}
             Slot::Absent { flushes_left: 0 } => {
                 state.ring = Slot::Unusable;
                 rpc::spawn_blocking(move || log.make_ring());
@@ -114,12 +138,17 @@ impl FlushLog {
             _ = fs::remove_file(draft_path(&self.path));
             Slot::Absent { flushes_left: FLUSHES_BEFORE_RETRY }
         });
-        self.state.lock().ring = made;
+        let mut state = self.state.lock();
+        if let Slot::Idle(Ring { cursor, .. }) = &made {
+            (state.kept_from, state.synced_to) = (cursor.kept_from, cursor.next);
+        }
+        state.ring = made;
     }
 
     fn keep_committing(self: Arc<Self>, mut ring: Ring) {
         loop {
             let mut state = self.state.lock();
+            state.synced_to = ring.cursor.next;
             if state.waiting.is_empty() {
                 return state.ring = Slot::Idle(ring);
             }
@@ -161,27 +190,9 @@ pub(super) fn draft_path(path: &Path) -> PathBuf {
     path.with_added_extension("new")
 }
 
-/// See [`super::replay::note_spent`].
-pub(super) fn spent_path(path: &Path) -> PathBuf {
-    path.with_added_extension("spent")
-}
-
-/// An empty file that exists while the log may hold the only copy of a flush, so that a start misses
-/// a log that was deleted. A pattern for the log and its companions does not match it.
-fn marker_path(path: &Path) -> PathBuf {
-    path.with_extension("logged")
-}
-
-pub(super) fn is_marked(path: &Path) -> bool {
-    marker_path(path).exists()
-}
-
-pub(super) fn unmark(path: &Path) -> io::Result<()> {
-    if is_marked(path) {
-        fs::remove_file(marker_path(path))?;
-        sync_parent(path)?;
-    }
-    Ok(())
+/// Whether a log that ends at the sector `end` is the one that had come to `sector`, and no older copy.
+pub(super) fn has_passed(end: u64, sector: u64) -> bool {
+    end.checked_sub(sector).is_some_and(|since| since < SECTORS_PER_LOG / 2)
 }
 
 struct Ring {
@@ -200,11 +211,8 @@ struct LastRecord {
 impl Ring {
     /// A power cut leaves a whole ring or none.
     fn create(path: &Path) -> io::Result<Self> {
-        if path.try_exists()? || is_marked(path) || unspent(path).is_some_and(|it| !it.is_empty()) {
-            return Err(io::Error::other("the last one is damaged or gone, and segments need it"));
-        }
-        if spent_path(path).try_exists()? {
-            fs::remove_file(spent_path(path))?;
+        if path.try_exists()? {
+            return Err(io::Error::other("the last one could not be deleted"));
         }
         let draft = draft_path(path);
         let file = File::create(&draft)?;
@@ -213,20 +221,18 @@ impl Ring {
         }
         // Some file systems have no direct writes, and are only slower for it.
         _ = fcntl_setfl(&file, OFlags::DIRECT);
-        let cursor = Cursor { next: 0, kept_from: RING_SECTORS };
+        let first = rand::random_range(1..LOGS) * SECTORS_PER_LOG;
+        let cursor = Cursor { next: first, kept_from: first + RING_SECTORS };
         let mut ring = Self { file, cursor, last: BTreeMap::new() };
         const STEP: u64 = RING_SECTORS / 128;
-        while ring.cursor.next < RING_SECTORS {
+        while ring.cursor.next < cursor.kept_from {
             ring.write(STEP, |cursor, out| cursor.blanks_until(out, cursor.next + STEP))?;
         }
         let (zeros, skipped) = aligned(SUMMARY_BYTES, |out| out.extend([0; SUMMARY_BYTES]));
         ring.file.write_all_at(&zeros[skipped..], RING_BYTES as u64)?;
-        ring.summarize(RING_SECTORS)?;
+        ring.summarize(cursor.kept_from)?;
         ring.file.sync_all()?;
         fs::rename(draft, path)?;
-        sync_parent(path)?;
-        // Only now, or a power cut could leave it with no log.
-        File::create(marker_path(path))?.sync_all()?;
         sync_parent(path)?;
         Ok(ring)
     }
@@ -310,19 +316,4 @@ fn aligned(bytes: usize, fill: impl FnOnce(&mut Vec<u8>)) -> (Vec<u8>, usize) {
     buffer.resize(skipped, 0);
     fill(&mut buffer);
     (buffer, skipped)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::journal::replay::note_spent;
-
-    #[test]
-    fn no_new_log_takes_the_place_of_one_that_is_missed() {
-        let home = tempfile::tempdir().unwrap();
-        let path = home.path().join("journal.flushes");
-        note_spent(&path, [1].into_iter()).unwrap();
-        assert!(Ring::create(&path).is_err());
-        assert_eq!(unspent(&path), Some([1].into()));
-    }
 }

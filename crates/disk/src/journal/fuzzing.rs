@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::file::parse_header;
+use super::header::parse as parse_header;
 use crate::entry::Entry;
 use crate::overlay::Overlay;
 

@@ -12,7 +12,8 @@ use format::Name;
 use site::{Reprieve, Site};
 
 use super::chain::Segment;
-use super::file::{Label, SegmentFile};
+use super::file::SegmentFile;
+use super::header::Label;
 use super::nodes::Nodes;
 use super::recover::recover;
 use super::room::STEP_BYTES;
@@ -38,6 +39,7 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
     let mut members = site.catalog().members();
     let nodes = Nodes::new(site);
     let mut visits = HashMap::<u64, Visit>::new();
+    let mut looked_for_owners = None::<Instant>;
     loop {
         // Uneven, so that the holders of one segment seldom repair it at the same time.
         let pause = PERIOD.mul_f64(rand::random_range(0.5..1.5));
@@ -47,6 +49,12 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
         };
         if let Err(error) = free_folded(&nodes, &shelf).await {
             tracing::warn!(%error, "cannot free the folded parts of journals");
+        }
+        if looked_for_owners.is_none_or(|at| at.elapsed() >= GAP_MAX) {
+            match delete_headless_orphans(&nodes, &shelf).await {
+                Ok(()) => looked_for_owners = Some(Instant::now()),
+                Err(error) => tracing::warn!(%error, "cannot tell whose a damaged journal is"),
+            }
         }
         let segments = shelf.list();
         visits.retain(|id, _| segments.contains_key(id));
@@ -102,6 +110,26 @@ async fn free_folded(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError>
             if let Err(error @ (Refusal::Failed(_) | Refusal::Full)) = freed.await {
                 tracing::warn!(%error, "cannot free the folded part of a journal");
             }
+        }
+    }
+    Ok(())
+}
+
+/// Such a file does not say whose it is, so every disk's record is read.
+async fn delete_headless_orphans(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError> {
+    let mut orphans = shelf.headless();
+    if orphans.is_empty() {
+        return Ok(());
+    }
+    let catalog = nodes.catalog();
+    if catalog.transact(|tx| async move { Reprieve::holds(&tx).await }).await? {
+        return Ok(());
+    }
+    let disks = catalog.list::<DiskRecord>("").await?;
+    orphans.retain(|id| !disks.iter().any(|(_, record)| record.journal.lists(*id)));
+    for id in orphans {
+        if let Err(error) = shelf.clone().on_disk(move |shelf| Ok(shelf.delete(id)?)).await {
+            tracing::warn!(%error, "cannot delete an orphaned journal segment");
         }
     }
     Ok(())
@@ -171,7 +199,12 @@ async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is
 /// still alive finds its segment closed and starts another, as after any failure.
 async fn rewrite(nodes: &Nodes, disk: &str, record: DiskRecord) -> Result<(), DiskError> {
-    let mut entries = recover(nodes, disk, &record).await?;
+    let recovered = recover(nodes, disk, &record).await;
+    // A segment that has been dropped since the record was read is rightly gone from its nodes.
+    if recovered.is_err() && !record.is_journal_current(nodes.catalog(), disk).await? {
+        return Ok(());
+    }
+    let mut entries = recovered?;
     if record.journal.from_backup {
         // The new segment is not from the backup, so it must name no chunk that has been collected since.
         entries = Box::pin(crate::named::resolve(nodes.site(), disk, &record, entries)).await?;
@@ -191,4 +224,32 @@ async fn rewrite(nodes: &Nodes, disk: &str, record: DiskRecord) -> Result<(), Di
     nodes.discard(nodes.catalog().transact(swap).await?);
     tracing::info!(disk, "restored the copies of a journal");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_journal_that_was_folded_and_deleted_meanwhile_is_not_called_damaged() {
+        let cluster = testing::cluster(3).await;
+        let (site, nodes) = (&cluster.site(), &Nodes::new(cluster.site()));
+        testing::create(site, "d", "....").await;
+        testing::journal(site, "d", [(0, "ab".into())].into_iter()).await;
+        let seen: DiskRecord = site.catalog().get("d").await.unwrap().unwrap();
+        let files = testing::journal_files(&cluster, "d").await;
+        assert_eq!(testing::settled_bytes(site, "d").await, "ab..");
+        while files.iter().any(|file| file.exists()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+
+        // The steps of `tend` after it has read the record.
+        assert!(is_short(nodes, &seen.journal.segments[0]).await);
+        assert!(matches!(recover(nodes, "d", &seen).await, Err(DiskError::Damaged(_))));
+        assert_eq!(rewrite(nodes, "d", seen.clone()).await, Ok(()));
+
+        site.catalog().put("d", &seen).await.unwrap();
+        assert!(matches!(rewrite(nodes, "d", seen).await, Err(DiskError::Damaged(_))));
+    }
 }

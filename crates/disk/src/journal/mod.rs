@@ -10,10 +10,12 @@ mod file;
 mod flush_log;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod header;
 mod janitor;
 #[cfg(test)]
 mod model;
 mod nodes;
+mod older_log;
 mod recover;
 mod replay;
 #[cfg(test)]
@@ -32,6 +34,6 @@ pub(crate) use chain::Chain;
 pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
-pub(crate) use recover::recover;
+pub(crate) use recover::{Remains, recover, remains};
 pub use service::{Service, serve};
 pub(crate) use writer::{Durability, Writer};

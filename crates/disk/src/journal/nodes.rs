@@ -17,7 +17,7 @@ use site::Site;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::chain::Segment;
-use super::file::Label;
+use super::header::Label;
 use super::spread::{COPIES, COPIES_MIN, Spread, is_staying, share_a_rack, takers};
 use super::wire::{
     Append, BATCH_BYTES, Create, CreateInTerm, Delete, Probe, Refusal, RequireRoom, Sync,

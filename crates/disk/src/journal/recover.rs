@@ -12,8 +12,9 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::chain::{Found, Segment, Verdict, choose};
+use super::header::possible_lengths;
 use super::nodes::{Fault, Nodes, describe};
-use super::wire::{Doubt, Fence, Refusal, Salvage, SyncedTo};
+use super::wire::{Doubt, Fence, ReadHeadless, Refusal, Salvage, SyncedTo};
 use crate::DiskError;
 use crate::entry::Entry;
 use crate::live::whole_sectors;
@@ -30,9 +31,49 @@ pub(crate) async fn recover(
 ) -> Result<Vec<Arc<Entry>>, DiskError> {
     let mut segments = Vec::new();
     for (segment, from, end) in record.journal.unfolded() {
-        segments.push(recover_segment(nodes, disk, segment, from, end));
+        segments
+            .push(async move { read(nodes, disk, segment, from, end).await?.whole(disk, segment) });
     }
     let segments = futures::future::try_join_all(segments).await?;
+    Ok(applicable(record, segments.into_iter().flatten()))
+}
+
+/// What is left of a journal that has lost entries.
+pub(crate) struct Remains {
+    /// Those before the first that is lost. With the root they are a state that the disk had.
+    pub unbroken: Vec<Arc<Entry>>,
+    /// The sound ones after it.
+    pub later: Vec<Arc<Entry>>,
+}
+
+/// For a journal that [`recover`] has refused as damaged. `None` if it has lost no entry after all.
+pub(crate) async fn remains(
+    nodes: &Nodes,
+    disk: &str,
+    record: &DiskRecord,
+) -> Result<Option<Remains>, DiskError> {
+    let (mut unbroken, mut later) = (Vec::new(), None::<Vec<Entry>>);
+    for (segment, from, end) in record.journal.unfolded() {
+        let Read { entries, streams, is_whole } = read(nodes, disk, segment, from, end).await?;
+        let reach = entries.last().map_or(from, Entry::end);
+        later.as_mut().unwrap_or(&mut unbroken).extend(entries);
+        if !is_whole {
+            let rest = |it: Bytes| it.slice(it.len().min((reach - from) as usize)..);
+            let (rests, size) = (Vec::from_iter(streams.into_iter().map(rest)), record.root.size);
+            let found =
+                rpc::spawn_blocking(move || Entry::decode_around_damage(reach, &rests, size));
+            let found = found.await.map_err(crate::draft::stopped)?.into_iter();
+            let found = found.filter(|entry| end.is_none_or(|end| entry.position < end));
+            later.get_or_insert_default().extend(found);
+        }
+    }
+    Ok(later.map(|later| Remains {
+        unbroken: applicable(record, unbroken.into_iter()),
+        later: later.into_iter().filter(|it| it.named.is_none()).map(Arc::new).collect(),
+    }))
+}
+
+fn applicable(record: &DiskRecord, entries: impl Iterator<Item = Entry>) -> Vec<Arc<Entry>> {
     // A disk that grew after the backup has lost its new end, and so all writes from there on.
     let fits = |entry: &Entry| {
         !record.journal.from_backup || entry.range.end <= whole_sectors(record.root.size)
@@ -40,16 +81,39 @@ pub(crate) async fn recover(
     let is_held = |entry: &Entry| {
         entry.named.is_none() || record.journal.renewed_to.is_none_or(|end| entry.position < end)
     };
-    Ok(segments.into_iter().flatten().take_while(fits).take_while(is_held).map(Arc::new).collect())
+    entries.take_while(fits).take_while(is_held).map(Arc::new).collect()
 }
 
-async fn recover_segment(
+/// What a segment's nodes have of it.
+struct Read {
+    /// Up to the first that no copy has sound.
+    entries: Vec<Entry>,
+    /// Whether those are all that were acknowledged.
+    is_whole: bool,
+    streams: Vec<Bytes>,
+}
+
+impl Read {
+    fn whole(self, disk: &str, segment: &Segment) -> Result<Vec<Entry>, DiskError> {
+        if self.is_whole {
+            return Ok(self.entries);
+        }
+        let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
+        Err(DiskError::Damaged(format!(
+            "recent writes to disk {disk} are damaged or gone on all of {}; bring back one of their \
+             data folders, or `stop --force` the flock and `restore` a snapshot",
+            nodes.join(", ")
+        )))
+    }
+}
+
+async fn read(
     nodes: &Nodes,
     disk: &str,
     segment: &Segment,
     from: u64,
     end: Option<u64>,
-) -> Result<Vec<Entry>, DiskError> {
+) -> Result<Read, DiskError> {
     let turn = &Mutex::new(());
     let mut reads = FuturesUnordered::new();
     for (index, node) in segment.nodes.iter().enumerate() {
@@ -57,8 +121,8 @@ async fn recover_segment(
     }
     let mut copies: Vec<Option<Copy>> = segment.nodes.iter().map(|_| None).collect();
     let mut faults = Vec::new();
-    let (verdict, mut entries) = loop {
-        let (verdict, entries) = judge(&copies, from, end);
+    let (mut verdict, mut entries) = loop {
+        let (verdict, entries) = judge(&copies, &[], from, end);
         let is_doubted = |index: usize| copies[index].as_ref().is_some_and(|copy| !copy.is_whole);
         let next = match verdict {
             Verdict::Wait => reads.next().await,
@@ -78,25 +142,52 @@ async fn recover_segment(
         }
     };
 
-    match verdict {
-        Verdict::Take(_) => {
-            entries.retain(|entry| end.is_none_or(|end| entry.position < end));
-            Ok(entries)
+    let mut headless = Vec::new();
+    if !matches!(verdict, Verdict::Take(_)) {
+        let is_silent =
+            |node| faults.iter().any(|it| matches!(it, (name, Fault::Silent(_)) if name == node));
+        for (node, copy) in segment.nodes.iter().zip(&copies) {
+            if copy.as_ref().is_none_or(|copy| copy.stream.is_none()) && !is_silent(node) {
+                headless.extend(read_headless(nodes, node, disk, segment, from).await);
+            }
         }
-        Verdict::Lost => {
-            let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
-            Err(DiskError::Damaged(format!(
-                "recent writes to disk {disk} are damaged or gone on all of {}; bring back one of their \
-                 data folders, or `stop --force` the flock and `restore` a snapshot",
-                nodes.join(", ")
-            )))
-        }
-        Verdict::Wait => Err(DiskError::Unavailable(format!(
+        (verdict, entries) = judge(&copies, &headless, from, end);
+    }
+    if verdict == Verdict::Wait {
+        return Err(DiskError::Unavailable(format!(
             "too few nodes answered to recover the recent writes to disk {disk} ({}); bring one \
              back",
             describe(&faults)
-        ))),
+        )));
     }
+    entries.retain(|entry| end.is_none_or(|end| entry.position < end));
+    let streams = copies.into_iter().flatten().filter_map(|copy| copy.stream).chain(headless);
+    Ok(Read { entries, is_whole: verdict != Verdict::Lost, streams: streams.collect() })
+}
+
+/// The stream from `from` in a file without a readable header, once for each length that this may have
+/// had. An entry is valid only at its own position, so the wrong ones give none.
+async fn read_headless(
+    nodes: &Nodes,
+    node: &Name,
+    disk: &str,
+    segment: &Segment,
+    from: u64,
+) -> Vec<Bytes> {
+    let Some(node) = nodes.members().await.get(node).map(catalog::Node::peer) else {
+        return Vec::new();
+    };
+    let mut bytes = Vec::new();
+    loop {
+        let offset = from - segment.start + bytes.len() as u64;
+        match nodes.call(&node, &ReadHeadless { segment: segment.id, offset }).await {
+            Ok(more) if !more.is_empty() => bytes.extend_from_slice(&more),
+            _ => break,
+        }
+    }
+    let bytes = Bytes::from(bytes);
+    let lengths = possible_lengths(disk, segment.start).filter(|length| *length < bytes.len());
+    lengths.map(|length| bytes.slice(length..)).collect()
 }
 
 /// One node's answer about a segment.
@@ -121,9 +212,16 @@ impl Copy {
     }
 }
 
-/// Pieces the entries together from all the copies so far, and says whether those are all.
-fn judge(copies: &[Option<Copy>], from: u64, end: Option<u64>) -> (Verdict, Vec<Entry>) {
-    let streams: Vec<_> = copies.iter().flatten().filter_map(|copy| copy.stream.clone()).collect();
+/// Pieces the entries together from all the copies so far, and says whether those are all. The
+/// `headless` streams give entries, but have no say in that.
+fn judge(
+    copies: &[Option<Copy>],
+    headless: &[Bytes],
+    from: u64,
+    end: Option<u64>,
+) -> (Verdict, Vec<Entry>) {
+    let streams = copies.iter().flatten().filter_map(|copy| copy.stream.as_ref());
+    let streams = Vec::from_iter(streams.chain(headless).cloned());
     let entries = Entry::decode_all(from, &streams);
     let reach = entries.last().map_or(from, Entry::end);
     // Like an empty disk, a copy that may have been longer than what was found has no say.
@@ -232,7 +330,7 @@ mod tests {
                 let copies = holes.map(|hole| {
                     Some(hole.map_or_else(Copy::default, |hole| holed(hole, is_vouched)))
                 });
-                judge(&copies, 0, end)
+                judge(&copies, &[], 0, end)
             };
             let (verdict, entries) = judge([0, 1, 2].map(Some));
             assert!(matches!(verdict, Verdict::Take(_)) && entries.len() == 3);

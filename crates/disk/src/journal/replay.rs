@@ -1,76 +1,78 @@
 //! Moving what an earlier process left in its flush log into the segments' own files.
 
-use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use xxhash_rust::xxh3::xxh3_64;
-
-use super::file::{SegmentFile, sync_parent};
-use super::flush_log::{RING_BYTES, is_marked, spent_path};
-use super::ring::{PAGE_BYTES, Record, scan};
+use super::file::SegmentFile;
+use super::flush_log::{RING_BYTES, has_passed};
+use super::older_log::OlderLog;
+use super::ring::{Contents, PAGE_BYTES, Record, scan};
 use super::summary::{SUMMARY_BYTES, Summary};
 use super::wire::Doubt;
 
 /// Returns the `segments` that may still lack something that was flushed. With none, the log is spent.
 /// It can be done again, and gives the same doubts unless an error has passed.
 pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
-    let unspent = unspent(log);
-    // A log that was in use or kept for some segments, and is gone, is as good as damaged throughout.
-    let is_due = is_marked(log) || unspent.as_ref().is_some_and(|it| !it.is_empty());
-    let gone = || is_due.then(|| (vec![0; RING_BYTES], None));
-    let Some((bytes, fault)) = read(log).or_else(gone) else { return HashMap::new() };
-    let (ring, summary) = bytes.split_at(RING_BYTES);
-    let mut contents = scan(ring, Summary::decode(summary));
+    let (older, found) = (OlderLog::read(log), read(log));
+    let mut contents = found.as_ref().map(|(bytes, _)| {
+        let (ring, summary) = bytes.split_at(RING_BYTES);
+        scan(ring, Summary::decode(summary))
+    });
     let mut records = HashMap::<u64, Vec<Record>>::new();
-    contents.records.drain(..).for_each(|it| records.entry(it.segment).or_default().push(it));
+    for record in contents.iter_mut().flat_map(|it| it.records.drain(..)) {
+        records.entry(record.segment).or_default().push(record);
+    }
     let replay_one = |(id, path): &(u64, PathBuf)| {
         let records = records.remove(id).unwrap_or_default();
         let end = records.last().map_or(0, |last| last.range.end);
-        let may_reach = contents.may_hide_to(*id).max(end);
-        if may_reach == 0 {
-            return None;
-        }
         // A damaged last record may be one that no other node has, and that was never confirmed.
         let flushed_to =
             records.last().map_or(0, |it| if it.is_whole() { end } else { it.range.start });
-        let fault = match restore(path, &records, flushed_to) {
-            Ok(synced) if synced >= may_reach => return None,
-            Ok(_) => fault.clone(),
+        let mut may_reach = u64::MAX;
+        let mut is_restored = || {
+            let Some(file) = SegmentFile::open(path.clone())? else { return Ok(true) };
+            may_reach = match need(&file, *id, contents.as_ref(), &older)? {
+                Need::None => return Ok(true),
+                Need::UpTo(hidden) => hidden.max(end),
+            };
+            let parts = records.iter().flat_map(|record| &record.parts);
+            let is_whole = may_reach == 0 || file.restore(parts, flushed_to)? >= may_reach;
+            if is_whole { file.forget_log().map(|()| true) } else { io::Result::Ok(false) }
+        };
+        let fault = match is_restored() {
+            Ok(true) => return None,
+            Ok(false) => found.as_ref().and_then(|(_, fault)| fault.clone()),
             Err(error) => Some(format!("{}: {error}", path.display())),
         };
         tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
         Some((*id, Doubt { flushed_to, may_reach, fault }))
     };
-    let due = segments.iter().filter(|(id, _)| unspent.as_ref().is_none_or(|it| it.contains(id)));
-    due.filter_map(replay_one).collect()
+    segments.iter().filter_map(replay_one).collect()
 }
 
-/// Records that no segment but these can need the log, which takes no more records. Damage to it then
-/// costs no other, such as one that is made later.
-pub(super) fn note_spent(log: &Path, except: impl Iterator<Item = u64>) -> io::Result<()> {
-    let mut bytes = Vec::from_iter(except.flat_map(u64::to_le_bytes));
-    bytes.extend(xxh3_64(&bytes).to_le_bytes());
-    let mut file = File::create(spent_path(log))?;
-    file.write_all(&bytes)?;
-    file.sync_all()?;
-    sync_parent(log)
+/// What a segment needs of the log.
+enum Need {
+    None,
+    /// Its records, and any flushes up to this position that the log has lost.
+    UpTo(u64),
 }
 
-/// Those exceptions. `None` if there is no such record, or it is torn.
-pub(super) fn unspent(log: &Path) -> Option<HashSet<u64>> {
-    let bytes = fs::read(spent_path(log)).ok()?;
-    let (ids, sum) = bytes.split_last_chunk()?;
-    let is_sound = u64::from_le_bytes(*sum) == xxh3_64(ids);
-    is_sound.then(|| ids.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
-}
-
-/// Returns how far the file is now known to have been synced.
-fn restore(path: &Path, records: &[Record], flushed_to: u64) -> io::Result<u64> {
-    let Some(file) = SegmentFile::open(path.to_owned())? else { return Ok(u64::MAX) };
-    file.restore(records.iter().flat_map(|record| &record.parts), flushed_to)
+fn need(file: &SegmentFile, id: u64, log: Option<&Contents>, older: &OlderLog) -> io::Result<Need> {
+    // A log that is gone, or is not the right one, is as good as damaged throughout.
+    let hidden_in =
+        |log: Option<&Contents>| Need::UpTo(log.map_or(u64::MAX, |it| it.may_hide_to(id)));
+    if !file.notes_log() {
+        let is_due = older.may_be_needed_by(id) && (log.is_some() || older.was_in_use());
+        return Ok(if is_due { hidden_in(log) } else { Need::None });
+    }
+    Ok(match file.sound_mark()?.map(|mark| mark.log_sector) {
+        Some(Some(sector)) => hidden_in(log.filter(|log| has_passed(log.end, sector))),
+        None if log.is_some() => hidden_in(log),
+        Some(None) | None => Need::None,
+    })
 }
 
 /// The ring and its summary with zeros for what cannot be read, and why. `None` if there is no ring.

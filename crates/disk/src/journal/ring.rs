@@ -106,6 +106,8 @@ pub(super) struct Contents<'a> {
     pub records: Vec<Record<'a>>,
     /// So much is damaged in one place that a whole record may be there.
     may_hide_more: bool,
+    /// No sector from this one on was written.
+    pub end: u64,
     summary: Option<Summary>,
 }
 
@@ -158,7 +160,7 @@ pub(super) fn scan(ring: &[u8], summary: Option<Summary>) -> Contents<'_> {
     }
     let is_unwritten = |number| at(number).is_some_and(|(head, _)| head.number != number);
     records.retain(|&(first, end), _| !(first..end).any(is_unwritten));
-    Contents { records: records.into_values().collect(), may_hide_more, summary }
+    Contents { records: records.into_values().collect(), may_hide_more, end, summary }
 }
 
 #[cfg(test)]

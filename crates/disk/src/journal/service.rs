@@ -19,14 +19,15 @@ use site::{Site, is_unreadable};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, sync_parent};
-use super::flush_log::{FlushLog, draft_path, is_marked, unmark};
+use super::file::{SegmentFile, read_raw, sync_parent};
+use super::flush_log::{FlushLog, draft_path};
 use super::janitor;
-use super::replay::{note_spent, replay, unspent};
+use super::older_log::OlderLog;
+use super::replay::replay;
 use super::room::{STEP_BYTES, has_inode, segment_bytes_max, spare_bytes};
 use super::wire::{
-    Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, Refusal, RequireRoom, Salvage, Sync,
-    SyncedTo,
+    Append, Create, CreateInTerm, Delete, Doubt, Fence, Probe, ReadHeadless, Refusal, RequireRoom,
+    Salvage, Sync, SyncedTo,
 };
 
 /// The requests that may wait for the disk at once. A stalled disk must leave some of the process's
@@ -50,6 +51,9 @@ pub(super) struct Shelf {
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
+    /// Files whose headers are torn or damaged. They count as absent, but their entries can fill the
+    /// holes in other copies, or be salvaged.
+    headless: Mutex<HashSet<u64>>,
     /// Read for as long as it takes to make a segment.
     is_closed: RwLock<bool>,
     /// The room that the segments take. A deletion may be counted before the last append to its file.
@@ -118,6 +122,13 @@ pub fn serve(
     });
     route(router, &shelf, |shelf, Salvage { segment, position }| {
         shelf.get(segment)?.fence_and_salvage(position)
+    });
+    route(router, &shelf, |shelf, ReadHeadless { segment, offset }| {
+        match shelf.headless.lock().contains(&segment) || shelf.unread.lock().contains(&segment) {
+            true => Ok(()),
+            false => Err(Refusal::Unknown),
+        }?;
+        Ok(read_raw(&shelf.path(segment), offset)?)
     });
     route(router, &shelf, |shelf, SyncedTo { segment }| {
         let doubt = shelf.doubts.lock().get(&segment).cloned();
@@ -204,7 +215,7 @@ impl Shelf {
         let dir = &std::path::absolute(dir)?;
         sync_parent(dir)?;
         let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
-        let (segments, unread, doubts, is_closed, bytes) = Default::default();
+        let (segments, unread, headless, doubts, is_closed, bytes) = Default::default();
         let [appends, syncs, others] =
             [APPENDS_MAX, SYNCS_MAX, OTHERS_MAX].map(|count| Arc::new(Semaphore::new(count)));
         let shelf = Self {
@@ -214,6 +225,7 @@ impl Shelf {
             replayed_at,
             segments,
             unread,
+            headless,
             is_closed,
             bytes,
             appends,
@@ -229,14 +241,6 @@ impl Shelf {
             segments.extend(id.map(|id| (id, path)));
         }
         let doubts = replay(&log_path(dir), &segments);
-        shelf.drop_log_unless(&doubts);
-        if !doubts.is_empty()
-            && unspent(&log_path(dir)).is_none()
-            && let Err(error) = note_spent(&log_path(dir), doubts.keys().copied())
-        {
-            tracing::warn!(%error, "cannot record which segments the flush log is kept for");
-        }
-        *shelf.doubts.lock() = doubts;
         for (id, path) in segments {
             match shelf.take_up(id) {
                 Err(error) if is_unreadable(&error) => {
@@ -246,19 +250,16 @@ impl Shelf {
                 taken => taken?,
             }
         }
+        shelf.drop_log_unless(&doubts);
+        *shelf.doubts.lock() = doubts;
         Ok(shelf)
     }
 
     fn close(&self) -> Result<(), Refusal> {
         *self.is_closed.write() = true;
-        let (files, log) = (self.list(), log_path(&self.dir));
+        let files = self.list();
         files.values().for_each(|file| file.fence());
-        if !self.doubts.lock().is_empty() || !(log.try_exists()? || is_marked(&log)) {
-            return Ok(());
-        }
-        files.values().filter(|file| file.unsynced().is_some()).try_for_each(|file| file.sync())?;
-        note_spent(&log, std::iter::empty())?;
-        Ok(unmark(&log)?)
+        files.values().try_for_each(|file| file.part_from_log())
     }
 
     /// Sees whether the error behind a doubt has passed.
@@ -277,28 +278,34 @@ impl Shelf {
     }
 
     fn drop_log_unless(&self, doubts: &HashMap<u64, Doubt>) {
-        // One that stays, or comes back after a power cut, is replayed again to no effect.
+        let has_older =
+            !self.unread.lock().is_empty() || self.list().values().any(|file| !file.notes_log());
         let log = log_path(&self.dir);
-        let is_released = || {
-            unspent(&log).is_none_or(|it| it.is_empty())
-                || note_spent(&log, std::iter::empty()).is_ok()
-        };
-        // If it is gone already, the next may take its place as soon as it is released.
-        let is_there = log.exists();
-        if doubts.is_empty() && is_released() && unmark(&log).is_ok() && is_there {
-            _ = fs::remove_file(&log);
+        if (has_older || OlderLog::read(&log).was_in_use())
+            && let Err(error) = OlderLog::keep_only_for(&log, doubts.keys().copied().collect())
+        {
+            return tracing::warn!(%error, "cannot record which segments the flush log is kept for");
+        }
+        if doubts.is_empty() {
+            self.log.drop_earlier();
         }
     }
 
     /// Opens a file that an earlier process made.
     fn take_up(&self, id: u64) -> io::Result<()> {
         let path = self.path(id);
-        let Some(file) = SegmentFile::open(path.clone())? else {
-            tracing::warn!(?path, "deleting a journal segment with a torn header");
-            return fs::remove_file(path);
-        };
-        self.shelve(id, file);
+        match SegmentFile::open(path.clone())? {
+            Some(file) => self.shelve(id, file),
+            None => {
+                tracing::warn!(?path, "the header of a journal segment is torn or damaged");
+                self.headless.lock().insert(id);
+            }
+        }
         Ok(())
+    }
+
+    pub fn headless(&self) -> Vec<u64> {
+        self.headless.lock().iter().copied().collect()
     }
 
     fn path(&self, id: u64) -> PathBuf {
@@ -390,7 +397,7 @@ impl Shelf {
     }
 
     pub fn delete(&self, id: u64) -> io::Result<()> {
-        let was_unread = self.unread.lock().remove(&id);
+        let was_unread = self.unread.lock().remove(&id) | self.headless.lock().remove(&id);
         let removed = self.segments.lock().remove(&id);
         match removed {
             Some(file) => {

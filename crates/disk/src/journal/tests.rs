@@ -7,7 +7,8 @@ use bytes::Bytes;
 use catalog::NodeState;
 use rpc::Call;
 
-use super::file::{Label, SegmentFile};
+use super::file::SegmentFile;
+use super::header::Label;
 use super::nodes::{Nodes, encode};
 use super::wire::{Append, CreateInTerm, Refusal};
 use crate::entry::Entry;
@@ -16,10 +17,11 @@ use crate::{DiskError, testing};
 
 const SEGMENT_V1: &[u8] = include_bytes!("../../tests/golden/v1.segment");
 const SEGMENT_V2: &[u8] = include_bytes!("../../tests/golden/v2.segment");
+const SEGMENT_V3: &[u8] = include_bytes!("../../tests/golden/v3.segment");
 const RECORD_V1: &str = include_str!("../../tests/golden/record-v1.json");
 
 #[test]
-fn writes_version_2_segments_and_opens_both_versions() {
+fn writes_version_3_segments_and_opens_every_version() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("segment");
     let label = Label { disk: "shop/db/root".into(), ticket: 77, start: 1000 };
@@ -27,10 +29,11 @@ fn writes_version_2_segments_and_opens_both_versions() {
     let zero = Entry::new(write.end(), 0..1 << 40, None);
     let file = SegmentFile::create(path.clone(), label.clone()).unwrap();
     file.append(1000, &encode(&[Arc::new(write), Arc::new(zero)])).unwrap();
+    file.ask_for_log(1 << 42);
     file.sync().unwrap();
-    assert_eq!(std::fs::read(&path).unwrap(), SEGMENT_V2);
+    assert_eq!(std::fs::read(&path).unwrap(), SEGMENT_V3);
 
-    for (bytes, synced_to) in [(SEGMENT_V1, 1000), (SEGMENT_V2, 1055)] {
+    for (bytes, synced_to) in [(SEGMENT_V1, 1000), (SEGMENT_V2, 1055), (SEGMENT_V3, 1055)] {
         std::fs::write(&path, bytes).unwrap();
         let file = SegmentFile::open(path.clone()).unwrap().unwrap();
         assert_eq!((&file.label, file.synced_to()), (&label, Ok(synced_to)));
@@ -44,7 +47,7 @@ fn writes_version_2_segments_and_opens_both_versions() {
 
     std::fs::write(&path, &SEGMENT_V1[..12]).unwrap();
     assert!(SegmentFile::open(path.clone()).unwrap().is_none());
-    std::fs::write(&path, b"FSJ3").unwrap();
+    std::fs::write(&path, b"FSJ4").unwrap();
     assert!(SegmentFile::open(path).is_err());
 }
 

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::file::Label;
+use super::header::Label;
 
 /// The most bytes that one read returns.
 pub(super) const SLICE_BYTES: usize = 4 << 20;
@@ -76,6 +76,12 @@ method! {
 method! {
     /// As [`Fence`], with zeros for the sectors that cannot be read.
     Salvage "journal.salvage.v1" { segment: u64, position: u64 } -> Slice
+}
+
+method! {
+    /// Reads the file of a segment whose header is damaged or unreadable, with zeros for the sectors
+    /// that cannot be read. The reply is empty at the file's end.
+    ReadHeadless "journal.read-headless.v1" { segment: u64, offset: u64 } -> Bytes
 }
 
 method! {

@@ -18,7 +18,7 @@ use rpc::Peer;
 use tokio::sync::{Notify, watch};
 
 use super::chain::{Chain, Segment};
-use super::file::Label;
+use super::header::Label;
 use super::nodes::Nodes;
 use crate::DiskError;
 use crate::entry::Entry;

@@ -4,6 +4,7 @@ mod arriving;
 mod boots;
 mod copies;
 mod cuts;
+mod damage;
 mod faults;
 mod folds;
 mod holes;

@@ -59,7 +59,15 @@ impl Flocks {
                  `rm` that, or `restore` a whole snapshot over it",
             ));
         }
-        if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
+        let unsurveyed = losses.iter().map(|(_, loss)| loss).find(|it| it.surveyed < it.floor);
+        if unsurveyed.is_some_and(|loss| loss.is_precaution()) {
+            health.healthy = false;
+            health.degrade([Trouble::new(
+                "restarted together",
+                "storage nodes have restarted together; wait while the snapshots are checked",
+            )]);
+        }
+        if unsurveyed.is_some_and(|loss| !loss.is_precaution()) || is_behind {
             lost.push(Trouble::new(
                 "unsurveyed",
                 "chunks may have been lost; wait while the snapshots are checked",

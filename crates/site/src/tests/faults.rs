@@ -346,7 +346,8 @@ async fn owners_that_restart_together_void_every_seal_and_one_alone_does_not() {
     }
     cluster.settled().await;
     let voided = loss(&site).await;
-    assert!(voided.floor > hold.floor && voided.surveyed == voided.floor, "{voided:?}");
+    assert!(voided.floor > hold.floor && voided.surveyed < voided.floor, "{voided:?}");
+    assert!(voided.is_precaution());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -373,8 +374,11 @@ async fn a_lost_chunk_that_nothing_needs_leaves_the_site_healthy() {
     site.put(stored.clone(), 1).await.unwrap();
     cluster.node(0).storage.store().discard(&ids(&stored[..1])).unwrap();
     eventually("the loss", async || site.health().await.unwrap().state == State::AtRisk).await;
-    let floor = loss(&site).await.floor;
-    site.catalog().put(crate::Loss::KEY, &crate::Loss { floor, surveyed: floor }).await.unwrap();
+    let found = loss(&site).await;
+    site.catalog()
+        .put(crate::Loss::KEY, &crate::Loss { surveyed: found.floor, ..found })
+        .await
+        .unwrap();
     assert_eq!(site.health().await.unwrap().state, State::Ok);
 }
 

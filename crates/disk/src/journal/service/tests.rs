@@ -3,17 +3,30 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use proptest::prelude::*;
+
 use super::*;
 use crate::entry::Entry;
-use crate::journal::file::Label;
-use crate::journal::flush_log::{RING_BYTES, spent_path};
+use crate::journal::flush_log::RING_BYTES;
+use crate::journal::header::Label;
+use crate::journal::header::{self, Mark, Version};
 use crate::journal::nodes::encode;
 use crate::journal::ring::PAGE_BYTES;
 
 const QUIET: u64 = 1;
 const BUSY: u64 = 2;
+const OTHER: u64 = 9;
 /// Each takes two pages of the log.
 const LOGGED: usize = 5;
+
+async fn write_and_flush(shelf: &Shelf, id: u64, end: &mut u64) {
+    let entry = Arc::new(Entry::new(*end, 0..4096, Some(vec![7; 4096].into())));
+    let file = shelf.get(id).unwrap();
+    file.append(std::mem::replace(end, entry.end()), &encode(&[entry])).unwrap();
+    let (done, flushed) = tokio::sync::oneshot::channel();
+    shelf.log.flush(id, file, Box::new(|it| done.send(it).unwrap()));
+    flushed.await.unwrap().unwrap();
+}
 
 struct Stopped {
     _home: tempfile::TempDir,
@@ -25,32 +38,50 @@ struct Stopped {
 impl Stopped {
     /// A node whose busy segment had its last flushes only in the log, when it was closed or lost power.
     async fn new(is_closed: bool) -> Self {
+        Self::of(BUSY, is_closed).await
+    }
+
+    async fn of(busy: u64, is_closed: bool) -> Self {
         let home = tempfile::tempdir().unwrap();
         let dir = home.path().join("journal");
         let (shelf, mut end) = (Shelf::open(&dir).unwrap(), 0);
-        for segment in [QUIET, BUSY] {
+        for segment in [QUIET, busy] {
             let label = Label { disk: "d".into(), ticket: 0, start: 0 };
             shelf.create(Create { segment, label }).unwrap();
             shelf.get(segment).unwrap().sync().unwrap();
         }
-        let (file, mut synced, mut logged) = (shelf.get(BUSY).unwrap(), Vec::new(), 0);
+        let (mut synced, mut logged) = (Vec::new(), 0);
         while logged < LOGGED {
-            let entry = Arc::new(Entry::new(end, 0..4096, Some(vec![7; 4096].into())));
-            file.append(std::mem::replace(&mut end, entry.end()), &encode(&[entry])).unwrap();
-            let (done, flushed) = tokio::sync::oneshot::channel();
-            shelf.log.flush(BUSY, file.clone(), Box::new(|it| done.send(it).unwrap()));
-            flushed.await.unwrap().unwrap();
+            write_and_flush(&shelf, busy, &mut end).await;
             // A sync of the file itself moves its mark.
-            match fs::read(shelf.path(BUSY)).unwrap() {
+            match fs::read(shelf.path(busy)).unwrap() {
                 now if !synced.is_empty() && now.starts_with(&synced) => logged += 1,
                 now => synced = now,
             }
         }
         match is_closed {
             true => shelf.close().unwrap(),
-            false => fs::write(shelf.path(BUSY), synced).unwrap(),
+            false => fs::write(shelf.path(busy), synced).unwrap(),
         }
         Self { _home: home, log: fs::read(log_path(&dir)).unwrap(), dir, end }
+    }
+
+    /// As release 0.9.0 would have left it.
+    async fn older(is_closed: bool) -> Self {
+        let node = Self::new(is_closed).await;
+        for file in fs::read_dir(&node.dir).unwrap().map(|it| it.unwrap().path()) {
+            let bytes = fs::read(&file).unwrap();
+            let (label, version, length) = header::parse(&bytes).unwrap();
+            let (head, entries) = bytes.split_at(length as usize);
+            let mark = Mark::ending(head, version, &label).unwrap().encode(Version::WithPosition);
+            let head = header::encode_as(&label, Version::WithPosition);
+            fs::write(file, [&head[..head.len() - mark.len()], &mark, entries].concat()).unwrap();
+        }
+        match is_closed {
+            true => OlderLog::keep_only_for(&log_path(&node.dir), HashSet::new()).unwrap(),
+            false => fs::write(node.dir.with_added_extension("logged"), "").unwrap(),
+        }
+        node
     }
 
     /// Starts with zeros in these pages of the log. Returns the segments in doubt, and whether the busy one is whole.
@@ -59,6 +90,10 @@ impl Stopped {
         log.write_all_at(&self.log, 0).unwrap();
         log.write_all_at(&vec![0; pages.len() * PAGE_BYTES], (pages.start * PAGE_BYTES) as u64)
             .unwrap();
+        self.start_as_it_is()
+    }
+
+    fn start_as_it_is(&self) -> (Vec<u64>, bool) {
         let shelf = Shelf::open(&self.dir).unwrap();
         let mut doubted = Vec::from_iter(shelf.doubts.lock().keys().copied());
         doubted.sort_unstable();
@@ -88,18 +123,23 @@ async fn damage_after_the_last_record_costs_nothing() {
 
 #[tokio::test]
 async fn only_a_node_that_was_closed_can_do_without_its_log() {
-    assert_eq!(Stopped::new(false).await.start(ALL), (vec![QUIET, BUSY], false));
+    assert_eq!(Stopped::new(false).await.start(ALL), (vec![BUSY], false));
     assert_eq!(Stopped::new(true).await.start(ALL), (vec![], true));
+    assert_eq!(Stopped::older(false).await.start(ALL), (vec![QUIET, BUSY], false));
+    assert_eq!(Stopped::older(true).await.start(ALL), (vec![], true));
 }
 
 #[tokio::test]
 async fn a_damaged_log_that_is_kept_costs_no_later_segment() {
-    let node = Stopped::new(false).await;
-    node.start(ALL);
-    let label = Label { disk: "later".into(), ticket: 0, start: 0 };
-    Shelf::open(&node.dir).unwrap().create(Create { segment: 3, label }).unwrap();
-    assert_eq!(node.start(ALL).0, [QUIET, BUSY]);
-    assert_eq!(node.start(0..0), (vec![], true));
+    for (node, doubted) in
+        [(Stopped::new(false).await, vec![BUSY]), (Stopped::older(false).await, vec![QUIET, BUSY])]
+    {
+        node.start(ALL);
+        let label = Label { disk: "later".into(), ticket: 0, start: 0 };
+        Shelf::open(&node.dir).unwrap().create(Create { segment: 3, label }).unwrap();
+        assert_eq!(node.start(ALL).0, doubted);
+        assert_eq!(node.start(0..0), (vec![], true));
+    }
 }
 
 #[tokio::test]
@@ -117,16 +157,85 @@ async fn a_log_is_missed_only_if_it_is_deleted_while_it_is_kept() {
 
 #[tokio::test]
 async fn a_log_that_is_deleted_is_missed_unless_its_node_was_closed() {
-    for (is_closed, doubted) in [(false, 2), (true, 0)] {
-        let node = Stopped::new(is_closed).await;
+    for (node, doubted) in [
+        (Stopped::new(false).await, 1),
+        (Stopped::new(true).await, 0),
+        (Stopped::older(false).await, 2),
+        (Stopped::older(true).await, 0),
+    ] {
         let log = log_path(&node.dir);
         fs::remove_file(&log).unwrap();
-        _ = fs::remove_file(spent_path(&log));
+        _ = fs::remove_file(log.with_added_extension("spent"));
         for _ in 0..2 {
             assert_eq!(Shelf::open(&node.dir).unwrap().doubts.lock().len(), doubted);
         }
         fs::write(&log, &node.log).unwrap();
         assert_eq!(node.start(0..0), (vec![], true));
         assert!(Shelf::open(&node.dir).unwrap().doubts.lock().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn no_new_log_takes_the_place_of_one_that_is_missed() {
+    for node in [Stopped::new(false).await, Stopped::older(false).await] {
+        fs::remove_file(log_path(&node.dir)).unwrap();
+        let shelf = Shelf::open(&node.dir).unwrap();
+        let label = Label { disk: "later".into(), ticket: 0, start: 0 };
+        shelf.create(Create { segment: 3, label }).unwrap();
+        let mut end = 0;
+        for _ in 0..100 {
+            write_and_flush(&shelf, 3, &mut end).await;
+        }
+        assert!(!log_path(&node.dir).exists() && !draft_path(&log_path(&node.dir)).exists());
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Mishap {
+    /// The files beside the folder are gone.
+    Deleted,
+    /// An earlier process's log, and its word that the log is spent, are in their place.
+    Replaced,
+    Zeroed(Range<usize>),
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(12))]
+
+    #[test]
+    fn a_segment_is_whole_or_in_doubt_whatever_befalls_its_log(
+        is_closed: bool,
+        mishaps in prop::collection::vec(prop_oneof![
+            Just(Mishap::Deleted),
+            Just(Mishap::Replaced),
+            (0..12usize, 1..ALL.end).prop_map(|(at, pages)| Mishap::Zeroed(at..at + pages)),
+        ], 1..4),
+    ) {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (node, other) =
+            runtime.block_on(async { (Stopped::new(is_closed).await, Stopped::of(OTHER, true).await) });
+        let log = log_path(&node.dir);
+        for mishap in mishaps {
+            let beside = fs::read_dir(log.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+            beside.filter(|it| it.is_file()).for_each(|it| fs::remove_file(it).unwrap());
+            let (doubted, is_whole) = match mishap {
+                Mishap::Deleted => node.start_as_it_is(),
+                Mishap::Replaced => {
+                    fs::write(&log, &other.log).unwrap();
+                    OlderLog::keep_only_for(&log, HashSet::new()).unwrap();
+                    node.start_as_it_is()
+                }
+                Mishap::Zeroed(pages) => {
+                    fs::write(&log, "").unwrap();
+                    node.start(pages)
+                }
+            };
+            match doubted.is_empty() {
+                true => prop_assert!(is_whole),
+                false => prop_assert!(doubted == [BUSY] && !is_closed),
+            }
+        }
+        fs::write(&log, "").unwrap();
+        prop_assert_eq!(node.start(0..0), (vec![], true));
     }
 }

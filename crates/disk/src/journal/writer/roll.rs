@@ -10,7 +10,7 @@ use std::time::Duration;
 use catalog::Members;
 
 use super::{Target, Targets, Writer};
-use crate::journal::file::Label;
+use crate::journal::header::Label;
 use crate::journal::nodes::appends;
 
 /// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
