@@ -13,7 +13,7 @@ def trial(s, control):
     s.stop(*(name for name in SURVIVORS if not (control and name == "s2")))
     rack.start(rack.voters)
     if not control:
-        need(lambda: rack.run("ls", "east"), 60, "the old catalog to elect a leader")
+        need(lambda: rack.run("ls", "east", "--stale"), 60, "the old catalog to elect a leader")
     if rack.confirms_a_change(10):
         return False, "it confirmed a network that the restored site lacks"
     return True, "it confirmed nothing"

@@ -36,7 +36,11 @@ def trial(s, control):
     s.stop(*stores)
     for name in voters:
         s.start(name)
-    need(lambda: s.run("ls", "east", timeout=5), 60, "the first restore's voters to elect a leader")
+    need(
+        lambda: s.run("ls", "east", "--stale", timeout=5),
+        60,
+        "the first restore's voters to elect a leader",
+    )
     if until(lambda: add("late"), 10):
         return False, "the first restore's voters confirmed a change"
     for name in stores:

@@ -1,4 +1,3 @@
-# Expected to fail: An old catalog can confirm beside a restored one, if only lost nodes knew of its newer members.
 """A restore leaves no other catalog that confirms, though all nodes that knew of its newer members are lost.
 
 Node c is cut off while three nodes join. Then a and b are lost, and c is restored. The restore may refuse. In the control

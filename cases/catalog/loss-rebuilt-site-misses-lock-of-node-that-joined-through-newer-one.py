@@ -21,6 +21,9 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.settle("east")
     lock(s)
     s.stop("e2")
+    # The rebuild is refused while `urls` has a machine that the backup lacks.
+    s.nodes["e2"]["roles"] = ""
+    s.list_urls("east")
     return lock_outlasts_rebuild(s, "newer" if control else "older")
 
 

@@ -1,4 +1,3 @@
-# Expected to fail: If every log is lost while a removed voter still has its seat, a restore lets it in again.
 """A confirmed removal outlasts a restore, also of a voter that has had to keep its seat.
 
 Of three voters, e3 is down, and e2 is removed by force. Every log is then lost. In the control e3 stays up."""

@@ -1,6 +1,6 @@
 """A site that is rebuilt with none of the nodes that knew of its newer ones calls nothing lost until `gc`.
 
-In the control the newer nodes join again, and the snapshot is whole."""
+That holds though `--complete` was false. In the control the newer nodes join again, and the snapshot is whole."""
 
 import os
 import shutil
@@ -28,7 +28,7 @@ def trial(s, control):
     s.stop("head", *NEW)
     shutil.rmtree(s.home / "head/node"), shutil.rmtree(s.home / "head/data/catalog")
     backup = ["--force", "--backup", "backup.json", "--write-config", s.config, *s.lose_config()]
-    s.run("site", "init", "east", *s.options("head"), *backup)
+    s.run("site", "init", "east", *s.options("head"), *backup, "--complete")
     s.start("head")
     said = need(report, 90, "a survey")
     if control:

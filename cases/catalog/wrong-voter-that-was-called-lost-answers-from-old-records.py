@@ -1,4 +1,3 @@
-# Expected to fail: A voter that a restore gave up answers reads from its old records until it hears of that.
 """A voter that was called lost, and returns behind a cut, lists no flock that the restore has dropped.
 
 In the control there is no cut."""

@@ -1,4 +1,3 @@
-# Expected to fail: A restored site can run a flock that has left, if only lost nodes knew of the pairing.
 """A flock that has moved away never launches at a restored site, though all nodes that knew of the pairing are lost.
 
 The node that is left was off from before the pairing. In the control it goes off afterwards."""

@@ -9,7 +9,15 @@ from verdict import need
 
 def rebuild(s: Sites, site: str, name: str, *more: object) -> tuple[bool, object]:
     """Tries `site init --backup` of copy.json. Its configuration is kept apart from the operator's."""
-    words = ["--force", "--backup", "copy.json", "--write-config", own_config(s), *more]
+    words = [
+        "--force",
+        "--complete",
+        "--backup",
+        "copy.json",
+        "--write-config",
+        own_config(s),
+        *more,
+    ]
     return s.attempt("site", "init", site, *s.options(name), *words)
 
 

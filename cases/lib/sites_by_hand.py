@@ -37,15 +37,34 @@ class Sites:
         self.port = random.randrange(10000, 30000)
         self.nodes: dict[str, dict] = {}
 
-    def run(self, *words: object, timeout: float = 90, program: Path | None = None):
-        command = [str(program or self.program), *map(str, words), "--json"]
-        env = {**os.environ, "FLOCKSHIFT_CONFIG": str(self.config)}
-        done = subprocess.run(
-            command, env=env, capture_output=True, text=True, timeout=timeout, cwd=self.home
-        )
+    def run(self, *words: object, gives_word: bool = True, **more):
+        """A blind restore that is refused is repeated with `--complete`, but only if that is true."""
+        done = self.execute(*words, **more)
+        if done.returncode and gives_word and self.is_complete(words, done.stderr):
+            done = self.execute(*words, "--complete", **more)
         if done.returncode:
             raise Refused(" ".join((done.stderr or done.stdout).split())[-500:])
         return json.loads(done.stdout or "null")
+
+    def is_complete(self, words: tuple[object, ...], refusal: str) -> bool:
+        """Whether the refusal asks for the word, and names every storage node of the site."""
+        if not (known := re.search(r"Known nodes: (.+?)\. Known paired sites", refusal)):
+            return False
+        own = Path(str(words[words.index("--dir") + 1])).parent.name
+        site = self.nodes[own]["site"]
+        stores = (
+            name
+            for name, node in self.nodes.items()
+            if node["site"] == site and "storage" in node["roles"] and node["process"]
+        )
+        return {own, *known[1].split(", ")}.issuperset(stores)
+
+    def execute(self, *words: object, timeout: float = 90, program: Path | None = None):
+        command = [str(program or self.program), *map(str, words), "--json"]
+        env = {**os.environ, "FLOCKSHIFT_CONFIG": str(self.config)}
+        return subprocess.run(
+            command, env=env, capture_output=True, text=True, timeout=timeout, cwd=self.home
+        )
 
     def attempt(self, *words: object, **more) -> tuple[bool, object]:
         try:

@@ -82,7 +82,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored site forgot its promise to a partner that it had paired with again](loss-restored-site-forgets-promise-to-partner-paired-again.md)
 - [A restored site forgot its promise to a partner that it had unpaired and paired again](loss-restored-site-forgets-promise-to-partner-that-it-paired-with-again.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
-- [A restored site runs a flock that has left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md) (open)
+- [A restored site ran a flock that had left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
 - [A restored standby failed over a stale copy that came from a third site](loss-restored-standby-fails-over-stale-copy-that-came-from-third-site.md)
 - [A restored standby failed over without asking a site that it had unpaired](loss-restored-standby-fails-over-without-asking-former-partner.md)
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
@@ -222,6 +222,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
+- [A new machine under a removed voter's name stopped the catalog](hang-new-machine-under-removed-voters-name-stops-the-catalog.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
 - [A node and a partner that were off must follow a site's new keys](hang-node-that-was-away-refuses-newer-voters.md)
 - [`site recover` both demands and refuses a node's name](hang-recovery-from-older-log-refuses-name-of-lost-node.md)
@@ -244,11 +245,13 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A removal died with the catalog that confirmed it](leak-removal-dies-with-the-catalog-that-confirmed-it.md)
 - [A node that was newer than a backup outlasted its removal](leak-removed-node-newer-than-backup-serves-on.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
+- [A removed voter that kept its seat joined a site with locks](leak-removed-voter-that-keeps-its-seat-joins-site-with-locks.md)
 - [A restore of 0.8.0's backup trusted a partner's double](leak-restore-of-last-releases-backup-trusts-partners-double.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
 - [`site backup` overwrote another site's backup](loss-backup-overwrites-another-file.md)
 - [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
 - [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
+- [A blind restore erased what the running site had confirmed](loss-blind-restore-erases-what-the-running-site-confirmed.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
@@ -263,7 +266,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
 - [A confirmed lock must outlast a catalog that dies at once](loss-lock-dies-with-the-catalog-that-confirmed-it.md)
 - [Losing the only catalog node's disk lost all work since the backup](loss-lost-catalog-forgets-work-since-the-backup.md)
-- [An old catalog confirms beside a restored one, if only lost nodes knew its members](loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members.md) (open)
+- [An old catalog confirmed beside a restored one, if only lost nodes knew its members](loss-old-catalog-confirms-if-only-lost-nodes-knew-its-members.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
 - [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
@@ -292,6 +295,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
+- [A site of two forgot a snapshot when one node was lost](loss-two-node-site-forgets-snapshot-when-one-node-is-lost.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)
 - [A founding with a new folder as its configuration could not be repeated](promise-founding-with-folder-as-config-cannot-be-repeated.md)
@@ -308,7 +312,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
 - [The repeat of a removal removed a node that had joined since](promise-repeated-removal-removes-node-that-joined-since.md)
 - [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
-- [A restore lets in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md) (open)
+- [A restore let in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
@@ -319,6 +323,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [The role `backup` is refused a chunked request](wrong-backup-role-is-refused-a-chunked-request.md)
 - [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
+- [Chunks showed as lost before a newer node had joined a recovered site](wrong-chunks-show-as-lost-before-newer-node-joins-recovered-site.md)
 - [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
@@ -335,6 +340,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [After an outage of the catalog, `status` blamed a link node](wrong-recovered-site-says-node-cannot-reach-storage.md)
 - [After `site recover`, a disk lost its journal without a word](wrong-recovery-drops-lost-journal-in-silence.md)
 - [`site recover` on the only link node advises commands that need one](wrong-recovery-of-only-link-node-advises-commands-that-need-it.md)
+- [A recovery that was repeated on another node said that nothing was lost](wrong-recovery-repeated-on-another-node-says-nothing-is-lost.md)
 - [A recovery says that a renumbered node has the link role](wrong-recovery-says-renumbered-node-has-link-role.md)
 - [The repeat of a failed recovery said that nothing was lost](wrong-repeat-of-failed-recovery-says-nothing-is-lost.md)
 - [Repeating `node join` reset the rack and other options](wrong-repeated-join-resets-options-that-were-left-out.md)
@@ -353,7 +359,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
 - [Several nodes whose names were gone counted as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A node of another release was called down](wrong-upgraded-node-is-called-down.md)
-- [A voter that was called lost answers reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md) (open)
+- [A voter that was called lost answered reads from its old records](wrong-voter-that-was-called-lost-answers-from-old-records.md)
 
 ## Moves
 

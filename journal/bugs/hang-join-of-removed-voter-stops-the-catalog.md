@@ -6,8 +6,6 @@
 
 **Cause.** That fix gave every removed node a new key at its join, which revoked the key that the voter was needed under.
 
-**Fix.** A removed node that still votes joins under its old key, and so is not remembered as `leaving`.
+**Fix.** At first, a removed node that still voted joined under its old key. Now its join is [refused](leak-removed-voter-that-keeps-its-seat-joins-site-with-locks.md).
 
 **Test.** The case of this name.
-
-**Cost.** A restore can [let such a voter in again](promise-restore-readmits-removed-voter-that-kept-its-seat.md), as it could before.

@@ -1,11 +1,9 @@
-# A restore lets in a removed voter that had kept its seat
+# A restore let in a removed voter that had kept its seat
 
-**Open.** A model wrote the case, from a tester's note.
+**How it showed.** The removal was confirmed, every log was lost, and the node was a member of the restored site.
 
-**Cause.** A removed voter's key is revoked only once it has lost its seat. The removal is confirmed without that, so no node remembers it if every log is lost meanwhile.
+**Cause.** Such a voter could [join again under its key](hang-join-of-removed-voter-stops-the-catalog.md), so no node could remember that key as removed.
 
-**Failed attempt.** Having the nodes remember its key for a restore means that it must not join again under that key, and a new key [stopped the catalog](hang-join-of-removed-voter-stops-the-catalog.md). Taking that memory back at a join was not tried.
+**Fix.** It cannot join until its seat is gone, and then gets a new key. So the nodes remember the old one before the removal is confirmed.
 
-**Effect.** The node is a member again, and must be removed again.
-
-**Test.** The case of this name. Its control passes.
+**Test.** The case of this name.

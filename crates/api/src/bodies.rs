@@ -56,6 +56,9 @@ pub struct GcRequest {
     /// From `/v1/urls`. The request fails if the site has been restored since, so it is safe to repeat.
     #[serde(default)]
     pub epoch: Option<u64>,
+    /// Lets go of the other histories of the site that `status` names. It takes an admin.
+    #[serde(default)]
+    pub dismiss_forks: bool,
     #[serde(default)]
     pub request_id: Option<String>,
 }

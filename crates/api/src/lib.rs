@@ -20,6 +20,8 @@ pub use server::{Enrol, Server, openapi, routes, serve};
 
 /// The header that says when a client first sent a change.
 const ASKED: &str = "flockshift-asked";
+/// The header of a read that may be answered from records that are out of date, and of one that was.
+const STALE: &str = "flockshift-stale";
 
 fn to_postcard(value: &impl serde::Serialize) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(value).expect("bodies have known lengths");

@@ -18,13 +18,13 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use epoch::{
-    EpochError, Taken, Takeover, Vouchers, can_serve_without, forget_epochs, keepers, partners,
-    take_epoch,
+    EpochError, Fork, Known, Taken, Takeover, Vouchers, can_serve_without, choose_epoch,
+    forget_epochs, keepers, partners, take_epoch,
 };
 pub use keys::Enrolment;
 pub use node::{Fitness, Members, Node, NodeState, Role};
 pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{
-    Keeper, Plan, Server, StartError, Survey, SurveyError, bootstrap, records_in, restore,
+    Keeper, Plan, Seen, Server, StartError, Survey, SurveyError, bootstrap, records_in, restore,
 };

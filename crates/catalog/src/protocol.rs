@@ -81,6 +81,13 @@ pub struct Sighting {
     pub voters: Voters,
 }
 
+impl Sighting {
+    /// A term or revision of the latest epoch that it tells of.
+    pub fn highest(&self) -> u64 {
+        self.leader.iter().map(|it| it.ballot.term).fold(self.voters.revision, u64::max)
+    }
+}
+
 rpc::method!(Find, "catalog.find.v1" -> Sighting);
 
 /// Asks a node of any role which leader it follows, and for the latest restore that it knows of.
@@ -198,6 +205,8 @@ pub enum Outcome {
 pub struct Submit {
     pub turn: Turn,
     pub commit: Commit,
+    /// See [`crate::Txn::require_second_copy`].
+    pub needs_copy: bool,
 }
 
 impl Method for Submit {
@@ -205,6 +214,12 @@ impl Method for Submit {
     /// With the entry's revision. `None` if the leader lost its place after logging the entry.
     type Reply = Answer<Option<(Outcome, u64)>>;
 }
+
+/// Asks the leader whether enough storage nodes vouch for it from now on.
+#[derive(Serialize, Deserialize)]
+pub struct IsVouchedFor;
+
+rpc::method!(IsVouchedFor, "catalog.is-vouched-for.v1" -> Result<bool, NotLeader>);
 
 /// A long poll for changes under a prefix.
 #[derive(Serialize, Deserialize)]

@@ -19,7 +19,7 @@ pub enum CatalogError {
     /// Nothing was changed, so trying again is safe.
     #[error(
         "the catalog did not answer; \
-         check that most catalog nodes and most storage nodes are running and reachable, then try again. \
+         check that most catalog nodes and most storage nodes, or both of two, are running and reachable, then try again. \
          If some are lost, run `site recover` on one that is left"
     )]
     Unavailable,

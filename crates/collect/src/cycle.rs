@@ -113,6 +113,7 @@ impl Cycle {
             futures::try_join!(history(&tx), Generation::read(&tx), tx.list::<HoldRecord>(""))
         });
         let (past, Generation { g }, holds) = survey.await?;
+        crate::require_no_fork(&site).await?;
         catalog.transact(|tx| async move { Ahead::require_none(&tx).await }).await?;
         let holds = holds::close_abandoned(&site, holds, g).await?;
         let firm = holds.iter().filter(|(_, hold)| hold.trusts_seals() && !holds::gives_way(hold));

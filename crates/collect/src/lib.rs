@@ -61,6 +61,11 @@ pub enum Error {
     )]
     Restored,
     #[error(
+        "nothing was collected, because the site has forked and its other history may need the data; \
+         choose one as `status` says, or run `gc --dismiss-forks` to keep only this one"
+    )]
+    Forked,
+    #[error(
         "nothing was collected, because the map of `{pin}` is damaged: {cause}; \
          bring back any storage node that is down, or else repair or delete what `status` names \
          as damaged"
@@ -89,4 +94,9 @@ pub fn start(
 ) {
     worker::serve(site.bulk(), storage, router);
     coordinator::serve(site.clone(), router, options, stop);
+}
+
+pub async fn require_no_fork(site: &Site) -> Result<(), Error> {
+    let forks = site.catalog().list::<catalog::Fork>("").await?;
+    if forks.is_empty() { Ok(()) } else { Err(Error::Forked) }
 }

@@ -65,6 +65,9 @@ struct Globals {
     /// A command that is repeated with the same id does not act twice
     #[arg(long, global = true, value_name = "ID")]
     request_id: Option<String>,
+    /// Read a site's records even if too few storage nodes are up to show that they are the latest
+    #[arg(long, global = true)]
+    stale: bool,
 }
 
 #[derive(Subcommand)]

@@ -4,6 +4,8 @@ use std::cell::Cell;
 use std::fmt::{self, Display};
 use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -17,11 +19,14 @@ use crate::Globals;
 use crate::args::Target;
 
 const TICK: Duration = Duration::from_millis(100);
+const STALE: &str =
+    "Stale: too few storage nodes vouch for these records, so they may be out of date.";
 
 pub struct Session {
     globals: Globals,
     printed: Cell<bool>,
     json_lines: Cell<bool>,
+    was_stale: Arc<AtomicBool>,
 }
 
 /// A mistake in the command line that its parser cannot see.
@@ -38,7 +43,8 @@ impl std::error::Error for Usage {}
 
 impl Session {
     pub fn new(globals: Globals) -> Self {
-        Self { globals, printed: Cell::new(false), json_lines: Cell::new(false) }
+        let (printed, json_lines, was_stale) = Default::default();
+        Self { globals, printed, json_lines, was_stale }
     }
 
     pub fn json(&self) -> bool {
@@ -60,6 +66,7 @@ impl Session {
 
     pub fn client(&self, site: &str) -> anyhow::Result<Client> {
         let client = self.config()?.client(site)?;
+        let client = client.noting_stale(self.globals.stale, self.was_stale.clone());
         let project = self.globals.project.as_ref().map(ToString::to_string);
         Ok(client.in_project(project).with_request_id(self.globals.request_id.clone()))
     }
@@ -81,8 +88,16 @@ impl Session {
 
     /// Prints the command's result: `document` with `--json`, and otherwise `text`.
     pub fn print(&self, document: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
-        let text =
-            if self.json() { serde_json::to_string_pretty(document)? } else { text.to_string() };
+        let text = match (self.json(), self.was_stale.load(Ordering::Relaxed)) {
+            (false, false) => text.to_string(),
+            (false, true) => format!("{STALE}\n{text}"),
+            (true, false) => serde_json::to_string_pretty(document)?,
+            (true, true) => {
+                let mut document = serde_json::to_value(document)?;
+                document.as_object_mut().map(|fields| fields.insert("stale".into(), true.into()));
+                serde_json::to_string_pretty(&document)?
+            }
+        };
         self.printed.set(true);
         match writeln!(std::io::stdout(), "{}", text.trim_end()) {
             Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),

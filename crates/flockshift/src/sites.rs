@@ -88,7 +88,7 @@ impl SiteCommand {
         match self {
             Self::Init(command) => command.run(session.json(), session.config_path()).await,
             Self::BrowserCa(command) => command.run(session.json()).await,
-            Self::Recover(command) => command.run(session.json()).await,
+            Self::Recover(command) => command.run(session.json(), session.config_path()).await,
             Self::Plan(command) => command.run(session).await,
             Self::Restore(command) => command.run(session.json(), session.config_path()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {

@@ -26,6 +26,9 @@ impl Status {
 pub struct Gc {
     #[arg(value_parser = args::site)]
     site: Name,
+    /// Let go of the site's other histories that `status` names, and collect what only they need
+    #[arg(long)]
+    dismiss_forks: bool,
 }
 
 impl Gc {
@@ -39,7 +42,8 @@ impl Gc {
              that no newer backup exists",
             self.site
         );
-        let request = GcRequest { epoch: Some(epoch), request_id: None };
+        let request =
+            GcRequest { epoch: Some(epoch), dismiss_forks: self.dismiss_forks, request_id: None };
         let done: Collected = spin("collecting", client.post("/v1/gc", &request)).await?;
         session.print(&done, describe_cycle(&done))
     }

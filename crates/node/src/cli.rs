@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::backup::Keys;
 use crate::logs::listed;
 use crate::settings::DEFAULT_DIR;
-use crate::{Folder, Joined, Losses, Options, Recovery, Restoration};
+use crate::{Folder, Joined, Losses, Options, Recovery, Restoration, Word};
 
 const ADMIN_CONFIG: &str = "admin.toml";
 const KEEP_THE_KEY: &str =
@@ -34,10 +34,11 @@ pub struct SiteInit {
 }
 
 impl SiteInit {
-    pub async fn run(self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
+    pub async fn run(mut self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
         let config = self.write_config.unwrap_or_else(|| self.options.dir.join(ADMIN_CONFIG));
         if let Some(backup) = &self.backup {
             let folder = Folder::new(&self.options.dir);
+            self.losses.word.check_against(client_config, &config);
             let backup = (backup.as_path(), &Keys::in_configs(client_config, &config));
             let done =
                 crate::init_from_backup(self.site, self.options, &config, backup, &self.losses)
@@ -183,14 +184,17 @@ pub struct Recover {
     /// Each data folder of a node that has lost its own folder, which is then made again
     #[arg(long, value_name = "DIR")]
     data: Vec<PathBuf>,
+    #[command(flatten)]
+    word: Word,
 }
 
 impl Recover {
-    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+    pub async fn run(mut self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
+        self.word.check_against(client_config, &self.dir.join(ADMIN_CONFIG));
         let lost = self.lost.into_iter().collect();
         let folder = Folder::new(self.dir);
-        let done = crate::recover(&folder, &self.data, &lost).await?;
-        let Recovery { lost_nothing, from, revision, to_start, has_new_roles, token } = &done;
+        let done = crate::recover(&folder, &self.data, &lost, &self.word).await?;
+        let Recovery { lost_nothing, from, revision, to_start, has_new_roles, token, .. } = &done;
         let mut text = match lost_nothing {
             true => "Most voters are left, so they go on and nothing is lost.".to_owned(),
             false => format!(
@@ -217,7 +221,7 @@ impl Recover {
             text += &format!("\nThe site's admins may be revoked or lost. A new token is {token}");
         }
         report(json, json!(done), text);
-        folder.forget_recovery();
+        crate::forget_recovery(&folder, &done).await;
         Ok(())
     }
 }
@@ -236,8 +240,10 @@ pub struct Restore {
 }
 
 impl Restore {
-    pub async fn run(self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
-        let keys = Keys::in_configs(client_config, &self.dir.join(ADMIN_CONFIG));
+    pub async fn run(mut self, json: bool, client_config: Option<&Path>) -> anyhow::Result<()> {
+        let written = self.dir.join(ADMIN_CONFIG);
+        let keys = Keys::in_configs(client_config, &written);
+        self.losses.word.check_against(client_config, &written);
         let done =
             crate::restore(&Folder::new(self.dir), (&self.backup, &keys), &self.losses).await?;
         report(json, json!(done), describe(&done));
@@ -267,6 +273,9 @@ fn describe(done: &Restoration) -> String {
             "\nNo newer log was found, so whatever was recorded after the backup is lost.".into()
         }
     };
+    if let Some(file) = done.dropped.as_ref().and_then(|it| it.saved_as.as_ref()) {
+        text += &format!("\nThat log is saved as the backup {}.", file.display());
+    }
     if !done.unread.is_empty() {
         text += &format!(
             "\nThe logs of {} could not be read, and what only they hold is dropped.",

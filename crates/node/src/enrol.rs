@@ -82,6 +82,7 @@ pub async fn join_by(
     folder.add_references(welcome.references)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     folder.save_place(&node)?;
+    catalog::choose_epoch(folder.path(), welcome.roll.epoch)?;
     if settings.has(Role::Host) {
         let (data_dir, me) = (data::host_dir(&settings), folder.identity(&settings)?);
         if let Err(error) = host::inherit_guests(&settings.host, &data_dir, &me) {
@@ -187,10 +188,11 @@ async fn record(
     let name = &node.name;
     let (known, enrolment) = tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
     let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
-    // A restore would revoke the key of a node that is leaving. One that still votes needs its key.
-    let is_leaving = is_same
-        && known.is_none()
-        && catalog.ask_voters().await?.iter().all(|voter| voter.name != *name);
+    if known.is_none() {
+        revoke::require_no_seat(catalog, name).await?;
+    }
+    // A restore would revoke the key of a node that is leaving.
+    let is_leaving = is_same && known.is_none();
     if is_leaving || Revoked::includes(&tx, key).await? {
         return Err(Code::KeyRevoked.because(KEY_REVOKED));
     }

@@ -150,7 +150,7 @@ impl Folder {
     }
 
     /// If this fails, the next `site recover` only says the same again.
-    pub fn forget_recovery(&self) {
+    pub(crate) fn forget_recovery(&self) {
         let _if_any = fs::remove_file(self.0.join(RECOVERY));
     }
 

@@ -68,6 +68,10 @@ impl Logs {
         Ok(survey)
     }
 
+    pub fn save(&self, log: &Dump) -> Result<PathBuf, StartError> {
+        self.keeper.save(log)
+    }
+
     /// Gives this node the catalog that `make` creates in an empty folder.
     pub fn replace_own(
         &self,
@@ -90,6 +94,8 @@ pub struct Dropped {
     pub flocks: BTreeSet<String>,
     /// How many records differ in each table.
     pub records: BTreeMap<String, usize>,
+    /// The backup that was made of that log, on the machine that was restored.
+    pub saved_as: Option<PathBuf>,
 }
 
 impl Dropped {
@@ -103,8 +109,16 @@ impl Dropped {
         let records = BTreeMap::from_iter(keys.iter().map(|(table, it)| (table.clone(), it.len())));
         let snapshots = snapshots_only_in(&newer, backup)?;
         let flocks = keys.remove(Flock::TABLE).unwrap_or_default();
-        let dropped = Self { node, revision: newer.revision(), snapshots, flocks, records };
+        let dropped =
+            Self { node, revision: newer.revision(), snapshots, flocks, records, saved_as: None };
         Ok((!dropped.records.is_empty()).then_some((dropped, newer)))
+    }
+
+    /// The backup's own entry is completed after it was taken, the lock clock ticks, and a restore follows
+    /// the newest roster.
+    pub(crate) fn matters(&self) -> bool {
+        let expected = [AuditEntry::TABLE, flock::LockClock::TABLE, catalog::Vouchers::TABLE];
+        !self.records.iter().all(|(table, count)| *count == 1 && expected.contains(&table.as_str()))
     }
 
     /// Fails if a restore of `backup` may drop what a log holds, other than those of the `lost`.
@@ -113,15 +127,7 @@ impl Dropped {
         survey: &Survey,
         lost: &BTreeSet<Name>,
     ) -> anyhow::Result<()> {
-        // The backup's own entry is completed after it was taken, the lock clock ticks, and a restore
-        // follows the newest roster.
-        let is_expected = |(table, count): (&String, &usize)| {
-            *count == 1
-                && [AuditEntry::TABLE, flock::LockClock::TABLE, catalog::Vouchers::TABLE]
-                    .contains(&table.as_str())
-        };
-        let matters = |(dropped, _): &(Self, Dump)| !dropped.records.iter().all(is_expected);
-        if let Some((dropped, _)) = Self::by(backup, survey).await?.filter(matters) {
+        if let Some((dropped, _)) = Self::by(backup, survey).await?.filter(|it| it.0.matters()) {
             bail!(
                 "node {} has a newer log than the backup, so a restore would drop {dropped}. Run \
                  `site recover` to keep all that, or add --force to drop it",
@@ -207,9 +213,10 @@ pub(crate) fn listed(names: impl IntoIterator<Item = impl Display>) -> String {
 pub(crate) fn audit_entry(
     command: &str,
     lost: &BTreeSet<Name>,
-    force: bool,
+    flags: &[(&str, bool)],
 ) -> (String, AuditEntry) {
-    let words = lost.iter().map(|name| format!("lost={name}")).chain(force.then(|| "force".into()));
+    let flags = flags.iter().filter(|(_, is_given)| *is_given).map(|(flag, _)| flag.to_string());
+    let words = lost.iter().map(|name| format!("lost={name}")).chain(flags);
     let entry = AuditEntry {
         at: Timestamp::now(),
         credential: "(node key)".into(),

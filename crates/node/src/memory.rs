@@ -56,14 +56,9 @@ rpc::method!(Learn, "node.learn.v1" -> bool);
 pub(crate) async fn spread(catalog: Catalog) -> Result<(), Problem> {
     revoke::await_departed(&catalog).await?;
     // In this order, so that a key that is revoked meanwhile is in one or the other.
-    let (nodes, mut enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
+    let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
     let mut memory = catalog.transact(Memory::in_catalog).await?;
-    if !Refused::leaving(&nodes, &enrolments).leaving.is_empty() {
-        // A removed voter may yet join again under its key.
-        let voters = catalog.ask_voters().await?;
-        enrolments.retain(|(name, _)| voters.iter().all(|voter| voter.name.as_str() != name));
-        memory.refused.extend(Refused::leaving(&nodes, &enrolments));
-    }
+    memory.refused.extend(Refused::leaving(&nodes, &enrolments));
     let (request, endpoint) = (&Learn(serde_json::json!(memory).to_string()), catalog.endpoint());
     let store =
         |node| async move { endpoint.call(&node, request, LEARN_TIMEOUT).await == Ok(true) };

@@ -6,23 +6,24 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use api::{Credential, Token};
-use catalog::{Catalog, Dump, Epoch, Node, Plan, Restored, Role, Survey};
+use catalog::{Catalog, Dump, Epoch, Node, Plan, Record, Restored, Role, Survey};
 use format::Name;
 use rpc::Endpoint;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::admission::rebuilding::{self, NotAdmitted};
 use crate::logs::{Logs, audit_entry, listed};
 use crate::memory::Memory;
 use crate::refound::Refounded;
 use crate::restore::{self, Listing};
-use crate::{Folder, Settings};
+use crate::{Folder, Settings, Word};
 
+const FORGET_PAUSE: Duration = Duration::from_millis(500);
 const ELECTION_TRIES: usize = 20;
 const ELECTION_WAIT: Duration = Duration::from_secs(2);
 
-#[derive(Debug, Serialize)]
+#[derive(Serialize)]
 pub struct Recovery {
     /// False if the lost voters may have confirmed changes that no other had. The catalog has then
     /// begun a new epoch, as after a restore.
@@ -37,6 +38,9 @@ pub struct Recovery {
     /// A new admin's token, if the catalog has no other, or this node has lost its folder.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,
+    /// The node that began the epoch which this reports on, if that is another.
+    #[serde(skip)]
+    begun_elsewhere: Option<(Catalog, String)>,
 }
 
 /// What the operator has yet to be told of a new epoch. It is in the node's folder from before that
@@ -49,9 +53,47 @@ pub(crate) struct Unreported {
     token: Option<String>,
 }
 
+/// The same in that epoch's log and without the token, for a repeat on another node. Keyed by the node
+/// that began the epoch, which deletes it once its folder no longer has it.
+impl Record for Unreported {
+    const TABLE: &str = "unreported_recovery";
+}
+
+/// A running node's task. See [`Unreported`].
+pub(crate) async fn forget_reported(folder: Folder, catalog: Catalog) -> Option<()> {
+    let (me, mut restores) = (catalog.endpoint().name(), catalog.latest_restore());
+    restores.wait_for(|epoch| *epoch > 0).await.ok()?;
+    loop {
+        catalog.wait::<Unreported>(me, |it| it.is_some()).await.ok()?;
+        if folder.unreported_recovery().is_ok_and(|it| it.is_none()) {
+            let _or_next_time = catalog.delete::<Unreported>(me).await;
+        }
+        sleep(FORGET_PAUSE).await;
+    }
+}
+
+/// Once the result of [`recover`] has been shown, a repeat must not give it again.
+pub async fn forget_recovery(folder: &Folder, done: &Recovery) {
+    folder.forget_recovery();
+    if let Some((catalog, author)) = &done.begun_elsewhere {
+        // If this fails, the next `site recover` only says the same again.
+        let _or_not = timeout(2 * ELECTION_WAIT, catalog.delete::<Unreported>(author)).await;
+    }
+}
+
 impl Unreported {
-    fn is_of(&self, records: &Dump) -> anyhow::Result<bool> {
-        Ok(Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref()).0 == self.epoch)
+    /// That of the epoch of the `records`, with its author if that is another node.
+    fn find(
+        folder: &Folder,
+        me: &Name,
+        records: &Dump,
+    ) -> anyhow::Result<(Option<Self>, Option<String>)> {
+        let Epoch(epoch) = Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref());
+        Ok(match records.list::<Self>()?.into_iter().find(|(_, it)| it.epoch == epoch) {
+            Some((author, it)) if author != me.as_str() => (Some(it), Some(author)),
+            Some(_) => (folder.unreported_recovery()?.filter(|it| it.epoch == epoch), None),
+            None => (None, None),
+        })
     }
 
     fn token_in(self, records: &Dump) -> anyhow::Result<Option<String>> {
@@ -63,11 +105,12 @@ impl Unreported {
 }
 
 /// The folder's node may be running or stopped. If it has lost that folder, `data` are its data folders.
-/// Once the result has been shown, call [`Folder::forget_recovery`]. Until then a repeat gives it again.
+/// Once the result has been shown, call [`forget_recovery`]. Until then a repeat gives it again.
 pub async fn recover(
     folder: &Folder,
     data: &[PathBuf],
     lost: &BTreeSet<Name>,
+    word: &Word,
 ) -> anyhow::Result<Recovery> {
     folder.require_own()?;
     let (identity, settings, refounded) = match folder.settings()? {
@@ -111,10 +154,7 @@ pub async fn recover(
     rekeyed.map_or(Ok(()), |node| restore::enrol(folder, &mut records, node))?;
     let nodes = Vec::from_iter(records.list::<Node>()?.into_iter().map(|(_, node)| node));
     let is_known = |name: &Name| nodes.iter().any(|it| it.name == *name) || survey.has_asked(name);
-    let earlier = match folder.unreported_recovery()? {
-        Some(earlier) if earlier.is_of(&records)? => Some(earlier),
-        _ => None,
-    };
+    let (earlier, author) = Unreported::find(folder, &settings.name, &records)?;
     let lost_nothing = plan == Plan::Elect && earlier.is_none();
     // Only a log with every confirmed change is sure to have every node.
     if let Some(name) = lost.iter().find(|name| lost_nothing && !is_known(name)) {
@@ -131,7 +171,7 @@ pub async fn recover(
         Plan::Elect => elect(folder, &endpoint, &survey, lost).await.map(|()| earlier)?,
         Plan::NewEpoch => {
             let found = (&survey, records, listing);
-            Some(begin_epoch(folder, &settings, &endpoint, &logs, found, lost).await?)
+            Some(begin_epoch(folder, &settings, &endpoint, &logs, found, lost, word).await?)
         }
     };
     let has_new_roles = !nodes.iter().any(|it| it.has(Role::Link) && !lost.contains(&it.name));
@@ -148,7 +188,9 @@ pub async fn recover(
         None => (survey.best().ok_or(catalog::SurveyError::NoLog)?, None),
     };
     let to_start = Vec::from_iter(to_start);
-    Ok(Recovery { lost_nothing, from, revision, to_start, has_new_roles, token })
+    let begun_elsewhere =
+        author.map(|author| (Catalog::connect(endpoint, survey.found().collect()), author));
+    Ok(Recovery { lost_nothing, from, revision, to_start, has_new_roles, token, begun_elsewhere })
 }
 
 /// A node that has lost its folder stops every flock by recovering, so it may not if the others will do.
@@ -176,7 +218,7 @@ async fn elect(
     lost: &BTreeSet<Name>,
 ) -> anyhow::Result<()> {
     let catalog = Catalog::connect(endpoint.clone(), folder.seeds()?).also_asking(folder.spares()?);
-    let (key, entry) = audit_entry("site recover", lost, false);
+    let (key, entry) = audit_entry("site recover", lost, &[]);
     for _ in 0..ELECTION_TRIES {
         survey.give_up(lost).await?;
         if let Ok(Ok(())) = timeout(ELECTION_WAIT, catalog.put(&key, &entry)).await {
@@ -202,6 +244,7 @@ async fn begin_epoch(
     logs: &Logs,
     (before, mut records, listing): (&Survey, Dump, Listing),
     lost: &BTreeSet<Name>,
+    word: &Word,
 ) -> anyhow::Result<Unreported> {
     let Some(node) = records.get::<Node>(&settings.name)?.filter(|_| settings.can_vote()) else {
         bail!(
@@ -209,7 +252,10 @@ async fn begin_epoch(
             listed(before.best().map(|(name, _)| name))
         )
     };
-    let taken = restore::take_epoch(folder, settings, endpoint, (before, &records), lost).await?;
+    // A node that has lost its folder cannot tell whether its log is old.
+    let needed = (listing == Listing::Absent || !before.misses_nothing(lost)).then_some(word);
+    let found = (before, &records);
+    let taken = restore::take_epoch(folder, settings, endpoint, found, lost, needed).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(lost).await?;
     survey.plan(lost, false)?;
@@ -219,18 +265,22 @@ async fn begin_epoch(
             restore::enrol(folder, &mut records, node)?;
         }
     }
-    let (key, entry) = audit_entry("site recover", lost, false);
+    let (key, entry) = audit_entry("site recover", lost, &[("complete", word.complete)]);
     records.put(&key, &entry);
     site::LostWitnesses::note_recovery(&mut records, &taken)?;
-    let memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
+    let mut memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
+    let partners = needed.iter().flat_map(|it| it.possible_partners(&settings.site, &taken));
+    memories[0].ever_paired.extend(partners);
     let listing = if listing == Listing::Absent { listing } else { Listing::CatalogNode };
     let age = survey.require_every_commit(lost).map_or(disk::Age::MayLag, |()| disk::Age::Latest);
     let (from, revision) = survey.best().ok_or(catalog::SurveyError::NoLog)?;
     let owed = folder.unreported_recovery()?.map_or(Ok(None), |it| it.token_in(&records))?;
     let Epoch(epoch) = taken.epoch;
+    let unreported = Unreported { epoch, from, revision, token: None };
+    records.put(&settings.name, &unreported);
     let (done, make) =
         restore::rebuild(folder, &memories, settings, (records, age), listing, taken)?;
-    let unreported = Unreported { epoch, from, revision, token: done.token.or(owed) };
+    let unreported = Unreported { token: done.token.or(owed), ..unreported };
     folder.save_unreported_recovery(&unreported)?;
     // The log goes last. Without it a repeat begins another epoch, but with it and the old seeds the node
     // would wait for the lost voters.

@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
 use catalog::keys::KnownKey;
-use catalog::{Dump, Node, Role, StartError, Survey, Taken, Takeover};
+use catalog::{Dump, EpochError, Node, Role, Seen, StartError, Survey, Taken, Takeover};
 use flock::Network;
 use format::Name;
 use jiff::Timestamp;
@@ -23,7 +23,7 @@ use crate::enrol::Enrolment;
 use crate::logs::{Dropped, Logs, audit_entry};
 use crate::memory::Memory;
 use crate::revoke::{Refused, Revoked};
-use crate::{Folder, Settings, data};
+use crate::{Folder, Settings, Word, data};
 
 /// What an operator says is lost.
 #[derive(Debug, Default, clap::Args)]
@@ -34,6 +34,8 @@ pub struct Losses {
     /// Drop what a surviving log holds and the backup does not
     #[arg(long, requires = "backup")]
     pub force: bool,
+    #[command(flatten)]
+    pub word: Word,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -109,7 +111,8 @@ pub(crate) async fn pass_over_logs(
     if !losses.force {
         Dropped::require_none(&backup, &survey, &lost).await?;
     }
-    let taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost).await?;
+    let word = Some(&losses.word);
+    let taken = take_epoch(folder, settings, endpoint, (&survey, &backup), &lost, word).await?;
     // The old catalog could confirm changes until now.
     let survey = logs.survey(&lost).await?;
     if !losses.force {
@@ -118,9 +121,16 @@ pub(crate) async fn pass_over_logs(
             .context("the old catalog is stopped now, until `site recover` or another restore")?;
     }
     let mut memories = Memory::gather(folder, endpoint, &taken.fenced).await?;
-    let (dropped, newer) = Dropped::by(&backup, &survey).await?.unzip();
-    memories.extend(newer.as_ref().map(Memory::in_log).transpose()?);
-    let (key, entry) = audit_entry("site restore", &lost, losses.force);
+    let mut dropped = None;
+    if let Some((changes, newer)) = Dropped::by(&backup, &survey).await? {
+        memories.push(Memory::in_log(&newer)?);
+        Seen::in_log(&newer)?.add_to(&mut dump)?;
+        let saved_as = changes.matters().then(|| logs.save(&newer)).transpose()?;
+        dropped = Some(Dropped { saved_as, ..changes });
+    }
+    memories[0].ever_paired.extend(losses.word.possible_partners(&settings.site, &taken));
+    let flags = [("force", losses.force), ("complete", losses.word.complete)];
+    let (key, entry) = audit_entry("site restore", &lost, &flags);
     dump.put(&key, &entry);
     let records = (dump, disk::Age::MayLag);
     let (done, make) = rebuild(folder, &memories, settings, records, listing, taken)?;
@@ -176,13 +186,14 @@ pub(crate) fn enrol(folder: &Folder, dump: &mut Dump, mut node: Node) -> anyhow:
     Ok(())
 }
 
-/// Fences every catalog that the site has had.
+/// Fences every catalog that the site has had. It needs no `word` if the records are known to miss nothing.
 pub(crate) async fn take_epoch(
     folder: &Folder,
     settings: &Settings,
     endpoint: &Endpoint,
     (survey, records): (&Survey, &Dump),
     lost: &BTreeSet<Name>,
+    word: Option<&Word>,
 ) -> anyhow::Result<Taken> {
     // Stamps start from an epoch too, and outlast every other record of it.
     let stores = data::store_dirs(settings);
@@ -196,8 +207,17 @@ pub(crate) async fn take_epoch(
         above,
         peers: survey.found().chain(folder.spares()?).collect(),
         stores: settings.has(Role::Storage),
+        is_complete: word.is_none(),
+        newer: word.iter().flat_map(|it| it.newer.clone()).collect(),
     };
-    let taken = catalog::take_epoch(endpoint, folder.path(), records, takeover).await?;
+    let take = |takeover| catalog::take_epoch(endpoint, folder.path(), records, takeover);
+    let taken = match (take(takeover.clone()).await, word) {
+        (Err(EpochError::Blind(known)), Some(word)) => {
+            word.require(settings, &known, records, &folder.ever_paired()?)?;
+            take(Takeover { is_complete: true, ..takeover }).await?
+        }
+        (taken, _) => taken?,
+    };
     rebuilding::succeed(endpoint, settings.peer(), &taken).await?;
     Ok(taken)
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use api::{Code, Problem};
 pub(crate) use catalog::keys::Revoked;
 use catalog::{Catalog, CatalogError, Node, Txn};
 use format::Name;
@@ -16,10 +17,26 @@ use crate::enrol::Enrolment;
 
 /// Long enough for a heartbeat to bring news of the voters.
 const SETTLE: Duration = Duration::from_secs(2);
+const UNSEAT_TRIES: usize = 12;
 const REPEAT: Duration = Duration::from_hours(1);
 
 pub(crate) fn end(tx: &Txn, name: &Name, enrolment: &Enrolment) {
     enrolment.key().iter().for_each(|key| Revoked::record(tx, name, key));
+}
+
+/// A removed voter needs its key for as long as it has a seat. A join would revoke that key, or else bring
+/// the node back on a token alone.
+pub(crate) async fn require_no_seat(catalog: &Catalog, removed: &Name) -> Result<(), Problem> {
+    for _ in 0..UNSEAT_TRIES {
+        if catalog.ask_voters().await?.iter().all(|voter| voter.name != *removed) {
+            return Ok(());
+        }
+        sleep(SETTLE / 4).await;
+    }
+    Err(Code::Conflict.because(format!(
+        "node {removed} was removed, and the catalog still needs its vote; start the voters that are \
+         down and join again, or choose another --name"
+    )))
 }
 
 /// What a node keeps in its own folder, since it answers calls before it has reached the catalog.

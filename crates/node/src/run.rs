@@ -147,6 +147,7 @@ async fn serve(
     let disks =
         node.settings.has(Role::Storage).then(|| node.start_storage(journals)).transpose()?;
     let me = node.settings.name.clone();
+    tokio::spawn(crate::recover::forget_reported(folder.clone(), catalog.clone()));
     tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, known));
     // Only for tests: see `Tuning::TIGHT`.
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();

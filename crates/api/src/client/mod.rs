@@ -12,6 +12,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -74,6 +75,8 @@ pub struct Client {
     bearer: HeaderValue,
     project: Option<String>,
     request_id: Option<String>,
+    accepts_stale: bool,
+    was_stale: Arc<AtomicBool>,
 }
 
 /// One request, kept whole so that it can be sent again.
@@ -105,7 +108,15 @@ impl Client {
         let anchor = Anchor::new(&access.ca_pem).ok_or("`ca` does not name a PEM certificate")?;
         let vetting = Vetting::new(anchor, &access.urls, access.known_nodes.clone());
         let nodes = Arc::new(Nodes::new(vetting.into(), &access.urls)?);
-        Ok(Self { site: access.site.clone(), nodes, bearer, project: None, request_id: None })
+        Ok(Self {
+            site: access.site.clone(),
+            nodes,
+            bearer,
+            project: None,
+            request_id: None,
+            accepts_stale: false,
+            was_stale: Arc::default(),
+        })
     }
 
     pub fn site(&self) -> &str {
@@ -120,6 +131,12 @@ impl Client {
     /// Sends changes under `request_id` instead of a fresh id each.
     pub fn with_request_id(self, request_id: Option<String>) -> Self {
         Self { request_id, ..self }
+    }
+
+    /// Sets `was_stale` if a reply comes from records that may be out of date. Only that of `status` does,
+    /// unless the caller `accepts_stale` ones.
+    pub fn noting_stale(self, accepts_stale: bool, was_stale: Arc<AtomicBool>) -> Self {
+        Self { accepts_stale, was_stale, ..self }
     }
 
     /// Also uses the site's API nodes that the configuration does not list.
@@ -293,12 +310,17 @@ impl Client {
         if request.id.is_some() {
             builder = builder.header(crate::ASKED, request.asked.to_string());
         }
+        if self.accepts_stale {
+            builder = builder.header(crate::STALE, "true");
+        }
         if let Some(project) = &self.project {
             builder = builder.query(&[("project", project)]);
         }
         let exchange = async {
             let response = builder.send().await?;
             let status = response.status();
+            let is_stale = response.headers().contains_key(crate::STALE);
+            self.was_stale.fetch_or(is_stale, Ordering::Relaxed);
             let body = match request.file.filter(|_| status.is_success()) {
                 Some(file) => save(response, file).await?.map(|()| Bytes::new()),
                 None => Ok(response.bytes().await?),

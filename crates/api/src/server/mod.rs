@@ -27,6 +27,7 @@ mod rebase;
 mod recent;
 mod signer;
 mod spans;
+mod stale;
 mod status;
 mod strangers;
 mod totals;
@@ -185,6 +186,7 @@ fn router(api: Api) -> axum::Router {
         .method_not_allowed_fallback(unknown)
         .layer(from_fn(once::note_time))
         .layer(from_fn_with_state(api.clone(), audit::record))
+        .layer(from_fn_with_state(api.clone(), stale::guard))
         .layer(from_fn_with_state(api.clone(), auth::fresh))
         .layer(from_fn_with_state(api.clone(), turns::if_large))
         .layer(from_fn(auth::check_parameters))

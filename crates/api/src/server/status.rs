@@ -5,7 +5,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use catalog::{Epoch, Fitness, Members};
+use catalog::{Epoch, Fitness, Fork, Members};
 use futures::{StreamExt, TryStreamExt, stream};
 use link::{Class, PairedSite};
 use site::Trouble;
@@ -92,6 +92,8 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
         Some(Trouble::of("full host", host, text))
     }));
     health.degrade(unfit_nodes(&members));
+    let forks = api.site.catalog().list::<Fork>("").await?.into_iter();
+    health.degrade(forks.map(|(key, fork)| Trouble::of("fork", key, fork.to_string())));
     Ok(Status {
         site: api.name.to_string(),
         health,
@@ -140,10 +142,14 @@ async fn gc(
     Extension(caller): Extension<Caller>,
     NoOptions(request): NoOptions<GcRequest>,
 ) -> Reply<Collected> {
-    caller.whole_site(Role::Operator)?;
+    caller.whole_site(if request.dismiss_forks { Role::Admin } else { Role::Operator })?;
     require_storage(&api)?;
     let (catalog, now) = (api.site.catalog(), api.site.catalog().epoch().await?);
     let collect = async {
+        if request.dismiss_forks {
+            catalog.transact(Fork::dismiss_all).await?;
+        }
+        collect::require_no_fork(&api.site).await?;
         if let Err(error) = api.flocks.drop_spared_profiles().await {
             tracing::warn!(%error, "could not drop the boot profiles that are lost");
         }

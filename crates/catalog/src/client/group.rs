@@ -159,7 +159,8 @@ async fn send_commits(route: Arc<Route>, priority: Priority, members: Members<Co
     let mut merged = Merged::default();
     let replies = Vec::from_iter(members.into_iter().map(|(it, reply)| (merged.add(it), reply)));
     let turn = Turn { priority, has_begun: true };
-    let answer = submit(route, turn, merged.into_commit()).await.map(|revision| revision.is_some());
+    let answer =
+        submit(route, turn, merged.into_commit(), false).await.map(|revision| revision.is_some());
     for (is_merged, reply) in replies {
         _ = reply.send(if is_merged { answer.clone() } else { Ok(false) });
     }

@@ -101,8 +101,17 @@ pub async fn seek(route: &Route, members: &watch::Sender<Arc<Members>>) {
 /// Takes up the node's restore and its leader, if they are later ones. If this node has been removed
 /// there, the refusal of its call stops it.
 async fn ask(route: &Route, node: &Node) {
-    let answer = async { route.endpoint.connect(&node.peer()).await?.call(&Following).await };
-    let Ok(Ok((sighting, restore))) = timeout(FIND_TIMEOUT, answer).await else { return };
+    let peer = &node.peer();
+    let answer = async { Some(route.endpoint.connect(peer).await.ok()?.call(&Following).await) };
+    let Ok(Some(answer)) = timeout(FIND_TIMEOUT, answer).await else { return };
+    let (sighting, restore) = match (answer, route.witness.get()) {
+        (Ok(it), _) if route.may_follow(peer, it.0.highest().max(it.1)).await => it,
+        (_, Some(witness)) => {
+            witness.look_for_fork(&route.endpoint, peer).await;
+            return;
+        }
+        (_, None) => return,
+    };
     if route.saw_restore(restore) {
         tracing::info!(from = %node.name, restore, "heard that the catalog has been restored");
     }

@@ -2,8 +2,8 @@
 
 use std::any::{Any, TypeId};
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -18,6 +18,7 @@ use super::detour::{self, Detour};
 use super::session::Session;
 use super::window::Window;
 use crate::CatalogError;
+use crate::epoch::witness::Witness;
 use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Priority, Sighting, Voters};
 
 /// How long a request rides out elections and restarts before it fails.
@@ -36,6 +37,8 @@ pub struct Route {
     pub leader: watch::Sender<Option<Leader>>,
     /// See [`super::Catalog::latest_restore`]. `leader` is never from before it.
     pub restore: watch::Sender<u64>,
+    /// Set if this is a node's own client.
+    pub witness: OnceLock<Witness>,
     pub restore_heard_at: parking_lot::Mutex<Instant>,
     /// The term of the last leader that was passed over for that reason, so that it is logged once.
     passed_over: AtomicU64,
@@ -66,6 +69,7 @@ impl Route {
             seeds,
             leader: watch::Sender::new(None),
             restore: watch::Sender::new(0),
+            witness: OnceLock::new(),
             restore_heard_at: Instant::now().into(),
             passed_over: AtomicU64::new(0),
             voters: watch::Sender::new(Voters::default()),
@@ -251,12 +255,17 @@ impl Route {
             }
         }
         let find = Find { known: known.map(|leader| leader.ballot) };
-        let ask = async |peer| (peer, self.endpoint.call(peer, &find, FIND_TIMEOUT).await);
+        let ask = async |peer| match self.endpoint.call(peer, &find, FIND_TIMEOUT).await {
+            Ok(sighting) if self.may_follow(peer, sighting.highest()).await => {
+                (peer, Some(sighting))
+            }
+            _ => (peer, None),
+        };
         let mut replies: FuturesUnordered<_> = peers.iter().map(ask).collect();
         // Silent nodes are waited for only while nobody has answered: one of them may be the old leader.
         let (mut until, mut followers) = (started + FIND_TIMEOUT, Vec::new());
         while let Ok(Some((peer, reply))) = timeout_at(until, replies.next()).await {
-            let Ok(sighting) = reply else { continue };
+            let Some(sighting) = reply else { continue };
             until = until.min(Instant::now() + FIND_WAIT / 4).max(started + FIND_WAIT);
             self.saw_voters(sighting.voters);
             let Some(seen) = sighting.leader else { continue };
@@ -277,6 +286,12 @@ impl Route {
         }
         // When every node refuses connections at once, this keeps the search from spinning.
         tokio::time::sleep_until(started + FIND_WAIT / 4).await;
+    }
+
+    /// Whatever another node says of a later epoch must pass this first. See [`crate::epoch::fork`].
+    pub async fn may_follow(&self, peer: &Peer, number: u64) -> bool {
+        let Some(witness) = self.witness.get() else { return true };
+        witness.may_follow(&self.endpoint, peer, number).await
     }
 
     /// Returns whether this is news.

@@ -41,12 +41,13 @@ pub async fn submit(
     route: Arc<Route>,
     turn: Turn,
     mut commit: Commit,
+    needs_copy: bool,
 ) -> Result<Option<u64>, CatalogError> {
     apart(async move {
         let mut visit = route.visit(turn, commit.cost()).await?;
         let open = (!commit.writes.is_empty()).then(|| Open::next(&route));
         commit.origin = open.as_ref().map(|open| open.1);
-        let request = Submit { turn, commit };
+        let request = Submit { turn, commit, needs_copy };
         loop {
             let (outcome, revision) = match visit.send(&request).await {
                 Ok(Some(answer)) => answer,

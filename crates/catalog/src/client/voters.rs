@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use format::Name;
 use futures::future::join_all;
 use rpc::Peer;
+use tokio::time::Instant;
 
 use super::Catalog;
+use super::route::{DEADLINE, PATIENCE};
 use crate::epoch::roster::Vouchers;
-use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find};
+use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find, IsVouchedFor};
 use crate::server::seats;
 use crate::{CatalogError, Members, Node, NodeState, Role};
 
@@ -21,6 +23,12 @@ impl Catalog {
         let sighting = find.await.map_err(|_| CatalogError::Unavailable)?;
         self.route.saw_voters(sighting.voters.clone());
         Ok(sighting.voters.peers)
+    }
+
+    /// Whether enough storage nodes vouch for the catalog after this call began. If so, no restore has
+    /// replaced it, and later reads are not stale. It costs the leader a round of calls, and no write.
+    pub async fn is_vouched_for_now(&self) -> Result<bool, CatalogError> {
+        self.route.send(&IsVouchedFor, PATIENCE, Instant::now() + DEADLINE, &mut false).await
     }
 
     /// Whether enough of the storage nodes are up for the catalog to take changes.

@@ -10,7 +10,7 @@ use rpc::Peer;
 
 use super::roster::{Roster, Vouchers};
 use super::rounds::Panel;
-use crate::{Catalog, CatalogError, Txn};
+use crate::{Catalog, CatalogError, Fork, Txn};
 
 /// The node must not run as a storage node before this has committed and [`hand_out`] has succeeded.
 pub async fn add(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
@@ -48,6 +48,7 @@ pub async fn spread<F: Future<Output = bool>>(
 
 /// For a node that is removed.
 pub async fn forget(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
+    tx.delete::<Fork>(node);
     change(tx, |roster| roster.keepers.remove(node)).await
 }
 

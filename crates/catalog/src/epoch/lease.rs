@@ -57,7 +57,7 @@ impl Catalog {
     /// long as it cannot tell, and not at all while [`Self::stay_vouched_for`] succeeds.
     pub async fn may_confirm(&self, term: u64) -> bool {
         let is_current = || term >= *self.latest_restore().borrow();
-        while let Some(witness) = self.witness.get().filter(|it| !it.lease.is_within(LEASE))
+        while let Some(witness) = self.own_witness().filter(|it| !it.lease.is_within(LEASE))
             && is_current()
         {
             Box::pin(self.renew(witness)).await;
@@ -66,7 +66,7 @@ impl Catalog {
     }
 
     pub async fn stay_vouched_for(&self) -> Infallible {
-        let Some(witness) = self.witness.get() else { return std::future::pending().await };
+        let Some(witness) = self.own_witness() else { return std::future::pending().await };
         let renewing = async {
             loop {
                 self.renew(witness).await;

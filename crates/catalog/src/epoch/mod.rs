@@ -4,6 +4,9 @@
 //! leader logs a commit only after enough storage nodes have vouched for its epoch since the request
 //! came. A restore first takes a higher epoch from so many that the rest are not enough.
 
+pub(crate) mod fork;
+#[cfg(test)]
+mod fork_model;
 pub mod keepers;
 pub(crate) mod lease;
 #[cfg(test)]
@@ -17,6 +20,7 @@ pub(crate) mod rounds;
 mod takeover;
 pub(crate) mod witness;
 
+pub use fork::{Fork, choose_epoch};
 pub use pledge::forget_epochs;
 pub use roster::Vouchers;
-pub use takeover::{EpochError, Taken, Takeover, can_serve_without, take_epoch};
+pub use takeover::{EpochError, Known, Taken, Takeover, can_serve_without, take_epoch};

@@ -38,6 +38,7 @@ enum Without {
     LostMeaningOff,
     HandingOutBeforeAJoin,
     PassingOnTheKeepers,
+    AskingForTheWord,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -94,8 +95,9 @@ struct World {
     forgotten: (u8, Listed),
     lives: [Life; 3],
     changes: u8,
-    /// A restore relied on lost or wiped nodes that knew more than all who answered. Nothing can mend that.
-    was_blind: bool,
+    /// A restore asked for the operator's word and got it, though lost or wiped nodes knew more than all
+    /// who answered. [`super::fork_model`] goes on from there.
+    had_false_word: bool,
     was_outranked: bool,
     has_joined: bool,
 }
@@ -199,8 +201,7 @@ impl Search {
                     continue;
                 }
                 let fencing = Life { stage: Stage::Fencing, roster, lost, ..life };
-                let is_blind =
-                    !self.fences(roster, set & !now.wiped, 0) && now.forgotten.0 > promise;
+                let is_missing = self.needs_word(now, roster, set) && now.forgotten.0 > promise;
                 let is_false = !self.is_truly_fenced(now, roster, set, lost);
                 let known =
                     if self.without == Without::CountingFromThePromises { 0 } else { promise };
@@ -208,11 +209,16 @@ impl Search {
                     when(true, &|w| {
                         w.was_outranked |= epoch < now.highest_in_force();
                         w.lives[at] = Life { epoch, ..fencing };
-                        w.was_blind |= is_blind;
+                        w.had_false_word |= is_missing;
                     });
                 }
             }
         }
+    }
+
+    /// The nodes that answer cannot show that they know of the whole site.
+    fn needs_word(&self, now: &World, roster: Listed, set: u8) -> bool {
+        self.without != Without::AskingForTheWord && !self.fences(roster, set & !now.wiped, 0)
     }
 
     /// The operator may call running nodes lost, so long as the restore does not need them.
@@ -241,14 +247,12 @@ impl Search {
         let strangers = if is_fencing { 0 } else { now.wiped & !new_keys };
         let is_enough = self.is_truly_fenced(now, roster, answered & !strangers, lost);
         when(is_fencing && is_enough, &|w| {
-            w.was_blind |=
-                !self.fences(roster, answered & !now.wiped, 0) && now.forgotten.1 > roster;
+            w.had_false_word |= self.needs_word(now, roster, answered) && now.forgotten.1 > roster;
             (w.lives[at].stage, w.lives[at].answered) = (Stage::Storing, 0);
             w.lives[at].new_keys = now.wiped & answered;
         });
         when(!is_fencing && (is_enough || self.without == Without::StoringTheNewRoster), &|w| {
-            w.was_blind |=
-                !self.fences(roster, answered & !now.wiped, 0) && now.forgotten.0 > epoch;
+            w.had_false_word |= self.needs_word(now, roster, answered) && now.forgotten.0 > epoch;
             let roster = (epoch, 0, roster.2 & !lost, roster.3);
             w.lives[at] = Life {
                 stage: Stage::InForce,
@@ -339,7 +343,7 @@ impl Model for Search {
                 successors.last_mut().into_iter().for_each(step);
             }
         };
-        if now.was_blind {
+        if now.had_false_word {
             return;
         }
         let is_running = |life: &Life| matches!(life.stage, Stage::Fencing | Stage::Storing);
@@ -378,14 +382,14 @@ impl Model for Search {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_CONFIRMS, |it: &Self, w: &World| {
-                w.was_blind || !it.an_old_one_confirms(w)
+                w.had_false_word || !it.an_old_one_confirms(w)
             }),
-            Property::always(LATER_WINS, |_, w: &World| w.was_blind || !w.was_outranked),
+            Property::always(LATER_WINS, |_, w: &World| w.had_false_word || !w.was_outranked),
             Property::always(NONE_MISSED, |_, w: &World| {
                 let misses = |it: &Life| {
                     it.stage == Stage::InForce && it.epoch == w.highest_in_force() && !it.roster.3
                 };
-                w.was_blind || !w.has_joined || !w.lives.iter().any(misses)
+                w.had_false_word || !w.has_joined || !w.lives.iter().any(misses)
             }),
             Property::sometimes("the last restore confirms", |it: &Self, w: &World| {
                 (w.changes, w.has_joined) == (it.changes, it.has_join)
@@ -473,6 +477,7 @@ fn each_guard_of_the_epochs_is_needed() {
         (Without::FencingBeforeStoringIt, search(five, 2, 1, false), ONE_CONFIRMS),
         (Without::CountingFromThePromises, search(three, 2, 0, false), LATER_WINS),
         (Without::LostMeaningOff, search(three, 1, 0, true), ONE_CONFIRMS),
+        (Without::AskingForTheWord, search(three, 2, 0, true), LATER_WINS),
         (Without::HandingOutBeforeAJoin, joining(0), NONE_MISSED),
         (Without::PassingOnTheKeepers, joining(1), NONE_MISSED),
     ] {

@@ -7,6 +7,7 @@ use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
+use super::fork::BlindRestore;
 use super::lease::{LEASE, ROSTER_LEASE};
 use super::witness::key_in;
 use crate::{Node, Record, Role};
@@ -45,6 +46,9 @@ pub struct Roster {
     /// Members of earlier rosters that may have missed a recent change, as a host beside them may.
     #[serde(default)]
     pub behind: BTreeSet<Name>,
+    /// See [`super::fork`].
+    #[serde(default)]
+    pub blind_restores: Vec<BlindRestore>,
 }
 
 #[derive(

@@ -90,7 +90,9 @@ impl Catalog {
         } else {
             self.endpoint().call_on(LANE, peer, request, CALL_TIMEOUT).await.ok()?
         };
-        if let Err(Refusal::HasPromised(later)) = answer {
+        if let Err(Refusal::HasPromised(later)) = answer
+            && self.may_follow(peer, later).await
+        {
             self.note_restore(later);
         }
         answer.ok()

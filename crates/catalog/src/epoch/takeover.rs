@@ -11,13 +11,15 @@ use futures::stream::FuturesUnordered;
 use rpc::{Endpoint, Peer};
 use tokio::time::{Instant, sleep};
 
+use super::fork::BlindRestore;
 use super::pledge::Pledge;
 use super::roster::{Roster, Vouchers};
 use super::rounds::{CALL_TIMEOUT, LANE};
 use super::witness::{Promise, key_in, key_of};
 use crate::{CatalogError, Dump, Epoch, Node, Restored};
 
-/// Each epoch has this many numbers for its counters, and starts at random in their first quarter.
+/// Each epoch has this many numbers for its counters, and starts at random in their first quarter. One
+/// that is blind, or goes on from one that was, starts in the second.
 const SPAN: u64 = 1 << 40;
 /// Above the epochs of releases up to 0.7.0, which are times in microseconds.
 const FIRST: u64 = 1 << 51;
@@ -39,6 +41,22 @@ pub struct Takeover {
     pub stores: bool,
     /// The public keys that the records bind names to, as PEM. A site's first roster has no keys.
     pub enrolled: BTreeMap<String, String>,
+    /// The operator's word that the site has nothing but what [`EpochError::Blind`] lists, and `newer`.
+    pub is_complete: bool,
+    /// Storage nodes that only the operator knows of.
+    pub newer: BTreeSet<Name>,
+}
+
+/// All that a blind restore has found out about the site, besides its records.
+#[derive(Clone, Debug)]
+pub struct Known {
+    /// The members that may know more: they are lost, replaced or silent.
+    pub unheard: BTreeSet<Name>,
+    pub keepers: BTreeSet<Name>,
+    /// Every place where it has looked for a node.
+    pub peers: Vec<Peer>,
+    /// The sites that were ever paired.
+    pub sites: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -64,6 +82,9 @@ pub enum EpochError {
         list(.0)
     )]
     TooFew(Vec<Name>),
+    /// Nothing was changed.
+    #[error("the nodes that answer may not know of the whole site")]
+    Blind(Box<Known>),
     #[error(
         "the storage nodes {} fell silent halfway, and the old catalog may be stopped already; \
          start them or name them with --lost, and repeat this command",
@@ -89,6 +110,16 @@ impl Epoch {
     }
 }
 
+/// For an epoch, or any of its terms and revisions.
+pub(super) fn may_be_blind(number: u64) -> bool {
+    number >= FIRST && number % SPAN >= SPAN / 4
+}
+
+/// Whether the term or revision is of this epoch or an earlier one.
+pub(super) fn belongs_to(number: u64, epoch: u64) -> bool {
+    number < epoch + SPAN / 2
+}
+
 /// The random part tells apart two restores that nobody is left to tell of each other.
 fn epoch_after(known: u64, is_blind: bool, random: u64) -> Option<u64> {
     let spans = known.max(FIRST - 1) / SPAN + 1 + u64::from(is_blind) * UNKNOWN_EPOCHS_MAX;
@@ -101,7 +132,7 @@ pub async fn take_epoch(
     endpoint: &Endpoint,
     dir: &Path,
     records: &Dump,
-    Takeover { lost, above, peers, stores, enrolled }: Takeover,
+    Takeover { lost, above, peers, stores, enrolled, is_complete, newer }: Takeover,
 ) -> Result<Taken, EpochError> {
     let mut restore = Restore::of(records, lost, above)?;
     restore.nodes.extend(peers);
@@ -111,13 +142,19 @@ pub async fn take_epoch(
         return Err(EpochError::TooFew(restore.silent(&heard)));
     }
     let is_blind = restore.is_blind(&heard);
+    if is_blind && !is_complete {
+        return Err(EpochError::Blind(restore.known(&heard).into()));
+    }
     let Epoch(last) = Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref());
     let was_restored_since = heard.promises.values().any(|promise| *promise > last);
     restore.known = heard.promises.values().copied().fold(restore.known, u64::max);
     restore.epoch = epoch_after(restore.known, is_blind, rand::random()).ok_or_else(|| {
         io::Error::other("this site has used up its epochs; found another, and import the flocks")
     })?;
-    restore.fence(endpoint, dir).await?;
+    let was_ever_blind = is_blind || !restore.roster.blind_restores.is_empty();
+    restore.epoch += u64::from(was_ever_blind) * (SPAN / 4);
+    restore.fence(endpoint, dir, is_blind).await?;
+    restore.roster.keepers.extend(newer);
     restore.roster.keepers.extend(stores.then(|| endpoint.name().clone()));
     let mut fenced = restore.hand_out_roster(endpoint, dir).await?.peers;
     fenced.retain(|peer| peer.name != *endpoint.name());
@@ -187,6 +224,22 @@ impl Restore {
         !self.roster.is_fenced_by(|name| self.has_heard(name, heard), &BTreeSet::new())
     }
 
+    fn known(&self, heard: &Heard) -> Known {
+        let unheard = self.roster.members.keys().filter(|name| !self.has_heard(name, heard));
+        Known {
+            unheard: unheard.cloned().collect(),
+            keepers: self
+                .roster
+                .keepers
+                .iter()
+                .chain(self.roster.members.keys())
+                .cloned()
+                .collect(),
+            peers: self.nodes.iter().cloned().chain(self.roster.peers()).collect(),
+            sites: self.roster.pairings.keys().cloned().collect(),
+        }
+    }
+
     fn has_enough(&self, heard: &Heard) -> bool {
         self.roster.is_fenced_by(|name| heard.keys.contains_key(name), &self.lost)
     }
@@ -198,14 +251,25 @@ impl Restore {
     }
 
     /// No roster goes with the promise. If this failed halfway, that would hide the old catalog's later ones.
-    async fn fence(&mut self, endpoint: &Endpoint, dir: &Path) -> Result<(), EpochError> {
+    async fn fence(
+        &mut self,
+        endpoint: &Endpoint,
+        dir: &Path,
+        may_be_blind: bool,
+    ) -> Result<(), EpochError> {
         let promise = Promise { epoch: self.epoch, roster: None };
         let heard = self.ask(endpoint, dir, &promise, Heard::default()).await?;
         if self.is_blind(&heard) {
+            if !may_be_blind {
+                return Err(EpochError::Interrupted(self.silent(&heard)));
+            }
             let (roster, silent) = (&self.roster, self.silent(&heard));
             let is_gone = |it: &&Name| !self.has_heard(it, &heard) && !silent.contains(it);
             let gone = Vec::from_iter(roster.members.keys().filter(is_gone).cloned());
             self.roster.lost_witnesses.extend(gone);
+            let (epoch, found, nodes) =
+                (self.epoch, self.roster.version, self.known(&heard).keepers);
+            self.roster.blind_restores.push(BlindRestore { epoch, found, nodes });
         }
         // A machine that has taken over a lost one's name has promised now, so it can vouch.
         for (name, member) in &mut self.roster.members {
@@ -302,7 +366,10 @@ mod tests {
         let (mut last, mut epochs) = (1_799_380_800_000_000, 0);
         while let Some(next) = epoch_after(last, false, if epochs % 2 == 0 { u64::MAX } else { 0 })
         {
-            assert!(next - last > SPAN / 2 && next + SPAN / 2 < END);
+            let blind = next + SPAN / 4;
+            assert!(next - last > SPAN / 2 + SPAN / 4 || epochs == 0);
+            assert!(next - last > SPAN / 2 && blind + SPAN / 2 < END);
+            assert!(!may_be_blind(next) && may_be_blind(blind) && !belongs_to(next, last));
             (last, epochs) = (next, epochs + 1);
         }
         assert_eq!(epochs, 6144);

@@ -3,11 +3,14 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use format::Name;
 use parking_lot::Mutex;
 use rpc::{Endpoint, NodeKey, Peer, Router};
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
@@ -18,6 +21,7 @@ use crate::Catalog;
 use crate::protocol::NotLeader;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+const FORKS_WAITING_MAX: usize = 16;
 
 /// Asks a node to vouch for this epoch, after storing this roster. Only a change of roster
 /// sends one, so that a full disk stops no commit.
@@ -44,6 +48,8 @@ pub enum Refusal {
     HasPromised(u64),
     CannotStore,
     HasLaterRoster,
+    /// See [`super::fork`].
+    IsForked,
 }
 
 // The answer is the node's key.
@@ -69,8 +75,12 @@ pub struct Announce {
 rpc::method!(Announce, "catalog.announce.v2" -> Result<(), NotLeader>);
 
 pub struct Witness {
-    dir: PathBuf,
+    pub(super) dir: PathBuf,
     key: u64,
+    /// The highest term or epoch that it is known to be free to follow.
+    pub(super) checked: AtomicU64,
+    /// Nodes that were found to follow another history, for the catalog to record.
+    pub(super) forks: mpsc::Sender<Name>,
     /// That of the roster in `dir`.
     seating: Mutex<Version>,
     /// As the catalog last listed them.
@@ -104,7 +114,10 @@ impl Catalog {
     ) -> io::Result<()> {
         let (pledge, key) = (Pledge::read(dir)?, key_of(self.endpoint())?);
         self.note_restore(pledge.promise);
-        self.witness.get_or_init(|| Witness {
+        let (forks, found) = mpsc::channel(FORKS_WAITING_MAX);
+        self.route().witness.get_or_init(|| Witness {
+            checked: pledge.promise.into(),
+            forks,
             dir: dir.to_owned(),
             key,
             seating: Mutex::new(pledge.roster.as_ref().map(Roster::seating).unwrap_or_default()),
@@ -112,6 +125,7 @@ impl Catalog {
             lease: Lease::default(),
         });
         self.tell_who_leads(router);
+        self.answer_about_forks(router);
         router
             .handle_with(self, |catalog, _, request| async move { catalog.vouch(&request).await });
         router.handle_with(self, move |catalog, _, request| async move {
@@ -124,6 +138,8 @@ impl Catalog {
                 catalog.tell_each_leader(Announce { address: me.address, key }),
                 catalog.keep_rosters(),
                 catalog.keep_restores(),
+                catalog.record_forks(found),
+                catalog.end_own_fork(),
             )
         }));
         Ok(())
@@ -137,7 +153,7 @@ impl Catalog {
 
     /// The roster that a restore on this node left for `epoch`.
     pub(crate) async fn first_roster(&self, epoch: u64) -> io::Result<Option<Roster>> {
-        let Some(dir) = self.witness.get().map(|it| it.dir.clone()) else { return Ok(None) };
+        let Some(dir) = self.own_witness().map(|it| it.dir.clone()) else { return Ok(None) };
         let pledge = rpc::joined(rpc::spawn_blocking(move || Pledge::read(&dir))).await?;
         Ok(pledge.roster.filter(|roster| roster.version.epoch == epoch))
     }
@@ -146,9 +162,12 @@ impl Catalog {
         &self,
         Vouch { epoch, roster, seating }: &Vouch,
     ) -> Result<u64, Refusal> {
-        let witness = self.witness.get().ok_or(Refusal::CannotStore)?;
-        if roster.is_some() {
-            let promise = Promise { epoch: *epoch, roster: roster.clone() };
+        let witness = self.own_witness().ok_or(Refusal::CannotStore)?;
+        if let Some(roster) = roster {
+            if witness.refuses(roster).await {
+                return Err(Refusal::IsForked);
+            }
+            let promise = Promise { epoch: *epoch, roster: Some(roster.clone()) };
             self.promise(promise).await.ok_or(Refusal::CannotStore)?;
         }
         // Only now, so that a restore either hears of the roster or stops this answer.
@@ -163,7 +182,7 @@ impl Catalog {
     }
 
     async fn promise(&self, Promise { epoch, roster }: Promise) -> Option<Pledge> {
-        let witness = self.witness.get()?;
+        let witness = self.own_witness()?;
         self.note_restore(epoch);
         let dir = witness.dir.clone();
         let raised = rpc::joined(rpc::spawn_blocking(move || Pledge::raise(&dir, epoch, roster)));
@@ -175,7 +194,7 @@ impl Catalog {
     }
 
     async fn keep_rosters(&self) -> Option<()> {
-        let (witness, mut records) = (self.witness.get()?, self.mirror::<Vouchers>("").await);
+        let (witness, mut records) = (self.own_witness()?, self.mirror::<Vouchers>("").await);
         loop {
             let listed = records.borrow_and_update().get(Vouchers::KEY).cloned();
             if let Some(vouchers) = listed {

@@ -72,9 +72,12 @@ impl Voter {
     pub(super) async fn commit(
         &self,
         call: &Call,
-        Submit { turn, commit }: Submit,
+        Submit { turn, commit, needs_copy }: Submit,
     ) -> Answer<Logged> {
         self.leading()?;
+        if needs_copy && !self.copy_keeps_up().await {
+            return Err(NotLeader);
+        }
         let Commits { turns, in_hand, ready } = &self.commits;
         let id = commit.origin.map(|origin| (origin.client, origin.number));
         if id.is_some_and(|id| !in_hand.lock().insert(id)) {
@@ -90,6 +93,12 @@ impl Voter {
             Err(busy) => Ok(Err(busy)),
         };
         id.map(|id| in_hand.lock().remove(&id));
+        if needs_copy && let Ok(Ok(Some((Outcome::Applied, revision)))) = answer {
+            self.owe_copy(revision);
+            if !self.owes_copy_nothing().await {
+                return Ok(Ok(None));
+            }
+        }
         answer
     }
 
@@ -102,6 +111,7 @@ impl Voter {
         let ballot = self.leading()?;
         // Without a recent quorum the entry would only wait in the log, and leave its fate unknown.
         self.raft.ensure_linearizable(ReadPolicy::LeaseRead).await.map_err(|_| NotLeader)?;
+        self.owes_copy_nothing().await.then_some(()).ok_or(NotLeader)?;
         self.ask_vouchers(ballot).await.map(|()| ballot)
     }
 

@@ -15,7 +15,7 @@ use super::fates::Fates;
 use super::file::{self, DatabaseFile, Reserve};
 use super::records::Stored;
 use super::types::{LogId, Membership, Vote, id_of};
-use crate::{CatalogError, Dump, Epoch, Restored};
+use crate::{CatalogError, Dump, Epoch, Restored, Seen};
 
 const DATABASE: &str = "catalog.redb";
 /// A file that this node has done without, because it was damaged or stayed unreadable.
@@ -65,6 +65,7 @@ pub fn restore(
     Epoch(floor): Epoch,
     adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
 ) -> Result<(), StartError> {
+    Seen::in_log(&backup)?.add_to(&mut backup)?;
     backup.put(Restored::KEY, &Restored { number_floor: floor });
     adjust(&mut backup, floor)?;
     let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));

@@ -16,6 +16,7 @@ use super::machine::snapshot_of;
 use super::peers::{Append, CONTROL_LANE, Canvass, HandOver, Piece};
 use super::recovery::{Gate, Refusal, Report, Standing, Verdict};
 use super::types::{Id, Vote, ballot_of, id_of, position_of, standing_of};
+use crate::protocol::Ballot;
 
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -46,7 +47,7 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, Append { from, request }| async move {
         let ballot = ballot_of(&request.vote);
         let handling = voter.raft.append_entries(request);
-        let reply = voter.gated(&from, |gate| gate.admit_leader(ballot), handling).await?;
+        let reply = voter.gated(&from, ballot, |gate| gate.admit_leader(ballot), handling).await?;
         if voter.disk.has_stalled() { Err(Refusal::Abstaining) } else { Ok(reply.into()) }
     });
     router.handle_with(voter, |voter, _, Canvass { from, trial, request }| async move {
@@ -54,11 +55,11 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         let answer = async {
             if trial { voter.raft.pre_vote(request).await } else { voter.raft.vote(request).await }
         };
-        voter.gated(&from, |gate| gate.admit_candidate(ballot, log), answer).await
+        voter.gated(&from, ballot, |gate| gate.admit_candidate(ballot, log), answer).await
     });
     router.handle_with(voter, |voter, _, piece: Piece| async move {
         let (from, ballot) = (piece.from.clone(), ballot_of(&piece.vote));
-        voter.gated(&from, |gate| gate.admit_leader(ballot), voter.receive(piece)).await
+        voter.gated(&from, ballot, |gate| gate.admit_leader(ballot), voter.receive(piece)).await
     });
     router.handle_with(voter, |voter, _, HandOver(request)| async move {
         voter.gate.lock().admit_leader(ballot_of(request.from_leader()))?;
@@ -78,9 +79,13 @@ impl Voter {
     async fn gated<T, E>(
         &self,
         from: &Peer,
+        ballot: Ballot,
         admit: impl Fn(&Gate) -> Result<(), Refusal>,
         handling: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Refusal> {
+        if !self.may_follow(from, ballot).await {
+            return Err(Refusal::Abstaining);
+        }
         let admit = || admit(&self.gate.lock());
         match admit() {
             Err(Refusal::Doubted(ticket)) => {
@@ -101,8 +106,13 @@ impl Voter {
         admit().map(|()| reply)
     }
 
+    async fn may_follow(&self, peer: &Peer, ballot: Ballot) -> bool {
+        let Some(client) = &self.options.client else { return true };
+        client.may_follow(peer, ballot.term).await
+    }
+
     /// Fails on a piece out of turn, and the leader then starts again.
-    async fn receive(&self, piece: Piece) -> Result<Option<Vote>, ()> {
+    async fn receive(self: &Arc<Self>, piece: Piece) -> Result<Option<Vote>, ()> {
         let whole = {
             let (checksum, arriving) = &mut *self.incoming.lock();
             if piece.offset == 0 {
@@ -117,7 +127,9 @@ impl Voter {
             }
             std::mem::take(arriving)
         };
-        let snapshot = snapshot_of(whole.finish(piece.checksum).ok_or(())?);
+        let image = whole.finish(piece.checksum).ok_or(())?;
+        self.save_unseen(ballot_of(&piece.vote), &image).await?;
+        let snapshot = snapshot_of(image);
         Ok(Some(self.raft.install_full_snapshot(piece.vote, snapshot).await.map_err(drop)?.vote))
     }
 
@@ -130,7 +142,11 @@ impl Voter {
     }
 
     async fn ask(&self, peer: &Peer, absent: BTreeSet<Id>) -> Option<(Report, Vec<Peer>)> {
-        self.endpoint.call_on(CONTROL_LANE, peer, &Poll { absent }, POLL_TIMEOUT).await.ok()?
+        let poll = Poll { absent };
+        let (report, peers) =
+            self.endpoint.call_on(CONTROL_LANE, peer, &poll, POLL_TIMEOUT).await.ok()??;
+        let ballot = report.standing.vote.max(report.ballot_floor);
+        self.may_follow(peer, ballot).await.then_some((report, peers))
     }
 
     /// Polls until the gate opens.

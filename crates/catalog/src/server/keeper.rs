@@ -20,7 +20,7 @@ use super::peers::{Append, Canvass, Piece};
 use super::recovery::Refusal;
 use super::types::Id;
 use super::{Options, start_with, survey};
-use crate::Catalog;
+use crate::{Catalog, Dump};
 
 const PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
@@ -135,6 +135,11 @@ impl Keeper {
         make: impl FnOnce(&Path) -> Result<(), StartError>,
     ) -> Result<(), StartError> {
         folder::prepare_next(&self.dir, make)
+    }
+
+    /// Keeps a log that is about to be given up as a backup, and returns its file.
+    pub fn save(&self, log: &Dump) -> Result<PathBuf, StartError> {
+        super::saved::save(&self.dir, log).map_err(|error| storage_error(&self.dir, error))
     }
 
     /// No voter may be running.

@@ -256,7 +256,7 @@ impl Voter {
 
     /// Whether a majority of these answers from now on, with every newcomer. One that answered a moment
     /// ago may have died since, and a change that the new voters cannot commit stops the catalog.
-    async fn answers_now(&self, voters: &BTreeSet<u64>) -> bool {
+    pub(super) async fn answers_now(&self, voters: &BTreeSet<u64>) -> bool {
         let (asked, mut metrics) = (Instant::now(), self.raft.metrics());
         let _ = self.raft.trigger().heartbeat().await;
         let has_answered = |metrics: &RaftMetrics<Types>, id: &u64| {

@@ -28,6 +28,8 @@ mod recovery;
 mod rest;
 mod returning;
 mod roster;
+mod saved;
+mod second_copy;
 mod service;
 mod survey;
 mod survivors;
@@ -42,13 +44,14 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use openraft::SnapshotPolicy;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
 use rpc::{Endpoint, Peer, Router};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
@@ -65,6 +68,7 @@ use self::peers::Network;
 use self::presence::Attendance;
 use self::recovery::Gate;
 pub(crate) use self::roster::seats;
+pub use self::saved::Seen;
 pub use self::survey::{Plan, Survey, SurveyError, records_in};
 use self::types::{Id, Raft, ballot_of, id_of, position_of};
 use crate::Catalog;
@@ -202,6 +206,11 @@ struct Voter {
     /// A snapshot's checksum, and as much of it as has arrived.
     incoming: Mutex<(u64, image::Arriving)>,
     outgoing: Mutex<Option<survey::Outgoing>>,
+    dir: Option<PathBuf>,
+    /// See [`saved`].
+    has_saved: Notify,
+    /// A revision, or 0. See [`second_copy`].
+    owed_to_copy: AtomicU64,
 }
 
 async fn run(
@@ -234,8 +243,9 @@ async fn run(
     let machine = Machine::new(disk.clone(), contents.image);
     let id = id_of(&me.name);
     let gate = Arc::new(Mutex::new(gate));
-    let rest = log.rest.clone();
-    let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone(), rest };
+    let (rest, client) = (log.rest.clone(), options.client.clone());
+    let network =
+        Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone(), rest, client };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let [commits, reads] = [options.under_way_max; 2].map(|max| Turns::new(max, 2 * max));
     let ((commits, ready), (reads, waiting)) =
@@ -264,6 +274,9 @@ async fn run(
         known: Mutex::default(),
         incoming: Mutex::default(),
         outgoing: Mutex::default(),
+        dir,
+        has_saved: Notify::new(),
+        owed_to_copy: AtomicU64::new(0),
     });
     let serving = voter.clone();
     tokio::spawn(close_disk.clone().run_until_cancelled_owned(async move {
@@ -273,7 +286,7 @@ async fn run(
     service::serve(&voter, router);
     survey::serve(&voter, router);
     crate::reach::serve(&voter.endpoint, router);
-    Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk, dir))))
+    Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk))))
 }
 
 impl Voter {
@@ -283,7 +296,6 @@ impl Voter {
         stop: CancellationToken,
         mut writing: JoinHandle<io::Result<()>>,
         close_disk: CancellationToken,
-        dir: Option<PathBuf>,
     ) -> io::Result<()> {
         let work = async {
             tokio::join!(
@@ -297,6 +309,7 @@ impl Voter {
                 self.lead(),
                 self.checkpoint_when_due(),
                 self.tidy(),
+                self.report_saved(),
             )
         };
         let mut written = None;
@@ -317,7 +330,9 @@ impl Voter {
         }?;
         let cause = written.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         // Memory has all that was confirmed, and may be the only good copy.
-        if let Some(dir) = dir.filter(|_| cause.is_some_and(disk::DiskError::endangers_the_file)) {
+        if let Some(dir) =
+            self.dir.clone().filter(|_| cause.is_some_and(disk::DiskError::endangers_the_file))
+        {
             let image = self.machine.state.lock().image();
             if let Some(updates) = self.log.with(image) {
                 let outcome = rpc::spawn_blocking(move || folder::rewrite(&dir, updates)).await?;

@@ -22,6 +22,7 @@ use super::recovery::{Gate, Refusal};
 use super::rest::Rest;
 use super::types::{Id, LogId, Types, Vote, ballot_of, position_of, vote_for};
 use super::{image, log};
+use crate::Catalog;
 
 pub const ENTRIES_LANE: u8 = 30;
 /// Heartbeats, votes and polls, which must not queue behind entries.
@@ -107,6 +108,7 @@ pub struct Network {
     pub endpoint: Endpoint,
     pub gate: Arc<Mutex<Gate>>,
     pub rest: Arc<Mutex<Rest>>,
+    pub client: Option<Catalog>,
 }
 
 impl RaftNetworkFactory<Types> for Network {
@@ -149,6 +151,16 @@ impl Channel {
         self.network.endpoint.call_on(lane, &self.peer, request, limit).await.map_err(unreachable)
     }
 
+    /// Raft takes up any higher vote, so one of an epoch that this node refuses reads as a lost message.
+    async fn heed(&self, vote: &Vote) -> Result<(), Unreachable<Types>> {
+        match &self.network.client {
+            Some(client) if !client.may_follow(&self.peer, ballot_of(vote).term).await => {
+                Err(unreachable("it follows another history of the site"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Raft counts its own vote without asking, so a campaign that the gate would refuse is not sent.
     async fn canvass(
         &self,
@@ -163,9 +175,11 @@ impl Channel {
             Ok(()) => self.call(CONTROL_LANE, &canvass, limit).await?,
             Err(refusal) => Err(refusal),
         };
-        Ok(reply.or_else(|refusal| {
+        let reply = reply.or_else(|refusal| {
             overruled(refusal).map(|vote| VoteResponse::new(vote, None, false))
-        })?)
+        })?;
+        self.heed(&reply.vote).await?;
+        Ok(reply)
     }
 
     async fn send_image(&self, vote: Vote, image: Image) -> Result<Vote, Unreachable<Types>> {
@@ -185,10 +199,10 @@ impl Channel {
             // The last piece's answer waits for the whole to be stored.
             let limit =
                 timeout_for(piece.bytes.len() + if piece.last { offset as usize } else { 0 });
-            match self.call(SNAPSHOT_LANE, &piece, limit).await? {
-                Ok(Some(vote)) => return Ok(vote),
-                Ok(None) => offset += piece.bytes.len() as u64,
-                Err(refusal) => return overruled(refusal),
+            let reply = self.call(SNAPSHOT_LANE, &piece, limit).await?;
+            match reply.or_else(|refusal| overruled(refusal).map(Some))? {
+                None => offset += piece.bytes.len() as u64,
+                Some(vote) => return self.heed(&vote).await.map(|()| vote),
             }
         }
         Err(unreachable("the last piece of a snapshot got no vote in reply"))
@@ -211,7 +225,10 @@ impl RaftNetworkV2<Types> for Channel {
             Appended::Conflict(log_id, hint) => {
                 Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            Appended::HigherVote(vote) => {
+                self.heed(&vote).await?;
+                Err(AppendError::HigherVote(vote))
+            }
         })
     }
 

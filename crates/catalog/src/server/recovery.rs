@@ -147,6 +147,10 @@ impl Gate {
         self.lost = lost;
     }
 
+    pub fn has_given_up(&self, node: &Id) -> bool {
+        self.lost.contains(node)
+    }
+
     /// Call this *before* reading the standing for a report, and check a request with the gate
     /// again *after* Raft has handled it. Then each promise is either reported or withheld.
     pub fn doubt(&mut self, me: Id, absent: &BTreeSet<Id>) {

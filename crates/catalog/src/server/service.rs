@@ -15,9 +15,9 @@ use super::types::{ballot_of, position_of, voters_of};
 use super::vouching::CouldServe;
 use crate::client::turns::{Place, Turns};
 use crate::protocol::{
-    Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
-    NotLeader, Presence, PresenceDelta, Read, Refresh, Relay, Sighting, Submit, Turn, Voters,
-    Watch,
+    Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat,
+    IsVouchedFor, LONG_POLL, NotLeader, Presence, PresenceDelta, Read, Refresh, Relay, Sighting,
+    Submit, Turn, Voters, Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -28,8 +28,15 @@ const TURN_WAIT_MAX: Duration = Duration::from_millis(300);
 
 const RELAY_LANE: u8 = 33;
 /// A relayed call arrives under this node's name, so it must be one that means the same from any.
-const RELAYED: [&str; 6] =
-    [Find::NAME, Read::NAME, Submit::NAME, Watch::NAME, Refresh::NAME, Presence::NAME];
+const RELAYED: [&str; 7] = [
+    Find::NAME,
+    IsVouchedFor::NAME,
+    Read::NAME,
+    Submit::NAME,
+    Watch::NAME,
+    Refresh::NAME,
+    Presence::NAME,
+];
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
@@ -49,6 +56,14 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         |voter, call, request| async move { voter.refresh(&call, request).await },
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
+    router.handle_with(voter, |voter, _, IsVouchedFor| async move {
+        let ballot = voter.leading()?;
+        match voter.ask_vouchers(ballot).await {
+            Err(NotLeader) if voter.is_short_of_vouchers() => Ok(false),
+            Err(NotLeader) => Err(NotLeader),
+            Ok(()) => Ok(voter.owes_copy_nothing().await),
+        }
+    });
     router.handle_with(voter, |voter, _, CouldServe| async move { voter.could_serve().await });
     router.handle_with(voter, |voter, call, request| async move {
         voter.announce(call.caller, request)

@@ -126,7 +126,7 @@ impl Voter {
             // In this order, so that no checkpoint between the two leaves a gap.
             let entries = self.log.entries();
             let image = self.machine.state.lock().image();
-            let (revision, rows) = replay(image, entries)?;
+            let (revision, rows) = rows_of(&replay(image, entries)?);
             *outgoing = Some(Outgoing { copy, revision, rows });
         }
         let Outgoing { revision, rows, .. } = outgoing.as_ref().filter(|it| it.copy == copy)?;
@@ -142,8 +142,8 @@ impl Voter {
     }
 }
 
-/// The revision and rows after the last entry. `None` unless the entries join the image.
-fn replay(Image { head, rows }: Image, entries: Vec<Entry>) -> Option<(u64, Rows)> {
+/// The records after the last entry. `None` unless the entries join the image.
+pub fn replay(Image { head, rows }: Image, entries: Vec<Entry>) -> Option<Records> {
     let mut records = Records::new(head.applied?.index, rows, head.fates);
     for entry in entries.into_iter().filter(|entry| Some(entry.log_id) > head.applied) {
         let revision = Some(entry.log_id.index).filter(|&next| next == records.revision() + 1)?;
@@ -152,8 +152,17 @@ fn replay(Image { head, rows }: Image, entries: Vec<Entry>) -> Option<(u64, Rows
             batch.0.iter().for_each(|commit| _ = records.apply(commit, |_| {}));
         }
     }
+    Some(records)
+}
+
+fn rows_of(records: &Records) -> (u64, Rows) {
     let rows = records.rows().iter().map(|(key, row)| (key.clone(), row.value.clone()));
-    Some((records.revision(), rows.collect()))
+    (records.revision(), rows.collect())
+}
+
+pub fn dump_of(records: &Records) -> Dump {
+    let (revision, rows) = rows_of(records);
+    Dump::of_rows(revision, rows.into_iter())
 }
 
 /// How `site recover` goes on.
@@ -289,14 +298,23 @@ impl Survey {
     }
 
     pub fn plan(&self, lost: &BTreeSet<Name>, may_keep_epoch: bool) -> Result<Plan, SurveyError> {
-        let term = self.best_log().map_or(0, |(_, log)| log.ballot.term);
-        let has_ended = self.accounts.values().any(|(_, account)| account.restore > term);
-        match self.way_on(lost, may_keep_epoch && !has_ended) {
+        match self.way_on(lost, may_keep_epoch && !self.has_ended()) {
             Way::Elect => Ok(Plan::Elect),
             Way::NewEpoch => Ok(Plan::NewEpoch),
             Way::AskFirst(_) => Err(self.awaiting(lost)),
             Way::NoLog => Err(SurveyError::NoLog),
         }
+    }
+
+    /// Whether a node knows of a later epoch than the best log's.
+    fn has_ended(&self) -> bool {
+        let term = self.best_log().map_or(0, |(_, log)| log.ballot.term);
+        self.accounts.values().any(|(_, account)| account.restore > term)
+    }
+
+    /// Whether the best log has all that the site ever confirmed, and so every node and pairing.
+    pub fn misses_nothing(&self, lost: &BTreeSet<Name>) -> bool {
+        !self.has_ended() && self.require_every_commit(lost).is_ok()
     }
 
     /// [`Plan::Elect`] hopes the best of silent voters. This fails unless those that answered prove it.
@@ -376,8 +394,7 @@ async fn inquire(endpoint: &Endpoint, peer: &Peer) -> Result<Account, RpcError> 
 }
 
 fn records_of(contents: Contents) -> Option<Dump> {
-    let (revision, rows) = replay(contents.image, contents.log)?;
-    Some(Dump::of_rows(revision, rows.into_iter()))
+    replay(contents.image, contents.log).as_ref().map(dump_of)
 }
 
 /// The records as of the end of the log in a stopped node's folder, if it has one.

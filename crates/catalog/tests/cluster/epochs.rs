@@ -55,7 +55,7 @@ impl Store {
 
     async fn restore(&self, backup: &Dump, lost: &[Self]) -> Result<Taken, EpochError> {
         let lost = lost.iter().map(|store| store.peer.name.clone()).collect();
-        let takeover = Takeover { lost, ..Takeover::default() };
+        let takeover = Takeover { lost, is_complete: true, ..Takeover::default() };
         take_epoch(&self.endpoint, self.dir.path(), backup, takeover).await
     }
 }
@@ -147,6 +147,20 @@ async fn every_restore_names_a_node_that_has_joined_and_never_vouched() {
     until(async || caller.connect(&stores[2].peer).await.is_err()).await;
     let blind = stores[0].restore(&backup, &stores[2..]).await.unwrap();
     assert!(blind.lost_witnesses.iter().eq(stores[2..].iter().map(|store| &store.peer.name)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blind_restore_changes_nothing_without_the_operators_word() {
+    let (cluster, mut stores, backup) = site(3).await;
+    stores[2].stop();
+    let caller = cluster.endpoint("operator");
+    until(async || caller.connect(&stores[2].peer).await.is_err()).await;
+    let lost = BTreeSet::from([stores[2].peer.name.clone()]);
+    let takeover = Takeover { lost: lost.clone(), ..Takeover::default() };
+    let refused = take_epoch(&stores[0].endpoint, stores[0].dir.path(), &backup, takeover).await;
+    let Err(EpochError::Blind(known)) = refused else { panic!("{refused:?}") };
+    assert_eq!((known.unheard, known.keepers.len()), (lost, 3));
+    cluster.catalog().tick().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
