@@ -30,6 +30,7 @@ from flockcheck.history import (
     Spared,
     Start,
     Timeline,
+    Untaken,
 )
 
 EAST, WEST = 1, 2
@@ -209,6 +210,13 @@ class Rules(unittest.TestCase):
         first = look("flocks at first", "other")
         self.assertEqual(verdict(first, look("flocks left", "other")), set())
         self.assertEqual(verdict(first, look("flocks left", "other", "f")), {"stays deleted"})
+
+    def test_a_whole_site_command_accounts_for_every_flock(self) -> None:
+        lacked = Untaken("failover", "f", is_named=True, is_content=False, is_excused=False)
+        excused = replace(lacked, is_content=True, is_excused=True)
+        self.assertFalse(verdict(lacked, excused))
+        for wrong in replace(excused, is_named=False), replace(lacked, is_content=True):
+            self.assertEqual(verdict(wrong), {"plans"})
 
     def test_a_plan_says_what_it_did_and_keeps_flocks_as_they_were(self) -> None:
         row = {"state": "done", "snapshot": "new"}

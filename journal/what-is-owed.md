@@ -8,7 +8,7 @@ through, and not built.
 | Option | Verdict |
 |---|---|
 | Keep the first site, and not the last | A failback of the second step would leave the flock |
-| **Keep every site, and cut the list where the flock returns** | Chosen. One function serves evacuations, failovers and failbacks |
+| **Keep every site, and cut the list where the flock returns** | Chosen. Since 0.10.0 [only a failback cuts it](every-flock.md#the-way-back) |
 
 The source of a hand-over must know the new list even if the destination never answers. Changing the list at the hand-over would need undoing wherever
 a flock is refused or taken back. So the move stores it beside the old one, with the term that it is for. It counts just while that term is the latest.

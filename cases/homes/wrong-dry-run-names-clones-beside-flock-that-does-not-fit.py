@@ -1,4 +1,3 @@
-# Expected to fail: If a plan's flocks do not all fit, its dry run also names clones that then fit.
 """An evacuation fails just the flocks that its dry run named, also if clones fit only because they share their data.
 
 One more flock fits alone, but not beside them. The control leaves that one out."""

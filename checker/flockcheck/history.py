@@ -164,6 +164,20 @@ class Planned:
 
 
 @dataclass(slots=True)
+class Untaken:
+    """What a whole-site command or its dry run said of a flock that it had to leave."""
+
+    command: str
+    flock: str
+    # It is in a row, or among those that were left out.
+    is_named: bool
+    # The command said "ready" or "done".
+    is_content: bool
+    # It has `protect --off`, or no plan had displaced it.
+    is_excused: bool
+
+
+@dataclass(slots=True)
 class Saved:
     key: str
     site: str
@@ -298,6 +312,7 @@ Event = (
     | Recovered
     | Spared
     | Planned
+    | Untaken
     | Saved
     | Dropped
     | Export

@@ -4,7 +4,7 @@ import asyncio
 
 from .client import Client
 from .flock import Flock, other
-from .history import SITES, Json, Planned, now
+from .history import SITES, Json, Planned, Untaken, now
 from .workload import Tenant, make_disks
 
 _FLOCKS = 4
@@ -18,9 +18,22 @@ class _Member(Tenant):
         super().__init__(client, site, shared, 0.15, client.random.choice((1, None)))
         self.flock = Flock(client, site, stem)
         self.runs = False
-        # An evacuation or a failover brought it to where it lives.
-        self.is_displaced = False
+        # The sites that evacuations and failovers took it from, until a failback undoes that.
+        self.taken_from: list[str] = []
         self.copied = ""
+
+    @property
+    def is_displaced(self) -> bool:
+        return other(self.flock.site) in self.taken_from
+
+    def note_taken(self, kind: str, site: str) -> None:
+        """A plan of that kind has taken it from that site."""
+        if kind == "failback":
+            del self.taken_from[self.taken_from.index(other(site)) :]
+        elif kind == "plan":
+            self.taken_from = []
+        else:
+            self.taken_from = [*(it for it in self.taken_from if it != site), site]
 
     async def begin(self) -> None:
         await self.flock.load(make_disks(self.client, self.shared, self.disks))
@@ -69,6 +82,9 @@ class _Member(Tenant):
             had_no_fault=had_no_fault,
         )
         flock.record(planned)
+        if report["kind"] == "failback" and report["from"] == before and not is_due:
+            is_named = any(it["flock"] == flock.name for it in report["plan"].get("left_out", []))
+            flock.record(Untaken("failback", flock.name, is_named, report["state"] == "done", True))
         return planned
 
     async def settle(self, planned: Planned, begin: float) -> None:
@@ -112,6 +128,43 @@ class _Member(Tenant):
         await flock.export(site, kept)
 
 
+class _Bare:
+    """A flock that is never copied, at a site that is about to be failed over."""
+
+    def __init__(self, client: Client, site: str, stem: str, failover: list[str]) -> None:
+        self.client, self.failover = client, failover
+        self.flock = Flock(client, site, stem)
+        self.is_excused = False
+
+    async def begin(self, shared: range) -> None:
+        await self.flock.load(make_disks(self.client, shared, 1))
+        await self._wait_for_standby()
+
+    async def excuse(self) -> None:
+        if not self.is_excused:
+            await self.client.succeed("protect", self.flock.at(), "--off")
+            self.is_excused = True
+            await self._wait_for_standby()
+
+    async def _wait_for_standby(self) -> None:
+        """What a dry run has once shown, the standby must know through any fault."""
+        while True:
+            tried = (await self.client.answer(*self.failover, "--dry-run")).reply
+            if (row := self._row(tried)) and bool(row["error"]) != self.is_excused:
+                return self.judge(tried)
+            self.client.last_error = f"the dry run has {self.flock.at()} as {row}"
+            await self.client.nap(0.2)
+
+    def _row(self, report: Json) -> Json:
+        return next((it for it in report.get("flocks", []) if it["flock"] == self.flock.name), {})
+
+    def judge(self, report: Json) -> None:
+        command = report.get("kind", "dry run")
+        is_named = bool(self._row(report))
+        is_content = report.get("ready", report.get("state") == "done")
+        self.flock.record(Untaken(command, self.flock.name, is_named, is_content, self.is_excused))
+
+
 def _list_file(client: Client, site: str, members: list[_Member]) -> str:
     text = f'from = "{site}"\nto = "{other(site)}"\n'
     for index, member in enumerate(members):
@@ -123,9 +176,11 @@ def _list_file(client: Client, site: str, members: list[_Member]) -> str:
     return str(path)
 
 
-async def _repeat(client: Client, command: list[str], earlier: Json) -> Json:
+async def _repeat(client: Client, command: list[str], earlier: Json, bare: _Bare | None) -> Json:
     """Runs a plan again. A flock that it skips keeps its earlier row."""
     report = await client.job((await client.succeed(*command, "--detach"))["job"])
+    if bare:
+        bare.judge(report)
     rows = {row["flock"]: row for row in earlier["flocks"]}
     for row in report["flocks"]:
         if row["state"] != "skipped":
@@ -133,20 +188,25 @@ async def _repeat(client: Client, command: list[str], earlier: Json) -> Json:
     return report | {"flocks": list(rows.values())}
 
 
-async def _plan(client: Client, kind: str, members: list[_Member], pattern: str) -> None:
-    choices = client.random
+async def _plan(
+    client: Client, kind: str, members: list[_Member], stem: str, shared: range
+) -> None:
+    choices, bare = client.random, None
     fitting = [it for it in members if kind != "failback" or it.is_displaced]
     if not fitting:
         return
     site = choices.choice(fitting).flock.site
     due = [it for it in fitting if it.flock.site == site]
-    command = ["site", kind, site, other(site), "--force", "--match", pattern]
+    command = ["site", kind, site, other(site), "--force", "--match", f"{stem}-*"]
     if kind == "plan":
         due = choices.sample(due, choices.randint(1, len(due)))
         command = ["plan", "run", _list_file(client, site, due)]
     elif kind == "failover":
         await asyncio.gather(*(it.copy_and_live_on() for it in due))
         command += ["--even-if-up"]
+        if choices.random() < 0.5:
+            bare = _Bare(client, site, stem, command)
+            await bare.begin(shared)
     else:
         command += ["--when", choices.choice(("ready", "ready", "complete"))]
     begin = now()
@@ -155,20 +215,26 @@ async def _plan(client: Client, kind: str, members: list[_Member], pattern: str)
         await asyncio.sleep(choices.uniform(0, 0.3))
         await client.answer("job", "cancel", job)
     report, had_no_fault = await client.job(job), False
+    if bare:
+        bare.judge(report)
     gives_up = report["state"] == "cancelled" and choices.random() < 0.5
     while True:
         left = await asyncio.gather(*(it.judge(report, it in due, had_no_fault) for it in members))
         if report["state"] == "done" or gives_up or had_no_fault:
             break
         await client.nap(0.5)
+        if bare:
+            await bare.excuse()
         if had_no_fault := client.world.calm.is_set():
             await client.world.unharmed()
             await asyncio.gather(*(client.healthy(it) for it in SITES))
-        report = await _repeat(client, command, report)
+        report = await _repeat(client, command, report, bare)
+    if bare:
+        await bare.flock.destroy()
     await asyncio.gather(*(it.settle(at, begin) for it, at in zip(members, left, strict=True)))
     for member in due:
         if member.flock.site != site:
-            member.is_displaced = kind in ("evacuate", "failover") and not member.is_displaced
+            member.note_taken(kind, site)
 
 
 async def run(client: Client, shared: range) -> None:
@@ -179,6 +245,6 @@ async def run(client: Client, shared: range) -> None:
     kinds = client.deal(list(KINDS))
     while not world.calm.is_set():
         await asyncio.gather(*(it.live_on() for it in members))
-        await _plan(client, next(kinds), members, f"{stem}-*")
+        await _plan(client, next(kinds), members, stem, shared)
         world.actions_done += 1
     await asyncio.gather(*(it.end() for it in members))

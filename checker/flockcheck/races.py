@@ -21,6 +21,7 @@ from .history import (
     Session,
     Spoilt,
     Start,
+    Untaken,
 )
 from .planning import KINDS
 
@@ -59,6 +60,7 @@ def _of_plans(history: History) -> dict[str, int]:
     return {
         **{f"flocks moved by {kind}": sum(it.kind == kind for it in moved) for kind in KINDS},
         "stopped flocks moved": sum(not it.ran for it in moved),
+        "flocks that a plan had to name and leave": len(history.all(Untaken)),
         "flocks of cancelled plans": sum(it.state == "cancelled" for it in due),
     }
 

@@ -33,6 +33,7 @@ from .history import (
     Start,
     Stuck,
     Timeline,
+    Untaken,
 )
 from .registers import Registers, Span, overlap
 
@@ -387,6 +388,11 @@ def _plans(history: History) -> Found:
         }
         for wrong in filter(wrongs.get, wrongs):
             yield Violation("plans", f"a plan {wrong}: {it}")
+    for left in history.all(Untaken):
+        if not left.is_named:
+            yield Violation("plans", f"a whole-site command does not name a flock: {left}")
+        if left.is_content and not left.is_excused:
+            yield Violation("plans", f"a whole-site command is content without a flock: {left}")
 
 
 def _one_guest(history: History) -> Found:

@@ -127,32 +127,40 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
 - [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
-- [A dry run names clones that fit, beside a flock that does not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md) (open)
+- [A dry run named clones that fit, beside a flock that did not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
 - [A dry run named other flocks than failed](wrong-dry-run-names-other-flocks-than-fail.md)
 - [An evacuation's dry run left out the turnover that its own moves add](wrong-dry-run-overlooks-turnover-that-evacuation-adds.md)
 - [A dry run passed copies that failed together](wrong-dry-run-passes-copies-that-fail-together.md)
 - [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
 - [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
 - [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
+- [An evacuation's dry run was ready while a source host was down](wrong-evacuation-dry-run-is-ready-with-source-host-down.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
 - [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
 - [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
+- [A failback left flocks behind, and said `done`](wrong-failback-leaves-flocks-behind.md)
 - [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
+- [A failover's dry run called an ageing copy ready](wrong-failover-dry-run-is-ready-with-old-copy.md)
+- [A failover's dry run was ready without flocks that had no copy](wrong-failover-dry-run-is-ready-without-flocks.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
+- [A failover left out a flock that was handed to the lost site meanwhile](wrong-failover-leaves-out-flock-handed-to-lost-site-meanwhile.md)
+- [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
 - [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
+- [A move that a failover overtook showed as `cancelled`](wrong-move-that-failover-overtakes-shows-as-cancelled.md)
 - [The page counts an evacuation's bytes twice](wrong-page-counts-evacuation-twice.md)
 - [The page drops a failed failover among many jobs](wrong-page-drops-failed-failover-among-many-jobs.md)
 - [The page overstates the time left of an evacuation](wrong-page-overstates-time-left-of-evacuation.md)
 - [Sites said `ok` before an overruled home was fenced](wrong-paired-sites-say-ok-before-overruled-home-is-fenced.md)
+- [A plan's copy was `done` with an old snapshot](wrong-plan-copy-is-done-with-old-snapshot-once-flock-has-left.md)
 - [A plan's time lost its zone or its date](wrong-plan-drops-zone-and-date-of-its-time.md)
 - [A plan takes a zone that it cannot read for UTC](wrong-plan-takes-unknown-zone-for-utc.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
@@ -173,13 +181,16 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second evacuation was done with a flock down](wrong-second-evacuation-is-done-with-flock-down.md)
 - [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
+- [A plan's second run passed silently over a flock that 0.8.0 moved and did not start](wrong-second-run-skips-flock-that-0.8.0-did-not-start.md)
 - [A plan's second run skipped a flock that 0.8.0 had moved and not started](wrong-second-run-skips-flock-that-last-release-left-down.md)
+- [A misspelt `--project` made a whole-site command `done`](wrong-site-plans-are-done-for-misspelt-project.md)
 - [A copy with holes counted as protection](wrong-standby-counts-copy-with-holes-as-protection.md)
 - [A standby did not say that a flock was deleted at home](wrong-standby-does-not-say-flock-was-deleted.md)
 - [A standby kept a schedule that had been replaced](wrong-standby-keeps-replaced-schedule.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
+- [`status` was `ok` beside a flock with no copy](wrong-status-is-ok-beside-flock-without-copy.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)

@@ -326,6 +326,7 @@ async fn conclude(tx: &Txn) -> Result<()> {
     let flocks = tx.changes::<Flock>()?;
     let postings = ledger::postings(tx, &flocks)?;
     protect::spread::post(tx, &flocks);
+    protect::inventory::note(tx, &flocks);
     tokio::try_join!(ledger::post(tx, postings), lock::seal(tx, flocks)).map(drop)
 }
 

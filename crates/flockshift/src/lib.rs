@@ -60,7 +60,7 @@ struct Globals {
     #[arg(long, global = true, env = "FLOCKSHIFT_CONFIG", value_name = "FILE")]
     config: Option<PathBuf>,
     /// The project to work in [default: the credential's own, or else `default`]
-    #[arg(long, global = true, env = "FLOCKSHIFT_PROJECT")]
+    #[arg(long, global = true, env = session::PROJECT_VARIABLE)]
     project: Option<Name>,
     /// A command that is repeated with the same id does not act twice
     #[arg(long, global = true, value_name = "ID")]

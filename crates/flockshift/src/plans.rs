@@ -15,7 +15,7 @@ use crate::args::{self, Typed};
 use crate::jobs::{self, Sites};
 use crate::launch::Shutdown;
 use crate::moment::Moment;
-use crate::session::{Session, spin};
+use crate::session::{PROJECT_VARIABLE, Session, spin};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -134,6 +134,11 @@ impl Command {
 
 impl SiteCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        if let Some(project) = session.project_from_environment() {
+            eprintln!(
+                "{PROJECT_VARIABLE} narrows this to project {project}; unset it to take the whole site"
+            );
+        }
         match self {
             Self::Evacuate(moves) => moves.run(session, "/v1/site/evacuate").await,
             Self::Failback(moves) => moves.run(session, "/v1/site/failback").await,

@@ -22,6 +22,8 @@ const TICK: Duration = Duration::from_millis(100);
 const STALE: &str =
     "Stale: too few storage nodes vouch for these records, so they may be out of date.";
 
+pub const PROJECT_VARIABLE: &str = "FLOCKSHIFT_PROJECT";
+
 pub struct Session {
     globals: Globals,
     printed: Cell<bool>,
@@ -62,6 +64,12 @@ impl Session {
 
     pub fn config(&self) -> anyhow::Result<Config> {
         Ok(Config::load(self.config_path())?)
+    }
+
+    /// The project to work in, if the environment names it.
+    pub fn project_from_environment(&self) -> Option<&str> {
+        let project = self.globals.project.as_ref()?.as_str();
+        std::env::var(PROJECT_VARIABLE).is_ok_and(|named| named == project).then_some(project)
     }
 
     pub fn client(&self, site: &str) -> anyhow::Result<Client> {

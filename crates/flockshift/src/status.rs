@@ -53,7 +53,8 @@ pub async fn status(client: &Client) -> anyhow::Result<api::Status> {
     Ok(client.get("/v1/status").await?)
 }
 
-fn describe(api::Status { site, health, link, imports, collection, .. }: &api::Status) -> String {
+fn describe(status: &api::Status) -> String {
+    let api::Status { site, health, setbacks, link, imports, collection } = status;
     let up = health.nodes.iter().filter(|node| node.up).count();
     let [stored, free] = [health.stored_bytes, health.free_bytes].map(bytes);
     let mut lines = vec![format!("{site} is {}", word(health.state).replace('_', " "))];
@@ -63,6 +64,10 @@ fn describe(api::Status { site, health, link, imports, collection, .. }: &api::S
     let moving = if health.rebalancing { "; rebalancing" } else { "" };
     let (chunks, partitions) = (health.repair_chunks, health.repair_partitions);
     lines.push(format!("Repair: {chunks} chunks, {partitions} partitions to compare{moving}"));
+    if let Some(first) = setbacks.unprotected_flocks.first().filter(|_| !link.paired.is_empty()) {
+        let count = setbacks.unprotected_flocks.len();
+        lines.push(format!("Flocks: {count} unprotected here or at a partner, such as {first}"));
+    }
     lines.extend(
         collection.last.iter().map(|last| format!("Last collection: {}", describe_cycle(last))),
     );

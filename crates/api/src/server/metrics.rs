@@ -40,7 +40,7 @@ async fn site_metrics(
     caller.whole_site(Role::ReadOnly)?;
     let holds = api.site.catalog().list::<HoldRecord>("");
     let (status, jobs, protected, holds) = tokio::join!(
-        super::status::status(&api),
+        Box::pin(super::status::status(&api)),
         api.flocks.jobs_of_note(),
         api.flocks.exposures(),
         holds

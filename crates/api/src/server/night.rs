@@ -76,7 +76,8 @@ async fn night(
     Query(wanted): Query<Wanted>,
 ) -> Reply<Night> {
     caller.whole_site(Role::ReadOnly)?;
-    let (status, queues) = tokio::join!(status::status(&api), api.flocks.queued_elsewhere());
+    let (status, queues) =
+        tokio::join!(Box::pin(status::status(&api)), api.flocks.queued_elsewhere());
     // After the queues, so that a job that is offered meanwhile is in one list at least.
     let (status, mut jobs) = (status?, api.flocks.jobs(None).await?.jobs);
     api.flocks.apportion(&mut jobs).await?;

@@ -1,6 +1,7 @@
 //! What `status` says of flocks, beside what it says of nodes.
 
 pub mod setbacks;
+mod unprotected;
 
 use std::collections::BTreeSet;
 

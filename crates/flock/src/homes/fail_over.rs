@@ -95,7 +95,7 @@ pub async fn promote(
     permit: &Permit,
 ) -> Result<Promoted> {
     let Permit { lost, unfoldable, .. } = permit;
-    let displaced_from = copy.displacement().after(lost, &flocks.name);
+    let displaced_from = copy.displacement().taken_from(lost);
     let owed_there = copy.bulletin.as_ref().map(|it| it.owed_vms.clone()).unwrap_or_default();
     let unchanged = tx.get::<Schedule>(&copy.key.path()).await?.and_then(|it| it.unchanged);
     let term = copy.standing.term.clone();

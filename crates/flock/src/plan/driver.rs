@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::order::{Next, Order, doom};
 use super::record::{Closure, End, Item, Newcomer, PlanTask, Purpose};
 use super::turn::{Tenure, Turn};
-use super::{foresight, report, site};
+use super::{foresight, report, site, take_over};
 use crate::records::{Job, Outcome, Progress, Run};
 use crate::repair::needs;
 use crate::runner::Runner;
@@ -24,7 +24,7 @@ use crate::{Error, Result};
 
 /// Ends that come within this time of the first share its commit.
 const BATCH_TIME: Duration = Duration::from_millis(250);
-/// Between an evacuation's looks for flocks that have appeared.
+/// Between an evacuation's or a failback's looks for flocks that have appeared.
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 /// A wait for a time of day is cut into such pieces, since the clock may be set meanwhile.
 const CLOCK_TRUST: Duration = Duration::from_secs(60);
@@ -93,18 +93,16 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
     let (ups, mut risen) = unbounded_channel();
     let mut order = Order::default();
     items.iter().enumerate().for_each(|(index, item)| order.add(index, item));
-    if plan.task.ending.is_none() {
-        let found = Box::pin(foresight::crowded_out(&plan.flocks, &plan.task, &items));
-        let found = timeout(FORESIGHT_TIME_MAX, found).await.ok().and_then(Result::ok);
-        order.crowded_out = found.unwrap_or_default();
-    }
     let (turns, unsaved) = (JoinSet::new(), Vec::new());
     let mut driver =
         Driver { runner, plan: plan.clone(), items, order, turns, ups, unsaved, save_at: None };
-    let empties = plan.task.each.is_some() && plan.task.ending.is_none();
-    let takes_all = empties && plan.task.purpose == Purpose::Evacuate;
+    if plan.task.ending.is_none() {
+        driver.weigh().await;
+    }
+    let takes_all = plan.task.purpose != Purpose::List && plan.task.ending.is_none();
+    let empties = takes_all && plan.task.each.is_some();
     let catalog = runner.flocks.catalog();
-    let mut seen = if takes_all { driver.look_for_newcomers().await? } else { None };
+    let mut seen = if empties { driver.look_for_newcomers().await? } else { None };
     let watch = |seen: Option<Newcomer>| async move {
         sleep(LOOK_PAUSE).await;
         catalog.wait::<Newcomer>(Newcomer::KEY, |now| now != seen.as_ref()).await
@@ -114,6 +112,7 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
         driver.begin_due();
         if driver.turns.is_empty() {
             driver.save().await?;
+            driver.begin_deferred().await;
         }
         let drained = async {
             if empties {
@@ -132,7 +131,7 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
                 Err(error) => return Err(Error::Unavailable(error.to_string())),
             },
             () = at(driver.order.wake_at()) => {}
-            changed = &mut newcomer, if takes_all => {
+            changed = &mut newcomer, if empties => {
                 changed?;
                 seen = driver.look_for_newcomers().await?;
                 newcomer.set(watch(seen.clone()));
@@ -144,7 +143,7 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
                     seen = driver.look_for_newcomers().await?;
                 }
                 let is_over = driver.items.iter().all(|item| item.end.is_some());
-                if is_over && driver.finish(takes_all.then_some(&seen)).await? {
+                if is_over && driver.finish(empties.then_some(&seen)).await? {
                     return Ok(());
                 }
             }
@@ -160,6 +159,26 @@ async fn at(time: Option<Instant>) {
 }
 
 impl Driver<'_> {
+    async fn weigh(&mut self) {
+        let found = Box::pin(foresight::held_back(&self.plan.flocks, &self.plan.task, &self.items));
+        let found = timeout(FORESIGHT_TIME_MAX, found).await.ok().and_then(Result::ok);
+        self.order.held_back = found.unwrap_or_default();
+    }
+
+    /// Call it while no flock is under way. What the deferred ones share has crossed by then.
+    async fn begin_deferred(&mut self) {
+        if self.order.held_back.deferred.is_empty() {
+            return;
+        }
+        self.weigh().await;
+        self.begin_due();
+        // Those that may begin all come `after` one that is deferred.
+        if self.turns.is_empty() {
+            self.order.held_back.deferred.clear();
+            self.begin_due();
+        }
+    }
+
     fn begin_due(&mut self) {
         let task = &self.plan.task;
         let late = task.by.filter(|by| task.purpose == Purpose::List && *by <= Timestamp::now());
@@ -205,20 +224,27 @@ impl Driver<'_> {
         Ok(())
     }
 
-    /// Adds the flocks that live here and that the plan lacks, or has moved once already. Returns the mark as
-    /// it was before the look.
+    /// Adds the flocks that the plan should take and lacks, or has to take anew. Returns the mark as it was
+    /// before the look.
     async fn look_for_newcomers(&mut self) -> Result<Option<Newcomer>> {
         self.save().await?;
         let flocks = &self.plan.flocks;
         let seen = flocks.catalog().get(Newcomer::KEY).await?;
         let paths = self.items.iter().enumerate().map(|(index, item)| (item.flock.path(), index));
         let known = HashMap::<_, _>::from_iter(paths);
-        let mut found = site::residents(flocks, &self.plan.task).await?;
+        let (task, is_failover) = (&self.plan.task, self.plan.task.purpose == Purpose::Failover);
+        let mut found = match is_failover {
+            true => take_over::look_again(flocks, task).await?,
+            false => site::residents(flocks, task).await?,
+        };
+        let supersedes = if is_failover { take_over::supersedes } else { site::supersedes };
         found.retain(|new| {
-            known.get(&new.flock.path()).map(|index| &self.items[*index]).is_none_or(|old| {
-                old.end.as_ref().is_some_and(|end| end.is_good() || old.lineage != new.lineage)
-            })
+            let old = known.get(&new.flock.path()).map(|index| &self.items[*index]);
+            old.is_none_or(|old| old.end.is_some() && supersedes(new, old))
         });
+        if found.is_empty() {
+            return Ok(seen);
+        }
         let new = &found;
         let add = |tx: Txn, job: Job| async move {
             new.iter().for_each(|item| item.save(&tx, &job.id));
@@ -240,7 +266,7 @@ impl Driver<'_> {
     /// Returns false if a flock may have appeared since the mark was `seen`.
     async fn finish(&self, seen: Option<&Option<Newcomer>>) -> Result<bool> {
         let outcome = &report::outcome(&self.plan.task, &self.items);
-        let logical_bytes = self.items.iter().map(|item| item.figures.logical_bytes).sum();
+        let logical_bytes = report::logical_bytes(&self.items);
         let finish = |tx: Txn, job: Job| async move {
             if let Some(seen) = seen
                 && tx.get(Newcomer::KEY).await? != *seen

@@ -10,11 +10,13 @@ use futures::{StreamExt, stream};
 use host::Mode;
 
 use super::intake::{self, Applicant, Glance, Scarce};
+use super::order::HeldBack;
 use super::record::{Action, Item, PlanTask, Purpose};
 use super::send;
-use crate::protect::readiness::{self, Demand, Hindrance, Unready};
+use crate::protect::admission::{self, Data, Demand, Hindrance, Verdict};
+use crate::protect::{candidates, readiness};
 use crate::records::Flock;
-use crate::{EstimateRequest, Estimated, Flocks, Result, Usage};
+use crate::{Error, EstimateRequest, Estimated, Flocks, Result, Usage};
 
 /// Each folds a flock's disks, and has the destination look its pages up.
 const ESTIMATES_AT_ONCE: usize = 32;
@@ -63,17 +65,20 @@ async fn rehearse_one(
         Action::Move(asked) if flock.standing.term.home.as_str() == asked.to => return Ok(None),
         Action::Move(asked) if task.purpose == Purpose::List => asked.trial(),
         Action::Move(asked) => send::fitted(flocks, asked, &flock, true).await?.trial(),
-        Action::Copy(copy) => EstimateRequest {
-            to: copy.to.clone(),
-            snapshot: copy.snapshot.clone(),
-            ..Default::default()
-        },
+        Action::Copy(copy) => {
+            send::require_copyable(copy, &flock)?;
+            let (to, snapshot) = (copy.to.clone(), copy.snapshot.clone());
+            EstimateRequest { to, snapshot, ..Default::default() }
+        }
     };
     let request = &EstimateRequest { hides_costs: costs == Costs::Hidden, ..request };
     let cost = match costs {
         Costs::Unasked => None,
         _ => Some(Box::pin(flocks.estimate(&key.project, &key.name, request.clone())).await?),
     };
+    if cost.as_ref().is_some_and(|cost| cost.omits_latest_writes) && !request.force {
+        require_hosts(flocks, &flock, request.is_move).await?;
+    }
     let is_folded = cost.as_ref().is_some_and(|cost| !cost.omits_latest_writes);
     let pack = |tx| async move { Box::pin(flocks.trial_cargo(&tx, key, request, is_folded)).await };
     let (flock, cargo) = flocks.transact(pack).await?;
@@ -84,41 +89,55 @@ async fn rehearse_one(
     Ok(Some(Rehearsed { flock, to: Name::new(&request.to)?, applicant, gain, cost }))
 }
 
+/// Only a forced move can do without the hosts of a flock's VMs.
+async fn require_hosts(flocks: &Flocks, flock: &Flock, is_move: bool) -> Result<()> {
+    let path = &flock.key.path();
+    let vms = flocks.transact(|tx| async move { Ok(host::assignments(&tx, path).await?) }).await?;
+    let members = flocks.members();
+    let Some(vm) = vms.iter().find(|vm| !members.is_running(&vm.host)) else {
+        return Err(Error::Conflict(
+            "a host of its VMs did not hand in their latest writes in time; see `status`".into(),
+        ));
+    };
+    Err(Error::Conflict(format!(
+        "its VM {} is on {}, which is down; start that host, or `launch` the flock elsewhere{}",
+        vm.spec.name,
+        vm.host,
+        if is_move { ", or add --force" } else { "" }
+    )))
+}
+
 /// Holds them against this site's quotas, and then against their destinations. See [`intake::ask`].
-pub async fn misfits(flocks: &Flocks, all: &[Rehearsed], in_turn: bool) -> Result<Vec<Unready>> {
+pub async fn admit(flocks: &Flocks, all: &[Rehearsed]) -> Result<Verdict> {
     let here = Vec::from_iter(all.iter().map(|Rehearsed { flock, gain, .. }| Demand {
         flock,
         gain: *gain,
-        stored_bytes: 0,
+        data: Data::default(),
         mode: Mode::DisksOnly,
         vms: Ok(Vec::new()),
     }));
-    let mut found = readiness::shortages(flocks, &here).await?;
-    let refused = BTreeSet::from_iter(found.iter().map(|it| it.flock.clone()));
+    let mut verdict = Box::pin(admission::admit(flocks, &flocks.name, &here)).await?;
+    let refused = BTreeSet::from_iter(verdict.refused.iter().map(|it| it.flock.clone()));
     let mut sites = BTreeMap::<_, Vec<_>>::new();
     for it in all.iter().filter(|it| !refused.contains(&it.flock.key.path())) {
         sites.entry(&it.to).or_default().push(&it.applicant);
     }
     for (to, applicants) in sites {
-        found.extend(intake::ask(flocks, to, &applicants, in_turn).await?);
+        verdict.add(intake::ask(flocks, to, &applicants).await?);
     }
-    Ok(found)
+    Ok(verdict)
 }
 
-/// The paths of the flocks that could take a quota or room from one before them. Where neither can run short,
-/// finding out costs one round trip.
-pub async fn crowded_out(
-    flocks: &Flocks,
-    task: &PlanTask,
-    items: &[Item],
-) -> Result<BTreeSet<String>> {
+/// The flocks that could take a quota or room from one before them. Where neither can run short, finding out
+/// costs one round trip.
+pub async fn held_back(flocks: &Flocks, task: &PlanTask, items: &[Item]) -> Result<HeldBack> {
     let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
     if open.len() < 2 || open.iter().all(|item| item.attempts > 0) {
-        return Ok(BTreeSet::new());
+        return Ok(HeldBack::default());
     }
     let paths = &Vec::from_iter(open.iter().map(|item| item.flock.path()));
     let projects = open.iter().map(|item| item.flock.project.clone()).collect();
-    let (mut glance, mut found) = (Glance { projects, bytes: 0 }, Vec::new());
+    let (mut glance, mut verdict) = (Glance { projects, bytes: 0 }, Verdict::default());
     let mut scarce = glance.here(flocks).await?;
     if task.purpose != Purpose::Failover {
         let all = flocks.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) });
@@ -131,11 +150,15 @@ pub async fn crowded_out(
             let costs = if scarce == Scarce::Room { Costs::Shown } else { Costs::Unasked };
             let tried = rehearse(flocks, task, items, costs).await;
             let sound = Vec::from_iter(tried.into_iter().flatten().flatten());
-            found = misfits(flocks, &sound, false).await?;
+            verdict = admit(flocks, &sound).await?;
         }
     } else if scarce.is_some() {
-        found = flocks.readiness(&task.from, Some(&paths.iter().cloned().collect())).await?;
+        let mut listed = candidates::of(flocks, &task.from, &task.scope).await?.all;
+        let paths = BTreeSet::from_iter(paths);
+        listed.retain(|it| paths.contains(&it.key.path()));
+        verdict.refused = readiness::check(flocks, &listed).await?;
     }
-    found.retain(|it| matches!(it.kind, Hindrance::Quota | Hindrance::Room));
-    Ok(found.into_iter().map(|it| it.flock).collect())
+    let Verdict { mut refused, deferred } = verdict;
+    refused.retain(|it| matches!(it.kind, Hindrance::Quota | Hindrance::Room));
+    Ok(HeldBack { deferred, crowded_out: refused.into_iter().map(|it| it.flock).collect() })
 }

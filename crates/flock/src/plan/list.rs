@@ -57,7 +57,7 @@ impl Flocks {
                 "the deadline of {by:.0} is not after the start; give a later one"
             ))
         });
-        let refusal = refusal.or(task.scope.misfit().filter(|_| items.is_empty()));
+        let refusal = refusal.or(task.scope.misfit("of the plan").filter(|_| items.is_empty()));
         Ok(Draft { task: PlanTask { at: *at, by: *by, ..task }, items, refusal })
     }
 

@@ -30,7 +30,15 @@ pub struct Order {
     places: HashMap<usize, (Instant, Priority)>,
     /// Those that have begun and not ended.
     open: BTreeSet<usize>,
-    /// The paths of those that wait while any other is open, since they would take its quota or room.
+    pub held_back: HeldBack,
+}
+
+/// By their paths.
+#[derive(Default)]
+pub struct HeldBack {
+    /// They fit once the others have brought the data that they share, and wait until they are weighed again.
+    pub deferred: BTreeSet<String>,
+    /// They wait while any other is open or deferred, since they would take its quota or room.
     pub crowded_out: BTreeSet<String>,
 }
 
@@ -77,12 +85,15 @@ impl Order {
         if self.places.len() >= PLACES && !is_ending {
             return None;
         }
-        let is_late = |index: usize| {
-            items[index].attempts == 0 && self.crowded_out.contains(&items[index].flock.path())
+        let HeldBack { deferred, crowded_out } = &self.held_back;
+        let is_among = |paths: &BTreeSet<String>, index: usize| {
+            items[index].attempts == 0 && !is_ending && paths.contains(&items[index].flock.path())
         };
-        let holds_back = !is_ending && self.open.iter().any(|index| !is_late(*index));
+        let is_late = |index: usize| is_among(crowded_out, index);
+        let holds_back = !deferred.is_empty() || self.open.iter().any(|index| !is_late(*index));
         let late = self.waiting.iter().filter(|(_, index)| !holds_back && is_late(*index));
-        let mut free = self.waiting.iter().filter(|(_, index)| !is_late(*index)).chain(late);
+        let is_free = |index: usize| !is_late(index) && !is_among(deferred, index);
+        let mut free = self.waiting.iter().filter(|(_, index)| is_free(*index)).chain(late);
         let (entry, next) = free.find_map(|entry @ &(_, index)| {
             let item = &items[index];
             let mut needs = item.after.iter().filter(|_| item.attempts == 0 && !is_ending);
@@ -156,7 +167,7 @@ pub mod tests {
             item("logs", Priority::Low, &[]),
         ];
         let (order, now) = (&mut order(&items), Instant::now());
-        order.crowded_out.insert("acme/big".into());
+        order.held_back.crowded_out.insert("acme/big".into());
         assert_eq!(due(order, &items, now), [Next::Begin(0)]);
         assert_eq!(due(order, &items, now + PLACE_TIME_MAX), [Next::Begin(2)]);
         for index in [0, 2] {
@@ -164,6 +175,20 @@ pub mod tests {
             order.end(index, &items[index]);
         }
         assert_eq!(due(order, &items, now + PLACE_TIME_MAX), [Next::Begin(1)]);
+    }
+
+    #[test]
+    fn a_deferred_flock_goes_before_one_that_is_crowded_out() {
+        let mut items = ["base", "large", "clone"].map(|name| item(name, Priority::Normal, &[]));
+        let (order, now) = (&mut order(&items), Instant::now());
+        order.held_back.crowded_out.insert("acme/large".into());
+        order.held_back.deferred.insert("acme/clone".into());
+        assert_eq!(due(order, &items, now), [Next::Begin(0)]);
+        items[0].end = Some(End::DONE);
+        order.end(0, &items[0]);
+        assert_eq!(due(order, &items, now), []);
+        order.held_back.deferred.clear();
+        assert_eq!(due(order, &items, now), [Next::Begin(2)]);
     }
 
     #[test]

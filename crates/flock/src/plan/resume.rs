@@ -55,9 +55,17 @@ async fn launch(flocks: &Flocks, asked: &Resume) -> Result<Option<Outcome>> {
     Ok(job.ok_or_else(|| no_such_job(id))?.outcome)
 }
 
+/// A move under 0.8.0 left no record that it had failed to start the flock, so one that is stopped is always
+/// reported.
+pub(super) fn skip(flock: &Flock) -> End {
+    let stopped = flock.manner().filter(|it| !it.running && flock.unfinished_move().is_none());
+    let rest = stopped.map_or("", |_| ", where it is stopped; `launch` it if it should run");
+    End::Skipped(format!("it already lives at site {}{rest}", flock.standing.term.home))
+}
+
 /// The end of a flock that lives at its destination already.
 pub(super) async fn finish(turn: &Turn, flock: &Flock, home: &Name) -> Result<End> {
-    let skipped = End::Skipped(format!("it already lives at site {home}"));
+    let skipped = skip(flock);
     let Some(leaving) = flock.unfinished_move() else { return Ok(skipped) };
     let (lineage, plan) = (flock.lineage.clone(), turn.plan.job.id.clone());
     let resume = Resume { flock: flock.key.clone(), lineage, plan };

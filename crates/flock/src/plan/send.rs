@@ -121,7 +121,10 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
             .then(|| "its guests could not be moved live, so they boot".into());
         flocks.put_off_if_busy(&tx, &item.flock.project).await?;
         let to = task.to.as_ref().filter(|_| task.purpose != Purpose::List);
-        let from = to.map(|to| flock.displacement().after(&flocks.name, to));
+        let from = to.map(|to| match task.purpose {
+            Purpose::Failback => flock.displacement().returned_to(to),
+            _ => flock.displacement().taken_from(&flocks.name),
+        });
         let job = flocks.begin_move(&tx, &flock.key, request, from).await?;
         claim(turn, &tx, &job).await.map(|()| (item, Some(job)))
     })
@@ -150,6 +153,18 @@ async fn adopt(turn: &Turn, flock: &Flock) -> Result<bool> {
     turn.begin(|_, item| async move { Ok((item, Some(job.id.clone()))) }).await.map(|()| true)
 }
 
+/// A step that names no snapshot means the present state, which a site that the flock has left does not have.
+pub fn require_copyable(request: &CopyRequest, flock: &Flock) -> Result<()> {
+    if request.snapshot.is_some() || flock.standing.live {
+        return Ok(());
+    }
+    Err(Error::Conflict(format!(
+        "it lives at site {}, and this site has only earlier snapshots; copy it from there, or give \
+         this step a `snapshot`",
+        flock.standing.term.home
+    )))
+}
+
 pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
     let flocks = turn.flocks();
     loop {
@@ -162,7 +177,8 @@ pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
         }
         turn.begin(|tx, item| async move {
             let flock = Flock::find_of(&tx, &item.flock, &item.lineage).await?;
-            flock.ok_or_else(|| Error::NotFound("it was deleted".into()))?;
+            let flock = flock.ok_or_else(|| Error::NotFound("it was deleted".into()))?;
+            require_copyable(request, &flock)?;
             flocks.put_off_if_busy(&tx, &item.flock.project).await?;
             let job = flocks.begin_copy(&tx, &item.flock, request, None).await?;
             claim(turn, &tx, &job).await.map(|()| (item, Some(job)))

@@ -1,13 +1,15 @@
 //! `site evacuate` and `site failback`.
 
+use std::sync::Arc;
+
 use catalog::Txn;
 use format::Name;
 
-use super::record::{Action, Closure, Item, PlanTask, Purpose, Scope};
+use super::record::{Action, Closure, End, Item, PlanTask, Purpose, Scope};
 use super::{Draft, SiteMoveRequest};
 use crate::handover::Departure;
 use crate::homes::probe;
-use crate::records::{Flock, Job, Key, Outcome, Schedule, Step, Task};
+use crate::records::{Flock, Job, Key, Outcome, Step, Task};
 use crate::runner::Runner;
 use crate::{Error, Flocks, MoveRequest, Result, transfer};
 
@@ -36,44 +38,53 @@ impl Flocks {
         ));
         let items = items?;
         let fits_none = items.is_empty() && flocks_in(self, &task.scope).await?.is_empty();
-        let refusal = task.scope.misfit().filter(|_| fits_none).or((!answers).then_some(silence));
+        let misfit = task.scope.misfit(&format!("of site {}", self.name)).filter(|_| fits_none);
+        let refusal = misfit.or((!answers).then_some(silence));
         Ok(Draft { task, items, refusal })
     }
 }
 
-/// This site's flocks and copies within `scope`, each with its schedule.
-pub async fn flocks_in(flocks: &Flocks, scope: &Scope) -> Result<Vec<(Flock, Option<Schedule>)>> {
-    let prefix = scope.project.as_ref().map(|project| format!("{project}/")).unwrap_or_default();
-    let (all, schedules) =
-        tokio::try_join!(flocks.catalog().list::<Flock>(&prefix), flocks.board.schedules.now())?;
-    let covered = all.into_iter().filter(|(_, flock)| scope.covers(&flock.key));
-    Ok(covered
-        .map(|(path, flock)| (flock, schedules.get(&path).map(|it| (**it).clone())))
-        .collect())
+/// This site's flocks and copies within `scope`.
+pub async fn flocks_in(flocks: &Flocks, scope: &Scope) -> Result<Vec<Arc<Flock>>> {
+    let all = flocks.catalog().table::<Flock>().await?;
+    Ok(all.values().filter(|flock| scope.covers(&flock.key)).cloned().collect())
 }
 
-/// An item for each flock that the plan should take away, or may have to once a move is settled.
+/// An item for each flock that the plan should take away, or may have to once a move is settled. A failback
+/// also has one, which has ended, for each that someone might expect it to take.
 pub(super) async fn residents(flocks: &Flocks, task: &PlanTask) -> Result<Vec<Item>> {
-    let Some(each) = &task.each else { return Ok(Vec::new()) };
-    let mut found = flocks_in(flocks, &task.scope).await?;
+    let (Some(each), Some(to)) = (&task.each, &task.to) else { return Ok(Vec::new()) };
+    let found = flocks_in(flocks, &task.scope).await?;
     // Afterwards, so that a flock which has left has its move among them, unless that is over.
     let jobs = flocks.board.jobs().await?;
     let leaving = jobs.running().filter(|job| job.outcome.is_none() && is_needed(job, false));
     let leaving = std::collections::BTreeSet::from_iter(leaving.map(|job| &job.lineage));
-    found.retain(|(flock, _)| {
+    let (is_failback, mut items) = (task.purpose == Purpose::Failback, Vec::new());
+    for flock in &found {
+        let (home, is_displaced) = (&flock.standing.term.home, flock.displaced_from.includes(to));
         let is_here = flock.standing.live || flock.moving.is_some();
-        let is_meant = task.purpose == Purpose::Evacuate
-            || task.to.iter().any(|to| flock.displaced_from.includes(to));
-        let has_gone_there = task.to.as_ref() == Some(&flock.standing.term.home);
         let is_unfinished = leaving.contains(&flock.lineage)
             || flock.unfinished_move().is_some_and(|it| it.is_sites);
-        (is_here && is_meant) || (has_gone_there && is_unfinished)
-    });
-    let item = |(place, (flock, _)): (usize, &(Flock, Option<Schedule>))| Item {
-        place,
-        ..Item::new(flock, Action::Move(each.clone()))
-    };
-    Ok(found.iter().enumerate().map(item).collect())
+        let left_out = match () {
+            () if is_here && (is_displaced || !is_failback) => None,
+            () if home == to && is_unfinished => None,
+            () if flock.standing.live => Some(format!(
+                "no evacuation or failover took it from site {to}; `move` it if it belongs there"
+            )),
+            () if is_failback && !is_here && home != to && flock.displacement().includes(to) => {
+                Some(format!("it lives at site {home}; run `site failback {home} {to}`"))
+            }
+            () => continue,
+        };
+        let (place, end) = (items.len(), left_out.map(End::LeftOut));
+        items.push(Item { place, end, ..Item::new(flock, Action::Move(each.clone())) });
+    }
+    Ok(items)
+}
+
+/// Whether what a later look has found replaces an item of the same path that has ended.
+pub(super) fn supersedes(new: &Item, old: &Item) -> bool {
+    new.end.is_none() && (old.end.as_ref().is_some_and(End::is_good) || old.lineage != new.lineage)
 }
 
 /// Whether guests elsewhere read, or may come to read, what the job has yet to send.

@@ -1,18 +1,21 @@
 //! `site failover`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
+use model::failover::Need;
 
-use super::record::{Action, End, Item, PlanTask, Purpose, Scope};
+use super::record::{Action, End, Figures, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
 use super::{Draft, FailoverRequest, site};
 use crate::homes::fail_over::{self, Attempt, Decision, Permit};
 use crate::homes::vigil::Vigil;
-use crate::records::{Flock, Outcome, Schedule};
-use crate::{Error, Flocks, Result};
+use crate::protect::candidates::{self, Candidate};
+use crate::records::{Flock, Job, Outcome, Outgoing, Schedule};
+use crate::{Error, Flocks, Result, transfer};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -29,83 +32,73 @@ impl Flocks {
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
         let FailoverRequest { force, even_if_up, .. } = *request;
-        let found = site::flocks_in(self, &scope).await?;
-        let (mut items, mut promotes) = (Vec::new(), false);
-        for (flock, schedule) in &found {
-            if let Some(need) = need(flock, schedule.as_ref(), from, &self.name) {
-                promotes |= need == Need::Promotion;
-                let item = Item::new(flock, Action::TakeOver);
-                let end = if let Need::Nothing(end) = need { Some(end) } else { None };
-                items.push(Item { place: items.len(), end, ..item });
-            }
-        }
-        if items.is_empty() {
+        let mut found = candidates::of(self, from, &scope).await?;
+        if found.all.is_empty() {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
         }
-        let must_be_down = force && !even_if_up && (promotes || items.is_empty());
-        let mut is_up = None;
-        if must_be_down {
-            let mut vigil = Vigil::over(self, from).await?;
-            is_up = (!vigil.is_down_afresh().await?).then(|| vigil.refusal(&self.name));
-        }
-        let refusal = match () {
-            () if !force => Some(Error::Invalid(format!(
+        // A repeat finds nothing left to do with the flocks that have come.
+        let has_come = |it: &Arc<Flock>| it.displacement().includes(from);
+        let fits =
+            !found.all.is_empty() || site::flocks_in(self, &scope).await?.iter().any(has_come);
+        let mut refusal = match force {
+            true => scope.misfit(&format!("of site {from}")).filter(|_| !fits),
+            false => Some(Error::Invalid(format!(
                 "a failover gives up the work since each flock's last copy; add --force if site {from} is lost"
             ))),
-            () if is_up.is_some() => is_up,
-            () => scope.misfit().filter(|_| found.is_empty()),
         };
+        let takes = |it: &Candidate| matches!(it.need, Need::Promotion | Need::CallOff(_));
+        let has_no_record = found.all.iter().all(|it| it.flock.is_none());
+        if refusal.is_none() && !even_if_up && (has_no_record || found.all.iter().any(takes)) {
+            let mut vigil = Vigil::over(self, from).await?;
+            refusal = (!vigil.is_down_afresh().await?).then(|| vigil.refusal(&self.name));
+            found = candidates::of(self, from, &scope).await?;
+        }
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
-        Ok(Draft { task: PlanTask { even_if_up, asked, ..task }, items, refusal })
+        let task = PlanTask { even_if_up, asked, is_unlisted: found.is_unlisted, ..task };
+        let mut items = items(&found.all);
+        // The turn of a flock that can be taken comes first, and the last look reports its namesake.
+        items.sort_by_cached_key(|item| (item.flock.path(), weight(item)));
+        items.dedup_by(|next, first| next.flock == first.flock);
+        Ok(Draft { task, items, refusal })
+    }
+}
+
+fn items(candidates: &[Candidate]) -> Vec<Item> {
+    let item = |(place, it): (usize, &Candidate)| {
+        let item = match &it.flock {
+            Some(flock) => Item::new(flock, Action::TakeOver),
+            None => Item::named(it.key.clone(), it.lineage.clone(), it.priority, Action::TakeOver),
+        };
+        let end = if let Need::Nothing(end) = &it.need { Some(end.clone()) } else { None };
+        Item { place, end, figures: Figures { age_s: it.age_s, ..item.figures }, ..item }
+    };
+    candidates.iter().enumerate().map(item).collect()
+}
+
+/// A plan has one item for each path. Of two flocks with one name, it is the one for which this is less.
+fn weight(item: &Item) -> (bool, bool) {
+    (item.end.is_some(), item.end.as_ref().is_some_and(End::is_good))
+}
+
+/// What a failover that began now would still have to take or to report as failed.
+pub(super) async fn look_again(flocks: &Flocks, task: &PlanTask) -> Result<Vec<Item>> {
+    let mut items = items(&candidates::of(flocks, &task.from, &task.scope).await?.all);
+    items.retain(|item| !item.end.as_ref().is_some_and(End::is_good));
+    Ok(items)
+}
+
+/// Whether what a later look has found replaces an item of the same path that has ended. A flock is promoted
+/// once at most, so one that someone moves back meanwhile is left alone.
+pub(super) fn supersedes(new: &Item, old: &Item) -> bool {
+    match &old.end {
+        Some(end) if old.lineage != new.lineage => end.is_good(),
+        end => matches!(end, Some(End::Skipped(_))) && old.attempts == 0,
     }
 }
 
 /// What outages and lost work are counted from.
 fn asked(turn: &Turn) -> Timestamp {
     turn.plan.task.asked.unwrap_or(turn.plan.job.created)
-}
-
-#[derive(Debug, PartialEq)]
-enum Need {
-    Promotion,
-    /// An earlier attempt or failover has promoted it, and could not start it.
-    Launch,
-    Nothing(End),
-}
-
-/// What a failover from site `lost` to site `me` has to do with the flock, if anything.
-fn need(flock: &Flock, schedule: Option<&Schedule>, lost: &Name, me: &Name) -> Option<Need> {
-    let skip = |why: String| Some(Need::Nothing(End::Skipped(why)));
-    if flock.standing.live {
-        // Either way out gives up confirmed writes or blocks, so the choice is an operator's.
-        if flock.arriving().is_some_and(|transfer| transfer.from == *lost) {
-            return Some(Need::Nothing(End::Over(Outcome::Failed(Error::Conflict(format!(
-                "it has moved here, but some of its data is only at site {lost}; `salvage` it to keep its \
-                 new writes, or `promote --force` its last complete copy"
-            ))))));
-        }
-        let is_from_there =
-            flock.failed_over_from.as_ref() == Some(lost) || flock.displacement().includes(lost);
-        return (is_from_there && !flock.unstarted().is_empty()).then_some(Need::Launch);
-    }
-    let plan = schedule.map(|schedule| &schedule.plan);
-    let rule = plan.and_then(|plan| plan.rule.as_ref()).filter(|rule| !rule.is_local());
-    let standby = rule.map(|rule| rule.standby(flock));
-    match standby {
-        _ if flock.standing.term.home != *lost => None,
-        // A copy takes the bulletin of a home that is not paired with this site, but not its term.
-        _ if let Some((term, _)) = flock.bulletin.as_ref().map(|it| &it.version)
-            && *term > flock.standing.term
-            && ![lost, me].contains(&&term.home) =>
-        {
-            skip(format!("it lives at site {} by now", term.home))
-        }
-        _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {
-            skip("it was deleted at its home".into())
-        }
-        Some(other) if other != me && other != lost => skip(format!("its standby is site {other}")),
-        _ => Some(Need::Promotion),
-    }
 }
 
 pub async fn run(turn: &Turn) -> Result<End> {
@@ -135,6 +128,10 @@ pub async fn run(turn: &Turn) -> Result<End> {
             |tx, item: Item| async move { Ok((item.clone(), look(turn, &tx, &item).await?.0)) };
         let begun = match turn.update(read).await? {
             Need::Nothing(end) => return Ok(end),
+            Need::CallOff(job) => match Box::pin(call_off(turn, &job)).await? {
+                Some(end) => return Ok(end),
+                None => continue,
+            },
             need => Box::pin(begin(turn, &need)).await,
         };
         if let Err(error) = begun {
@@ -145,6 +142,28 @@ pub async fn run(turn: &Turn) -> Result<End> {
             };
         }
     }
+}
+
+/// Keeps a flock here that the move `id` would hand to the lost site. `None` if it has done so after all.
+async fn call_off(turn: &Turn, id: &str) -> Result<Option<End>> {
+    let (flocks, lost) = (turn.flocks(), &turn.plan.task.from);
+    let cause = || Error::Conflict(format!("site {lost} was failed over, so the flock stays here"));
+    let call_off = |tx, item| async move {
+        Ok((item, transfer::call_off(&tx, id, Outcome::Failed(cause())).await?))
+    };
+    if !turn.update(call_off).await? {
+        return Ok(None);
+    }
+    turn.stall(format!("its move to site {lost} is being called off; see job {id}")).await;
+    let job: Option<Job<Outgoing>> = turn.follow(id, |_| false).await?.narrow();
+    let was_running = job.and_then(|job| job.task.moving?.was).is_some();
+    let is_stopped = flocks.flock(&turn.item().flock).await?.mode().is_none();
+    Ok(Some(match was_running && is_stopped {
+        false => End::Skipped(format!("its move to site {lost} was called off, and it stays here")),
+        true => End::failed(Error::Conflict(format!(
+            "its move to site {lost} was called off, and it has not started again; `launch` it"
+        ))),
+    }))
 }
 
 /// Meets the `need`, if it is still the flock's.
@@ -168,20 +187,22 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     .await
 }
 
-async fn look(
-    turn: &Turn,
-    tx: &Txn,
-    item: &Item,
-) -> Result<(Need, Option<(Flock, Option<Schedule>)>)> {
+async fn look(turn: &Turn, tx: &Txn, item: &Item) -> Result<(Need, Option<Flock>)> {
     let path = item.flock.path();
     let (flock, schedule) =
         tokio::join!(Flock::find_of(tx, &item.flock, &item.lineage), tx.get::<Schedule>(&path));
     let (Some(flock), schedule) = (flock?, schedule?) else {
-        return Ok((Need::Nothing(End::Skipped("it was deleted".into())), None));
+        let text = "its copy here has been deleted";
+        return Ok((Need::Nothing(End::Skipped(text.into())), None));
     };
-    let need = need(&flock, schedule.as_ref(), &turn.plan.task.from, &turn.flocks().name);
+    let mover = match flock.moving.as_ref().filter(|_| flock.standing.live) {
+        Some(id) => tx.get::<Job>(id).await?,
+        None => None,
+    };
+    let (lost, me) = (&turn.plan.task.from, &turn.flocks().name);
+    let need = Need::of(&flock, schedule.as_ref(), mover.as_ref(), lost, me);
     let moved = End::Skipped(format!("it lives at site {} by now", flock.standing.term.home));
-    Ok((need.unwrap_or(Need::Nothing(moved)), Some((flock, schedule))))
+    Ok((need.unwrap_or(Need::Nothing(moved)), Some(flock)))
 }
 
 /// Promotes the flock and records its launch together. So one that lacks a quota or a network here stays a
@@ -195,7 +216,7 @@ async fn act(
 ) -> Result<(Item, Option<String>)> {
     let flocks = turn.flocks();
     let (now, found) = look(turn, tx, &item).await?;
-    let Some((mut flock, _)) = found.filter(|_| now == *need) else {
+    let Some(mut flock) = found.filter(|_| now == *need) else {
         return Err(Error::Unavailable("it has just changed".into()));
     };
     if let Some(permit) = permit {

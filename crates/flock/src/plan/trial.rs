@@ -3,17 +3,20 @@
 use format::Name;
 use futures::future::join_all;
 use jiff::Timestamp;
+use model::failover::Need;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::foresight::{self, Costs, Rehearsed};
-use super::order;
-use super::record::{Action, End, Item, PlanTask, Purpose};
-use super::{Draft, PlanCommand};
-use crate::homes::fail_over::{self, Attempt};
+use super::record::{End, Item, PlanTask, Purpose};
+use super::{Draft, PlanCommand, order, report, resume};
+use crate::homes::fail_over::{self, Attempt, Decision};
 use crate::homes::vigil::Vigil;
+use crate::protect::candidates::{self, Candidate};
+use crate::protect::{inventory, readiness};
 use crate::records::Outcome;
-use crate::{Error, Flocks, Priority, Result};
+use crate::records::inventory::Cover;
+use crate::{Error, Flocks, LeftOut, Priority, Result};
 
 /// What a plan would do, and what would fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -23,6 +26,13 @@ pub struct PlanTrial {
     pub problems: Vec<String>,
     /// In the order in which they would begin.
     pub flocks: Vec<TrialFlock>,
+    /// The flocks that a failback would leave where they are.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub left_out: Vec<LeftOut>,
+    /// This and `match` are what it was narrowed to.
+    pub project: Option<String>,
+    #[serde(rename = "match")]
+    pub pattern: Option<String>,
     /// At most about this much, since what flocks share is counted for each. This and `seconds` are hidden
     /// from a credential that is limited to a project.
     pub link_bytes: Option<u64>,
@@ -35,8 +45,11 @@ pub struct TrialFlock {
     pub project: String,
     pub flock: String,
     pub priority: Priority,
-    /// Why it would be passed over.
+    /// Why it would be passed over, or what else an operator should know.
     pub note: Option<String>,
+    /// In a failover, the age of the copy that would be promoted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<f64>,
     /// Why it would fail.
     pub error: Option<String>,
 }
@@ -52,9 +65,11 @@ impl Flocks {
     ) -> Result<PlanTrial> {
         let (mut command, mut unasked) = (command.clone(), None);
         if let PlanCommand::Failover(request) = &mut command {
+            let from = &Name::new(&request.from)?;
             if !request.even_if_up {
-                unasked = Vigil::require_possible(self, &Name::new(&request.from)?).await.err();
+                unasked = Vigil::require_possible(self, from).await.err();
             }
+            inventory::try_refresh(self, from).await;
             // It is tried while the other site is well.
             (request.force, request.even_if_up) = (true, true);
         }
@@ -66,21 +81,18 @@ impl Flocks {
         items.sort_by_key(Item::rank);
         let mut sent = Vec::new();
         if !is_refused {
-            let costs = if shows_costs { Costs::Shown } else { Costs::Hidden };
-            let tried = foresight::rehearse(self, task, &items, costs).await;
-            for (item, tried) in items.iter_mut().zip(tried) {
-                match tried {
-                    Ok(Some(rehearsed)) => sent.push(rehearsed),
-                    Ok(None) if item.end.is_some() => {}
-                    Ok(None) => item.end = self.end_if_there(item).await?,
-                    Err(error) => item.end = Some(End::Over(Outcome::Failed(error))),
+            let hindrances = match task.purpose {
+                Purpose::Failover => Box::pin(try_failover(self, task, &mut items)).await?,
+                _ => {
+                    let costs = if shows_costs { Costs::Shown } else { Costs::Hidden };
+                    sent = Box::pin(try_each(self, task, &mut items, costs)).await?;
+                    let refused = Box::pin(foresight::admit(self, &sent)).await?.refused;
+                    refused.into_iter().map(|it| (it.flock, it.cause)).collect()
                 }
-            }
-            for (path, cause) in Box::pin(self.try_together(task, &items, &sent)).await? {
+            };
+            for (path, cause) in hindrances {
                 match items.iter_mut().find(|it| it.end.is_none() && it.flock.path() == path) {
-                    Some(item) => {
-                        item.end = Some(End::Over(Outcome::Failed(Error::Conflict(cause))))
-                    }
+                    Some(item) => item.end = Some(End::failed(Error::Conflict(cause))),
                     None => problems.push(format!("{path}: {cause}")),
                 }
             }
@@ -90,7 +102,7 @@ impl Flocks {
         let link_bytes: Option<u64> = costs.iter().map(|cost| cost.link_bytes).sum();
         let seconds: Option<f64> = costs.iter().map(|cost| cost.seconds).sum();
         let (link_bytes, seconds) = if shows_costs { (link_bytes, seconds) } else { (None, None) };
-        let flocks = Vec::from_iter(items.iter().map(row));
+        let flocks = Vec::from_iter(items.iter().filter(|item| !item.is_left_out()).map(row));
         problems.extend(
             flocks.iter().filter_map(|it| {
                 Some(format!("{}/{}: {}", it.project, it.flock, it.error.as_ref()?))
@@ -105,59 +117,122 @@ impl Flocks {
                  the largest flocks first"
             ));
         }
-        Ok(PlanTrial { ready: problems.is_empty(), problems, flocks, link_bytes, seconds })
-    }
-
-    /// What would hinder the flocks that nothing else does, by their paths.
-    async fn try_together(
-        &self,
-        task: &PlanTask,
-        items: &[Item],
-        sent: &[Rehearsed],
-    ) -> Result<Vec<(String, String)>> {
-        let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
-        if task.purpose == Purpose::Failover {
-            let paths = open.iter().map(|item| item.flock.path()).collect();
-            let unready = self.readiness(&task.from, Some(&paths)).await?;
-            let mut found = Vec::from_iter(unready.into_iter().map(|it| (it.flock, it.cause)));
-            let ask = |key| fail_over::may_take(self, key, &task.from, Attempt::DryRun);
-            let decisions = join_all(Vec::from_iter(open.iter().map(|it| ask(&it.flock)))).await;
-            for (item, decision) in open.iter().zip(decisions) {
-                found.extend(decision.err().map(|cause| (item.flock.path(), cause.to_string())));
-            }
-            return Ok(found);
+        if task.is_unlisted && !is_refused {
+            problems.push(format!(
+                "site {} has never listed its flocks to this one, so those with no copy here are not \
+                 known; check the link, and that both run this release",
+                task.from
+            ));
         }
-        let misfits = foresight::misfits(self, sent, true).await?;
-        Ok(misfits.into_iter().map(|it| (it.flock, it.cause)).collect())
-    }
-
-    /// For a flock that an earlier run has brought to its destination.
-    async fn end_if_there(&self, item: &Item) -> Result<Option<End>> {
-        let flock = self.flock(&item.flock).await?;
-        Ok(match &item.action {
-            Action::Move(asked) => {
-                let rest = flock
-                    .unfinished_move()
-                    .map_or("", |_| ", and is started there if it never was");
-                Some(End::Skipped(format!("it already lives at site {}{rest}", asked.to)))
-            }
-            _ => {
-                let text = "an earlier plan has brought it here, and it has not started; the next launches it again";
-                flock
-                    .standing
-                    .live
-                    .then(|| End::Over(Outcome::Failed(Error::Conflict(text.into()))))
-            }
+        Ok(PlanTrial {
+            ready: problems.is_empty(),
+            problems,
+            flocks,
+            left_out: report::left_out(&items),
+            project: task.scope.project.as_ref().map(ToString::to_string),
+            pattern: task.scope.pattern.clone(),
+            link_bytes,
+            seconds,
         })
     }
+}
+
+/// Ends the moves and copies that would fail by themselves or have nothing to send, and returns the others.
+async fn try_each(
+    flocks: &Flocks,
+    task: &PlanTask,
+    items: &mut [Item],
+    costs: Costs,
+) -> Result<Vec<Rehearsed>> {
+    let (tried, mut sent) = (foresight::rehearse(flocks, task, items, costs).await, Vec::new());
+    for (item, tried) in items.iter_mut().zip(tried) {
+        match tried {
+            Ok(Some(rehearsed)) => sent.push(rehearsed),
+            Ok(None) if item.end.is_some() => {}
+            Ok(None) => {
+                let flock = flocks.flock(&item.flock).await?;
+                let home = &flock.standing.term.home;
+                item.end = Some(match flock.unfinished_move() {
+                    Some(_) => End::Skipped(format!(
+                        "it already lives at site {home}, and is started there if it never was"
+                    )),
+                    None => resume::skip(&flock),
+                });
+            }
+            Err(error) => item.end = Some(End::failed(error)),
+        }
+    }
+    Ok(sent)
+}
+
+/// Ends the items that would not be promoted, and returns what would hinder the others, by their paths.
+async fn try_failover(
+    flocks: &Flocks,
+    task: &PlanTask,
+    items: &mut [Item],
+) -> Result<Vec<(String, String)>> {
+    let (lost, mut open) = (&task.from, Vec::new());
+    let mut found = Vec::new();
+    for candidate in candidates::of(flocks, lost, &task.scope).await?.all {
+        let Some(item) = items.iter_mut().find(|item| item.flock == candidate.key) else {
+            continue;
+        };
+        match &candidate.need {
+            Need::Nothing(End::Over(Outcome::Failed(cause)))
+                if item.lineage != candidate.lineage =>
+            {
+                found.push((
+                    candidate.key.path(),
+                    format!("another flock has its name, and {cause}"),
+                ));
+            }
+            _ if item.end.is_some() || item.lineage != candidate.lineage => {}
+            Need::Nothing(end) => item.end = Some(end.clone()),
+            Need::Launch => {
+                let text = "an earlier plan has brought it here, and it has not started; the next launches it again";
+                item.end = Some(End::failed(Error::Conflict(text.into())));
+            }
+            Need::CallOff(_) => {
+                let text =
+                    format!("its move to site {lost} would be called off, and it would stay here");
+                item.end = Some(End::Skipped(text));
+            }
+            Need::Promotion => {
+                let is_renewed = matches!(candidate.cover, Cover::Standby(_));
+                item.note = (!is_renewed).then(|| "no schedule renews its copy".into());
+                open.push(candidate);
+            }
+        }
+    }
+    let ask = |it: &Candidate| {
+        let key = it.key.clone();
+        async move { fail_over::may_take(flocks, &key, lost, Attempt::DryRun).await }
+    };
+    let (decisions, mut doubts) =
+        (join_all(Vec::from_iter(open.iter().map(ask))).await, Vec::new());
+    let mut taken = Vec::new();
+    for (candidate, decision) in open.into_iter().zip(decisions) {
+        if let Ok(Decision::LivesAt(home)) = &decision {
+            let item = items.iter_mut().find(|item| item.flock == candidate.key);
+            let end = End::Skipped(format!("it lives at site {home} by now"));
+            item.expect("it was opened for its item").end = Some(end);
+        } else {
+            doubts.extend(decision.err().map(|cause| (candidate.key.path(), cause.to_string())));
+            taken.push(candidate);
+        }
+    }
+    found
+        .extend(readiness::check(flocks, &taken).await?.into_iter().map(|it| (it.flock, it.cause)));
+    found.extend(doubts);
+    Ok(found)
 }
 
 fn row(item: &Item) -> TrialFlock {
     let (note, error) = match &item.end {
         Some(End::Skipped(why)) => (Some(why.clone()), None),
         Some(End::Over(Outcome::Failed(error))) => (None, Some(error.to_string())),
-        _ => (None, None),
+        _ => (item.note.clone(), None),
     };
     let (project, flock) = (item.flock.project.to_string(), item.flock.to_string());
-    TrialFlock { project, flock, priority: item.priority, note, error }
+    TrialFlock { project, flock, priority: item.priority, note, age_s: item.figures.age_s, error }
 }

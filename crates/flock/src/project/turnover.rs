@@ -96,29 +96,28 @@ pub async fn require_modest(flocks: &Flocks, project: &Name) -> Result<()> {
     Ok(())
 }
 
-/// For each of these transfers, by its project and what it would store: why it would be refused, if it
-/// began once those before it had ended.
-pub async fn foresee(flocks: &Flocks, transfers: &[(&Name, u64)]) -> Result<Vec<Option<Error>>> {
-    let mut shares = BTreeMap::new();
-    for project in BTreeSet::from_iter(transfers.iter().map(|it| it.0)) {
-        let quota = flocks.transact(|tx| async move { disk_quota(&tx, project).await }).await?;
-        if let Some(quota) = quota {
-            shares.insert(project, (turnover::total(&flocks.site, project).await?, quota));
-        }
-    }
-    let room = if shares.is_empty() { None } else { flocks.site.room().await };
-    let mut room = room.unwrap_or(u64::MAX);
-    let judge = |&(project, bytes): &(&Name, u64)| {
-        if let Some((total, quota)) = shares.get_mut(project) {
-            if Some(room) < turnover::least_room(*total, *quota) {
-                return Some(refusal(flocks, project, "would, with the flocks before it, have"));
+/// The turnovers and disk quotas of those of some projects that have one.
+pub struct Outlook(BTreeMap<Name, (u64, u64)>);
+
+impl Outlook {
+    pub async fn read(flocks: &Flocks, projects: BTreeSet<&Name>) -> Result<Self> {
+        let mut shares = BTreeMap::new();
+        for project in projects {
+            let quota = flocks.transact(|tx| async move { disk_quota(&tx, project).await }).await?;
+            if let Some(quota) = quota {
+                let total = turnover::total(&flocks.site, project).await?;
+                shares.insert(project.clone(), (total, quota));
             }
-            *total = total.saturating_add(bytes);
         }
-        room = room.saturating_sub(bytes);
-        None
-    };
-    Ok(transfers.iter().map(judge).collect())
+        Ok(Self(shares))
+    }
+
+    /// Why a transfer would be refused once the project has `added` bytes, and the site has `room` left.
+    pub fn refusal(&self, flocks: &Flocks, project: &Name, added: u64, room: u64) -> Option<Error> {
+        let (total, quota) = self.0.get(project)?;
+        (Some(room) < turnover::least_room(total.saturating_add(added), *quota))
+            .then(|| refusal(flocks, project, "would, with the flocks before it, have"))
+    }
 }
 
 /// The figure would tell how much of its transfers the site held already.

@@ -1,70 +1,38 @@
 //! What would fail if this site had to take over from another now.
 //!
-//! The flocks are counted in together, in order of priority, so a shortage names those that a failover
-//! would come to last. One link node keeps the answer in the catalog for `status`. See journal/readiness.md.
+//! It checks the [candidates](super::candidates) of a failover, and has them [admitted](super::admission) in
+//! order of priority. One link node keeps the answer in the catalog for `status`. See journal/readiness.md.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::time::Duration;
 
 use catalog::{Record, Txn};
-use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
-use host::{Mode, VmSpec};
+use host::Mode;
 use jiff::Timestamp;
+use link::PairedSite;
+use model::failover::Need;
 use serde::{Deserialize, Serialize};
 use site::Damage;
 use tokio::time::sleep;
-use utoipa::ToSchema;
 
+use super::admission::{self, Data, Demand, Hindrance, Unready};
+use super::candidates::{self, Candidate};
 use super::{Damages, view};
 use crate::flocks::heir;
 use crate::guests::vms;
-use crate::records::{Flock, Schedule};
-use crate::transfer::room;
-use crate::{Error, Flocks, Result, Usage};
+use crate::records::Flock;
+use crate::records::inventory::Cover;
+use crate::records::plan::Scope;
+use crate::{Flocks, Result};
 
 const READ_AT_ONCE: usize = 16;
-/// Promotion itself stores nothing, but no guest boots without writing.
-const FIRST_WRITES_BYTES_PER_VM: u64 = 1 << 20;
+/// A copy that no schedule renews is late at this age, unless `protect --off` has accepted that.
+const UNSCHEDULED_AGE_S_MAX: f64 = 300.;
 /// Checks are this far apart for each schedule, within the bounds below.
 const REST_PER_SCHEDULE: Duration = Duration::from_millis(60);
 const REST_MIN: Duration = Duration::from_secs(5);
 const REST_MAX: Duration = Duration::from_secs(60);
 const KEY: &str = "site";
-
-/// One reason why a flock would not come up here as it runs at its home.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-pub struct Unready {
-    /// `PROJECT/FLOCK`.
-    pub flock: String,
-    pub kind: Hindrance,
-    pub cause: String,
-}
-
-/// What a flock lacks at its standby.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Hindrance {
-    NoCopy,
-    Late,
-    Quota,
-    Network,
-    Host,
-    Room,
-}
-
-impl fmt::Display for Unready {
-    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
-        write!(to, "{}: {}", self.flock, self.cause)
-    }
-}
-
-impl Hindrance {
-    pub(crate) fn of(self, flock: &Flock, cause: impl ToString) -> Unready {
-        Unready { flock: flock.key.path(), kind: self, cause: cause.to_string() }
-    }
-}
 
 /// What the last check found of the protected flocks. Absent if that is nothing.
 #[derive(Default, Serialize, Deserialize)]
@@ -75,77 +43,51 @@ impl Record for Findings {
     const TABLE: &str = "standby_readiness";
 }
 
-/// What one flock would ask of the site.
-pub struct Demand<'a> {
-    pub flock: &'a Flock,
-    pub gain: Usage,
-    /// Of the data that it would bring.
-    pub stored_bytes: u64,
-    pub mode: Mode,
-    /// Those that would start, or why they may not use their networks.
-    pub vms: Result<Vec<VmSpec>>,
-}
-
-impl Flocks {
-    /// Checks the copies here of the flocks that live at `home`, or `only` these paths, but for those deleted
-    /// there. It asks no other site. An empty list means ready.
-    pub async fn readiness(
-        &self,
-        home: &Name,
-        only: Option<&BTreeSet<String>>,
-    ) -> Result<Vec<Unready>> {
-        let is_meant = |flock: &Flock, _: Option<&Schedule>| {
-            flock.standing.term.home == *home
-                && only.is_none_or(|only| only.contains(&flock.key.path()))
-        };
-        Box::pin(check(self, is_meant)).await
-    }
-}
-
-async fn check(
-    flocks: &Flocks,
-    is_meant: impl Fn(&Flock, Option<&Schedule>) -> bool,
-) -> Result<Vec<Unready>> {
-    let (all, schedules) =
-        tokio::try_join!(flocks.catalog().list::<Flock>(""), flocks.board.schedules.now())?;
+/// Checks those that would be promoted. It asks no other site. An empty list means ready.
+pub async fn check(flocks: &Flocks, candidates: &[Candidate]) -> Result<Vec<Unready>> {
     let damage = Damages::read(flocks).await?;
     let (mut copies, mut found) = (Vec::new(), Vec::new());
-    for (path, flock) in all {
-        let schedule = schedules.get(&path).map(|it| &**it);
-        let is_deleted = schedule.is_some_and(|it| it.plan.says_deleted(&flock));
-        if !flock.standing.live && !is_deleted && is_meant(&flock, schedule) {
-            let damage = damage.of(&path);
-            found.extend(schedule.and_then(|it| lateness(it, &flock, damage, &flocks.name)));
-            if flock.promotable(damage).is_some_and(|it| it.entry.missing_bytes > 0) {
-                found.push(Hindrance::Late.of(&flock, "each of its copies here has holes"));
-            }
-            copies.push(flock);
+    for candidate in candidates.iter().filter(|it| it.need == Need::Promotion) {
+        let Some(flock) = candidate.flock.as_deref() else { continue };
+        let (key, damage) = (&flock.key, damage.of(&flock.key.path()));
+        found.extend(lateness(flocks, candidate, damage).map(|it| Hindrance::Late.of(key, it)));
+        if flock.promotable(damage).is_some_and(|it| it.entry.missing_bytes > 0) {
+            found.push(Hindrance::Late.of(key, "each of its copies here has holes"));
         }
+        copies.push(flock);
     }
     copies.sort_by_key(|flock| flock.priority);
 
     let read = |flock| flocks.transact(move |tx| async move { demand(&tx, flock).await });
-    let reads = stream::iter(Vec::from_iter(copies.iter().map(read)));
+    let reads = stream::iter(Vec::from_iter(copies.iter().copied().map(read)));
     let read: Vec<_> = reads.buffered(READ_AT_ONCE).try_collect().await?;
     let mut demands = Vec::new();
     for (flock, demand) in copies.iter().zip(read) {
+        let cause = "this site has no complete copy that is undamaged; see `job ls`";
         match demand {
             Some(demand) => demands.push(demand),
-            None => found.push(
-                Hindrance::NoCopy
-                    .of(flock, "this site has no complete copy that is undamaged; see `job ls`"),
-            ),
+            None => found.push(Hindrance::NoCopy.of(&flock.key, cause)),
         }
     }
-    found.extend(shortages(flocks, &demands).await?);
+    // They bring no data, so no other site is asked about any.
+    found.extend(Box::pin(admission::admit(flocks, &flocks.name, &demands)).await?.refused);
     found.sort();
     Ok(found)
 }
 
-fn lateness(schedule: &Schedule, flock: &Flock, damage: &Damage, me: &Name) -> Option<Unready> {
-    let exposure = view(schedule, flock, damage, me)?.exposure(Timestamp::now());
-    let cause = format!("its copy is late, and {:.0} s of work may be lost", exposure.age_s);
-    exposure.is_late().then(|| Hindrance::Late.of(flock, cause))
+fn lateness(flocks: &Flocks, candidate: &Candidate, damage: &Damage) -> Option<String> {
+    let Candidate { flock, schedule, cover, age_s, .. } = candidate;
+    let flock = flock.as_deref()?;
+    if let Some(it) = schedule.as_ref().and_then(|it| view(it, flock, damage, &flocks.name)) {
+        let exposure = it.exposure(Timestamp::now());
+        let cause = format!("its copy is late, and {:.0} s of work may be lost", exposure.age_s);
+        return exposure.is_late().then_some(cause);
+    }
+    let age_s = age_s.filter(|age_s| *cover != Cover::Waived && *age_s > UNSCHEDULED_AGE_S_MAX)?;
+    Some(format!(
+        "its copy is {age_s:.0} s old, and no schedule renews it; `protect` or `copy` it, or accept \
+         that with `protect --off`"
+    ))
 }
 
 /// `None` if there is no snapshot to promote.
@@ -167,77 +109,10 @@ async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
     Ok(Some(Demand {
         flock,
         gain: description.usage().over(now.usage()),
-        stored_bytes: 0,
+        data: Data::default(),
         mode,
         vms,
     }))
-}
-
-/// Names those that would not fit beside the ones before them. One that is refused takes no quota or room.
-pub async fn shortages(flocks: &Flocks, demands: &[Demand<'_>]) -> Result<Vec<Unready>> {
-    let mut tight = tight_projects(flocks, demands).await?;
-    let is_idle = |it: &Demand| it.stored_bytes == 0 && it.vms.as_ref().is_ok_and(Vec::is_empty);
-    if tight.is_empty() && demands.iter().all(is_idle) {
-        return Ok(Vec::new());
-    }
-    let (hosts, room, reserved) =
-        tokio::join!(flocks.hosts.prospect(), flocks.site.room(), room::all_reserved(flocks));
-    let (mut hosts, room, mut found) = (hosts?, room.unwrap_or(u64::MAX), Vec::new());
-    let (mut unreserved, mut written_bytes) = (room.saturating_sub(reserved?), 0);
-    for Demand { flock, gain, stored_bytes, mode, vms } in demands {
-        let (project, faults_before) = (&flock.key.project, found.len());
-        if let Some(admitted) = tight.get(project) {
-            let cause = refusal(flocks, project, admitted.plus(*gain)).await?;
-            found.extend(cause.map(|cause| Hindrance::Quota.of(flock, cause)));
-        }
-        found.extend(vms.as_ref().err().map(|cause| Hindrance::Network.of(flock, cause)));
-        if *stored_bytes > unreserved {
-            let cause = format!(
-                "site {} has no room for it beside the flocks before it; free some, or add a storage node",
-                flocks.name
-            );
-            found.push(Hindrance::Room.of(flock, cause));
-        }
-        if found.len() == faults_before {
-            tight.entry(project).and_modify(|admitted| *admitted = admitted.plus(*gain));
-            unreserved -= stored_bytes;
-        }
-        // Even for one that is refused, so that an operator learns all that it lacks at once.
-        let vms = vms.as_deref().unwrap_or_default();
-        if let Err(cause) = hosts.admit(vms, *mode).await {
-            found.push(Hindrance::Host.of(flock, cause));
-        }
-        written_bytes += vms.len() as u64 * FIRST_WRITES_BYTES_PER_VM;
-        if !vms.is_empty() && room < written_bytes {
-            let cause =
-                "this site has no room for its guests' writes; free some, or add a storage node";
-            found.push(Hindrance::Room.of(flock, cause));
-        }
-    }
-    Ok(found)
-}
-
-/// Those whose quotas would not hold all of their demands, with nothing admitted yet.
-async fn tight_projects<'a>(
-    flocks: &Flocks,
-    demands: &[Demand<'a>],
-) -> Result<BTreeMap<&'a Name, Usage>> {
-    let (mut sums, mut tight) = (BTreeMap::<_, Usage>::new(), BTreeMap::new());
-    for demand in demands {
-        let sum = sums.entry(&demand.flock.key.project).or_default();
-        *sum = sum.plus(demand.gain);
-    }
-    for (project, sum) in sums {
-        tight.extend(refusal(flocks, project, sum).await?.map(|_| (project, Usage::NONE)));
-    }
-    Ok(tight)
-}
-
-async fn refusal(flocks: &Flocks, project: &Name, gain: Usage) -> Result<Option<String>> {
-    match flocks.transact(|tx| async move { flocks.require_room(&tx, project, gain).await }).await {
-        Err(Error::Conflict(cause)) => Ok(Some(cause)),
-        checked => checked.map(|()| None),
-    }
 }
 
 /// What the last check found of the flocks whose standby this site is, apart from their copies' ages.
@@ -264,13 +139,18 @@ pub async fn keep(flocks: Flocks) {
 
 /// Returns the number of schedules.
 async fn renew(flocks: &Flocks) -> Result<usize> {
-    let is_protected = |flock: &Flock, schedule: Option<&Schedule>| {
-        schedule.is_some_and(|it| it.rule_at(flock, &flocks.name).is_some())
-    };
     let count =
         flocks.board.schedules.now().await?.values().filter(|it| it.plan.rule.is_some()).count();
-    let mut found = if count > 0 { check(flocks, is_protected).await? } else { Vec::new() };
-    // `status` has fresher word of these, and gives a first copy its time.
+    let mut protected = Vec::new();
+    if count > 0 {
+        for (_, home) in flocks.catalog().list::<PairedSite>("").await? {
+            protected.extend(candidates::of(flocks, &home.name, &Scope::default()).await?.all);
+        }
+    }
+    protected.retain(|it| it.cover == Cover::Standby(flocks.name.clone()));
+    let mut found =
+        if protected.is_empty() { Vec::new() } else { check(flocks, &protected).await? };
+    // `status` has fresher word of these.
     found.retain(|it| !matches!(it.kind, Hindrance::Late | Hindrance::NoCopy));
     let found = &found;
     let store = |tx: Txn| async move {
@@ -311,12 +191,16 @@ mod tests {
             Ok(())
         };
         flocks.transact(put).await.unwrap();
-        let kinds = async |home, only: Option<BTreeSet<String>>| {
-            let found = flocks.readiness(&name(home), only.as_ref()).await.unwrap();
+        let kinds = async |home, pattern: Option<&str>| {
+            let scope = Scope { project: None, pattern: pattern.map(Into::into) };
+            let candidates = candidates::of(flocks, &name(home), &scope).await.unwrap();
+            let found = check(flocks, &candidates.all).await.unwrap();
             Vec::from_iter(found.iter().map(|it| it.kind))
         };
-        assert_eq!(kinds("east", None).await, [Hindrance::NoCopy, Hindrance::Network]);
-        assert_eq!(kinds("east", Some(["acme/shop".into()].into())).await, [Hindrance::Network]);
+        // No schedule renews the sample's old snapshot.
+        let shop = [Hindrance::Late, Hindrance::Network];
+        assert_eq!(kinds("east", None).await, [&[Hindrance::NoCopy][..], &shop].concat());
+        assert_eq!(kinds("east", Some("acme/shop")).await, shop);
         assert_eq!(kinds("north", None).await, []);
     }
 }

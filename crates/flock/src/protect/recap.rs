@@ -1,7 +1,7 @@
 //! How a site hears what it has forgotten or was never sent, as after a restore or a time without a pairing.
 //!
 //! It lists what it knows of its copies to every partner, since any may be the home by now. Those post
-//! [notices](super::notice) of whatever is later.
+//! [notices](super::notice) of whatever is later. It asks for their [inventories](inventory) too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::deletion::Tombstone;
-use super::notice;
+use super::{inventory, notice};
 use crate::flocks::heir;
 use crate::handover::{Standing, Term};
 use crate::pairing::{acquaintance, partner};
@@ -121,5 +121,5 @@ async fn ask(flocks: &Flocks, site: &Name) -> Result<()> {
     for some in copies.chunks(COPIES_PER_CALL) {
         flocks.ask(site, &Recap(some.to_vec()), TIMEOUT).await?;
     }
-    Ok(())
+    inventory::refresh(flocks, site).await
 }

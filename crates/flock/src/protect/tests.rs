@@ -27,6 +27,7 @@ fn plan(changes: u64, last: u32) -> Plan {
         standby_since: None,
         version: (term(0, "east"), changes),
         rule: Some(rule),
+        is_waived: false,
         is_homeless: false,
         restored: Default::default(),
     }

@@ -1,6 +1,6 @@
 //! Plans and their dry runs as people read them.
 
-use flock::{JobState, JobView, PlanSummary, PlanTotals, PlanTrial};
+use flock::{JobState, JobView, LeftOut, PlanSummary, PlanTotals, PlanTrial};
 
 use crate::text::{bytes, or_dash, table, word};
 
@@ -39,6 +39,7 @@ pub fn job(job: &JobView, plan: &PlanSummary) -> String {
         ];
         lines.push(table(heads, projects));
     }
+    lines.extend(left_out(&plan.left_out));
     let JobView { job: id, kind, from, .. } = job;
     let to: String = job.to.iter().map(|site| format!(" to {site}")).collect();
     lines.push(format!(
@@ -46,6 +47,12 @@ pub fn job(job: &JobView, plan: &PlanSummary) -> String {
         word(job.state),
         counts(&plan.total)
     ));
+    lines.extend(narrowing(&plan.project, &plan.pattern));
+    lines.extend(plan.unlisted.then(|| {
+        format!(
+            "Site {from} never listed its flocks here, so it may have others that have no copy."
+        )
+    }));
     lines.extend((!job.has_ended()).then(|| format!("It is {}.", job.step)));
     lines.extend(plan.forecast.map(|end| format!("At this pace it ends at {end:.0}.")));
     lines.extend(plan.by.filter(|_| plan.late).map(|by| format!("It is late for {by:.0}.")));
@@ -61,6 +68,18 @@ pub fn job(job: &JobView, plan: &PlanSummary) -> String {
     lines.join("\n")
 }
 
+fn left_out(flocks: &[LeftOut]) -> Option<String> {
+    let rows = flocks.iter().map(|it| [it.project.clone(), it.flock.clone(), it.reason.clone()]);
+    (!flocks.is_empty()).then(|| table(["PROJECT", "LEFT OUT", "REASON"], rows))
+}
+
+fn narrowing(project: &Option<String>, pattern: &Option<String>) -> Option<String> {
+    let project = project.iter().map(|project| format!(" of project {project}"));
+    let pattern = pattern.iter().map(|pattern| format!(" that fit {pattern:?}"));
+    let both: String = project.chain(pattern).collect();
+    (!both.is_empty()).then(|| format!("This covers only the flocks{both}."))
+}
+
 pub fn counts(total: &PlanTotals) -> String {
     let mut text = format!("{} of {} flocks done", total.done, total.flocks);
     for (count, what) in [(total.skipped, "skipped"), (total.failed, "not")] {
@@ -73,9 +92,17 @@ pub fn trial(trial: &PlanTrial) -> String {
     let rows = trial.flocks.iter().map(|it| {
         let state =
             it.error.as_ref().map(|_| "would fail").or(it.note.as_deref()).unwrap_or("ready");
-        [it.project.clone(), it.flock.clone(), word(it.priority), state.into()]
+        [it.project.clone(), it.flock.clone(), word(it.priority), seconds(it.age_s), state.into()]
     });
-    let mut lines = vec![table(["PROJECT", "FLOCK", "PRIORITY", "STATE"], rows)];
+    let mut lines = vec![match trial.flocks.iter().any(|it| it.age_s.is_some()) {
+        true => table(["PROJECT", "FLOCK", "PRIORITY", "COPY'S AGE", "STATE"], rows),
+        false => table(
+            ["PROJECT", "FLOCK", "PRIORITY", "STATE"],
+            rows.map(|[project, flock, priority, _, state]| [project, flock, priority, state]),
+        ),
+    }];
+    lines.extend(left_out(&trial.left_out));
+    lines.extend(narrowing(&trial.project, &trial.pattern));
     if let Some(sent) = trial.link_bytes.filter(|sent| *sent > 0) {
         let time: String =
             trial.seconds.iter().map(|time| format!(", in about {time:.0} s")).collect();

@@ -8,8 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::Flock;
 use crate::handover::Term;
 
-/// The sites that evacuations and failovers have taken a flock from, and that it has not been back to,
-/// earliest first. A failback returns it to any of them.
+/// The sites that evacuations and failovers have taken a flock from, and that no failback has returned it
+/// to, earliest first. A failback returns it to any of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(transparent)]
 pub struct Displacement(Vec<Name>);
@@ -23,9 +23,14 @@ impl Displacement {
         self.0.contains(site)
     }
 
-    /// After a site's plan has taken the flock from one site to another. A return undoes all since it left.
-    pub fn after(&self, from: &Name, to: &Name) -> Self {
-        Self(self.0.iter().chain([from]).take_while(|site| *site != to).cloned().collect())
+    /// After an evacuation or a failover has taken the flock from that site, even to one that it once came from.
+    pub fn taken_from(&self, from: &Name) -> Self {
+        Self(self.0.iter().filter(|site| *site != from).chain([from]).cloned().collect())
+    }
+
+    /// After a failback, which undoes all since the flock was taken from that site.
+    pub fn returned_to(&self, to: &Name) -> Self {
+        Self(self.0.iter().take_while(|site| *site != to).cloned().collect())
     }
 }
 
@@ -111,13 +116,23 @@ mod tests {
 
     #[test]
     fn a_flock_that_an_earlier_release_displaced_finds_its_way_back_by_any_steps() {
-        let [east, west, north] = &["east", "west", "north"].map(name);
+        let [east, west] = &["east", "west"].map(name);
         let at_west: Displacement = serde_json::from_str(r#""east""#).unwrap();
-        assert_eq!(at_west, Displacement::default().after(east, west));
+        assert_eq!(at_west, Displacement::default().taken_from(east));
         assert!(serde_json::from_str::<Displacement>("null").unwrap().is_empty());
-        let at_north = at_west.after(west, north);
+        let at_north = at_west.taken_from(west);
         assert_eq!(at_north, serde_json::from_str(r#"["east", "west"]"#).unwrap());
-        assert_eq!(at_north.after(north, west), at_west);
-        assert!(at_north.after(north, east).is_empty() && at_west.after(west, east).is_empty());
+        assert_eq!(at_north.returned_to(west), at_west);
+        assert!(at_north.returned_to(east).is_empty() && at_west.returned_to(east).is_empty());
+    }
+
+    #[test]
+    fn only_a_failback_undoes_a_displacement() {
+        let [east, west] = &["east", "west"].map(name);
+        let evacuated = Displacement::default().taken_from(west);
+        let failed_over = evacuated.taken_from(east);
+        assert!(failed_over.includes(east));
+        assert_eq!(failed_over.returned_to(east), evacuated);
+        assert_eq!(failed_over.taken_from(west).taken_from(east), failed_over);
     }
 }

@@ -27,6 +27,9 @@ pub struct PlanTask {
     /// When a failover's request came, which can be seconds before its job is recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked: Option<Timestamp>,
+    /// The lost site had never told this one its [inventory](super::inventory).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unlisted: bool,
     /// For its [entries in the audit log](super::audit).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub author: Option<Box<serde_json::Value>>,
@@ -66,6 +69,7 @@ impl PlanTask {
             ending: None,
             even_if_up: false,
             asked: None,
+            is_unlisted: false,
             author: None,
         }
     }
@@ -84,10 +88,18 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// The refusal of a pattern that has fitted nothing.
-    pub fn misfit(&self) -> Option<Error> {
-        let pattern = self.pattern.as_ref()?;
-        Some(Error::NotFound(format!("--match {pattern:?} fits none of the flocks; see `ls`")))
+    /// The refusal of a scope that has fitted none of the flocks `among` which it was to choose. `None` if it
+    /// narrows nothing.
+    pub fn misfit(&self, among: &str) -> Option<Error> {
+        let narrowing = match (&self.project, &self.pattern) {
+            (None, None) => return None,
+            (Some(project), None) => format!("project {project} has"),
+            (None, Some(pattern)) => format!("--match {pattern:?} fits"),
+            (Some(project), Some(pattern)) => {
+                format!("in project {project}, --match {pattern:?} fits")
+            }
+        };
+        Some(Error::NotFound(format!("{narrowing} none of the flocks {among}; see `ls`")))
     }
 
     pub fn covers(&self, key: &Key) -> bool {
@@ -152,14 +164,20 @@ impl Action {
 pub enum End {
     /// There was nothing to do, for this reason. It does not fail the plan.
     Skipped(String),
+    /// A failback is not meant to take it, for this reason. It is reported apart from the plan's flocks.
+    LeftOut(String),
     Over(Outcome),
 }
 
 impl End {
     pub const DONE: Self = Self::Over(Outcome::Done);
 
+    pub fn failed(error: Error) -> Self {
+        Self::Over(Outcome::Failed(error))
+    }
+
     pub fn is_good(&self) -> bool {
-        matches!(self, Self::Skipped(_) | Self::Over(Outcome::Done))
+        matches!(self, Self::Skipped(_) | Self::LeftOut(_) | Self::Over(Outcome::Done))
     }
 }
 
@@ -174,22 +192,31 @@ pub struct Figures {
     pub earlier_link_bytes: u64,
     pub downtime_s: Option<f64>,
     pub work_lost_s: Option<f64>,
+    /// In a failover, the age of this site's copy when the flock was listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub age_s: Option<f64>,
 }
 
 impl Item {
     pub fn new(flock: &Flock, action: Action) -> Self {
         let logical_bytes = flock.snapshots.last().map_or(0, |entry| entry.logical_bytes);
+        let item = Self::named(flock.key.clone(), flock.lineage.clone(), flock.priority, action);
+        Self { figures: Figures { logical_bytes, ..Figures::default() }, ..item }
+    }
+
+    /// For a flock of which this site may have no record.
+    pub fn named(flock: Key, lineage: String, priority: Priority, action: Action) -> Self {
         Self {
-            flock: flock.key.clone(),
-            lineage: flock.lineage.clone(),
+            flock,
+            lineage,
             action,
-            priority: flock.priority,
+            priority,
             place: 0,
             after: Vec::new(),
             job: None,
             attempts: 0,
             was_running: false,
-            figures: Figures { logical_bytes, ..Figures::default() },
+            figures: Figures::default(),
             note: None,
             stalled: None,
             end: None,
@@ -216,6 +243,10 @@ impl Item {
         let listed = tx.list::<Self>(&format!("{plan}/")).await?;
         listed.iter().for_each(|(key, _)| tx.delete::<Self>(key));
         Ok(())
+    }
+
+    pub fn is_left_out(&self) -> bool {
+        matches!(self.end, Some(End::LeftOut(_)))
     }
 
     pub fn rank(&self) -> (Priority, usize) {

@@ -136,7 +136,9 @@ impl AuditEntry {
     /// An error's text is not kept, since it may quote the request.
     pub(super) fn conclude(&mut self, is_ok: bool, reply: &Value) {
         let failure = reply["code"].as_str().unwrap_or("failed");
-        self.outcome = Some(if is_ok { "ok" } else { failure }.into());
+        // A dry run that finds faults is still answered in full.
+        let success = if reply["ready"] == false { "not_ready" } else { "ok" };
+        self.outcome = Some(if is_ok { success } else { failure }.into());
         // A plan's job has its kind in place of a flock.
         let keys = REPLY_NAMES.iter().filter(|key| **key != "flock" || reply["plan"].is_null());
         let keys = keys.filter(|key| self.path.split('/').all(|part| reply[**key] != part));

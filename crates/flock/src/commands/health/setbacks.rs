@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use site::Trouble;
 use utoipa::ToSchema;
 
-use super::describe_silence;
+use super::{describe_silence, unprotected};
+use crate::protect::admission::Unready;
 use crate::protect::faults::{self, Faults};
-use crate::protect::lateness;
-use crate::protect::readiness::{self, Unready};
+use crate::protect::{lateness, readiness};
 use crate::records::Flock;
 use crate::{Flocks, Result};
 
-/// A site with any of these is not `ok`. Flocks are named `PROJECT/FLOCK`.
+/// A site with any of these is not `ok`, except where it says otherwise. Flocks are named `PROJECT/FLOCK`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Setbacks {
@@ -30,6 +30,9 @@ pub struct Setbacks {
     pub outrunning_flocks: BTreeSet<String>,
     /// Flocks whose schedule's last snapshot or copy failed.
     pub failing_flocks: BTreeSet<String>,
+    /// Flocks here or at a partner that have no standby and no `protect --off`, or still lack their first
+    /// copy. Only where their home protects no flock at all is the site `ok` beside them.
+    pub unprotected_flocks: BTreeSet<String>,
     /// What would fail if this site had to run all the flocks whose standby it is. It can be a minute old.
     pub unready: Vec<Unready>,
     /// Paired sites that none of this site's link nodes reaches.
@@ -40,13 +43,14 @@ impl Flocks {
     /// With the problems that name them.
     #[rpc::boxed]
     pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
-        let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready) = tokio::join!(
+        let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready, gaps) = tokio::join!(
             host::stalled_disks(self.catalog()),
             host::lost_hosts(self.catalog()),
             lateness::late(self),
             self.cut_off_sites(),
             Box::pin(faults::all(self)),
-            readiness::kept(self)
+            readiness::kept(self),
+            Box::pin(unprotected::find(self))
         );
         let (lost, cut_off, members) = (lost?, cut_off?, self.members());
         silent.extend(stalled.iter().filter(|it| it.1.is_none()).map(|(host, _)| host.clone()));
@@ -113,6 +117,8 @@ impl Flocks {
                 format!("{flocks}: the schedule's last snapshot or copy failed; {cause}"),
             )
         }));
+        let (unprotected_flocks, gaps) = gaps?;
+        problems.extend(gaps);
         problems.extend(describe_unready(&unready));
         if !silent.is_empty() {
             problems.push(Trouble::of(
@@ -131,6 +137,7 @@ impl Flocks {
             late_flocks,
             outrunning_flocks,
             failing_flocks,
+            unprotected_flocks,
             unready,
             cut_off_sites: cut_off.iter().map(Name::to_string).collect(),
         };
@@ -181,6 +188,6 @@ fn describe_unready(all: &[Unready]) -> Vec<Trouble> {
     kinds.into_values().map(describe).collect()
 }
 
-fn list(names: &BTreeSet<impl ToString>) -> String {
+pub(super) fn list(names: &BTreeSet<impl ToString>) -> String {
     Vec::from_iter(names.iter().map(ToString::to_string)).join(", ")
 }

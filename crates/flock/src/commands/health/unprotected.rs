@@ -1,0 +1,101 @@
+//! The flocks that would be lost with their home, at this site and at its partners.
+
+use std::collections::BTreeSet;
+
+use format::Name;
+use futures::future::try_join_all;
+use link::PairedSite;
+use model::failover::Need;
+use site::{Damage, Trouble};
+
+use super::setbacks::list;
+use crate::protect::{candidates, inventory};
+use crate::records::Flock;
+use crate::records::inventory::Cover;
+use crate::records::plan::Scope;
+use crate::{Flocks, Result};
+
+/// Of the flocks that live at one site, by `PROJECT/FLOCK`.
+#[derive(Default)]
+struct Gaps {
+    /// It protects a flock, at this site if it is a partner. One that only moves and copies flocks has no
+    /// standby to keep ready.
+    has_standby: bool,
+    without_standby: BTreeSet<String>,
+    without_first_copy: BTreeSet<String>,
+}
+
+impl Gaps {
+    fn add(&mut self, path: String, cover: &Cover, has_copy: bool) {
+        self.has_standby |= matches!(cover, Cover::Standby(_));
+        match cover {
+            Cover::Standby(_) if !has_copy => _ = self.without_first_copy.insert(path),
+            Cover::Missing => _ = self.without_standby.insert(path),
+            Cover::Standby(_) | Cover::Waived => {}
+        }
+    }
+
+    fn problems(&self, home: &Name) -> impl Iterator<Item = Trouble> + use<> {
+        let unprotected = (self.has_standby && !self.without_standby.is_empty()).then(|| {
+            let text = format!(
+                "{}: not protected at another site; run `protect {home}:FLOCK SITE2 --every TIME`, or \
+                 `protect {home}:FLOCK --off` to have no copy",
+                list(&self.without_standby)
+            );
+            Trouble::of("unprotected", home, text)
+        });
+        let uncopied = (!self.without_first_copy.is_empty()).then(|| {
+            let text = format!(
+                "{}: the standby has no complete copy yet; `job ls {home}` shows how far it is",
+                list(&self.without_first_copy)
+            );
+            Trouble::of("first copies", home, text)
+        });
+        unprotected.into_iter().chain(uncopied)
+    }
+}
+
+/// With the problems that name them.
+pub async fn find(flocks: &Flocks) -> Result<(BTreeSet<String>, Vec<Trouble>)> {
+    let partners = flocks.catalog().list::<PairedSite>("").await?;
+    let partners = Vec::from_iter(partners.into_iter().map(|(_, site)| site.name));
+    let theirs = try_join_all(Vec::from_iter(partners.iter().map(|site| at_partner(flocks, site))));
+    let (theirs, own) = tokio::try_join!(theirs, here(flocks))?;
+    let (mut paths, mut problems) = (BTreeSet::new(), Vec::new());
+    for (home, gaps) in [(&flocks.name, own)].into_iter().chain(partners.iter().zip(theirs)) {
+        problems.extend(gaps.problems(home));
+        paths.extend(gaps.without_standby.into_iter().chain(gaps.without_first_copy));
+    }
+    Ok((paths, problems))
+}
+
+async fn here(flocks: &Flocks) -> Result<Gaps> {
+    let (all, schedules) =
+        tokio::try_join!(flocks.catalog().table::<Flock>(), flocks.board.schedules.now())?;
+    let mut gaps = Gaps::default();
+    for (path, flock) in all.iter().filter(|(_, flock)| flock.standing.live) {
+        let plan = schedules.get(path).map(|it| &it.plan);
+        let rule = plan.and_then(|plan| plan.rule.as_ref());
+        let copy = rule.and_then(|it| it.newest_copy(flock, &Damage::default(), &flocks.name));
+        gaps.add(path.clone(), &Cover::of(flock, plan), copy.is_some());
+    }
+    Ok(gaps)
+}
+
+async fn at_partner(flocks: &Flocks, home: &Name) -> Result<Gaps> {
+    inventory::try_refresh(flocks, home).await;
+    let mut gaps = Gaps::default();
+    for it in candidates::of(flocks, home, &Scope::default()).await?.all {
+        let is_meant = match &it.need {
+            Need::Promotion => true,
+            Need::Nothing(end) => {
+                !end.is_good() && it.flock.as_ref().is_none_or(|it| !it.standing.live)
+            }
+            Need::Launch | Need::CallOff(_) => false,
+        };
+        if is_meant {
+            gaps.add(it.key.path(), &it.cover, it.has_copy);
+        }
+    }
+    Ok(gaps)
+}

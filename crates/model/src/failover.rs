@@ -1,0 +1,108 @@
+//! What a failover from site `lost` to site `me` has to do with each flock. No I/O.
+
+use format::Name;
+
+use crate::Error;
+use crate::records::inventory::{Cover, Listed};
+use crate::records::plan::End;
+use crate::records::{Flock, Job, Schedule, Task};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Need {
+    Promotion,
+    /// An earlier attempt or failover has promoted it, and could not start it.
+    Launch,
+    /// It lives here, and this job would hand it to the lost site.
+    CallOff(String),
+    Nothing(End),
+}
+
+impl Need {
+    /// Of a flock that this site has a record of, with the job that is [moving](Flock::moving) it.
+    /// `None` if the failover does not concern it.
+    pub fn of(
+        flock: &Flock,
+        schedule: Option<&Schedule>,
+        mover: Option<&Job>,
+        lost: &Name,
+        me: &Name,
+    ) -> Option<Self> {
+        if flock.standing.live {
+            return Self::of_resident(flock, mover, lost);
+        }
+        let skip = |why: String| Some(Self::Nothing(End::Skipped(why)));
+        let plan = schedule.map(|schedule| &schedule.plan);
+        match Cover::of(flock, plan) {
+            _ if flock.standing.term.home != *lost => None,
+            // A copy takes the bulletin of a home that is not paired with this site, but not its term.
+            _ if let Some((term, _)) = flock.bulletin.as_ref().map(|it| &it.version)
+                && *term > flock.standing.term
+                && ![lost, me].contains(&&term.home) =>
+            {
+                skip(format!("it lives at site {} by now", term.home))
+            }
+            _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {
+                skip("it was deleted at its home".into())
+            }
+            Cover::Standby(other) if other != *me && other != *lost => Some(elsewhere(&other)),
+            _ => Some(Self::Promotion),
+        }
+    }
+
+    fn of_resident(flock: &Flock, mover: Option<&Job>, lost: &Name) -> Option<Self> {
+        // Either way out gives up confirmed writes or blocks, so the choice is an operator's.
+        if flock.arriving().is_some_and(|transfer| transfer.from == *lost) {
+            return Some(failure(format!(
+                "it has moved here, but some of its data is only at site {lost}; `salvage` it to keep its \
+                 new writes, or `promote --force` its last complete copy"
+            )));
+        }
+        if let Some(Job { id, task: Task::Send(task), outcome: None, .. }) = mover
+            && task.to == *lost
+        {
+            return Some(Self::CallOff(id.clone()));
+        }
+        let is_from_there =
+            flock.failed_over_from.as_ref() == Some(lost) || flock.displacement().includes(lost);
+        (is_from_there && !flock.unstarted().is_empty()).then_some(Self::Launch)
+    }
+
+    /// Of a flock that the lost site lists, and of which this site has no snapshot to promote.
+    pub fn without_copy(listed: &Listed, lost: &Name, me: &Name) -> Self {
+        let (Listed { key, runs, .. }, project) = (listed, &listed.key.project);
+        match &listed.cover {
+            Cover::Standby(other) if other != me => elsewhere(other),
+            Cover::Standby(_) => failure(format!(
+                "this site has no copy from its schedule; `show {lost}:{key} --project {project}` says why"
+            )),
+            Cover::Waived => {
+                Self::Nothing(End::Skipped("it has no copy here, as `protect --off` chose".into()))
+            }
+            Cover::Missing => failure(format!(
+                "it {} at site {lost}, and has no copy here; while that site is up, `protect {lost}:{key} \
+                 {me} --every TIME --project {project}` makes one, and `--off` chooses to have none",
+                if *runs { "runs" } else { "is stopped" }
+            )),
+        }
+    }
+
+    /// Of a flock that the lost site lists, while its copy here follows an earlier home.
+    pub fn with_stray_copy(copy: &Flock, listed: &Listed, me: &Name) -> Self {
+        let (key, project, home) = (&copy.key, &copy.key.project, &copy.standing.term.home);
+        match &listed.cover {
+            Cover::Standby(other) if other != me => elsewhere(other),
+            _ => failure(format!(
+                "its copy here is from when it lived at site {home}; `promote {me}:{key} --force \
+                 --project {project}` takes that"
+            )),
+        }
+    }
+}
+
+fn elsewhere(standby: &Name) -> Need {
+    Need::Nothing(End::Skipped(format!("its standby is site {standby}")))
+}
+
+fn failure(why: String) -> Need {
+    Need::Nothing(End::failed(Error::Conflict(why)))
+}
