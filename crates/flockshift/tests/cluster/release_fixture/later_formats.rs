@@ -1,5 +1,5 @@
 //! What the fixtures hold from 0.8.0 on: a lock, plans, holes, bundles, a flush log, unfolded large writes and
-//! an encrypted backup.
+//! an encrypted backup. From 0.9.0 on, nodes have enrolled keys and the flush log has a summary.
 
 use std::fs;
 use std::path::PathBuf;
