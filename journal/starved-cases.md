@@ -38,3 +38,5 @@ Two of the checker's runs, which no gate holds back, failed. Seed 5 ran out of t
 **Cost.** No case's limits, steps or data changed. But the cases, the tests and the checker now have less accidental load beside them, and that load has shown real races.
 `cases/run.py` without `--max-load`, and with many `--jobs`, still gives it.
 A model that did not write the change judged that no case is weaker, that it answers the two failures fairly, and that CI as a whole is easier: it would have hidden the wrong forecast above.
+
+[One queue](one-queue.md) has since replaced the gate, and [the checker's two failures](unsteady-tests.md) have been looked into.
