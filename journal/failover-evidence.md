@@ -21,6 +21,8 @@ can rule those out, and the later writes are kept as `fenced-…`.
 
 ## May a silent third site have the flock?
 
+This section and the next are superseded by [the list of sites](list-of-sites.md).
+
 From the standby, "east died while north was down" looks exactly like "we were cut off, and east evacuated to north". So silence proves nothing of a site
 that east could reach.
 

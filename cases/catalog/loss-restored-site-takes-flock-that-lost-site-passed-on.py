@@ -2,7 +2,7 @@
 
 Nor does east take it once west is rebuilt. East is not paired with north until the end. In the control it is."""
 
-from chained_sites import chain, mesh, rebuild
+from chained_sites import chain, mesh, pair_past_strangers, rebuild
 from held_hand_over import launch_shop, write_at_both
 from partitioned_sites import jobs_end
 from sites_by_hand import main
@@ -29,7 +29,7 @@ def trial(s, control):
             if not asks_for_force(said):
                 return False, f"east does not name the next step: {said}"
         rebuild(s, "west")
-        s.run("site", "pair", "east", "west")
+        pair_past_strangers(s, "east", "west")
         if until(lambda: s.run("launch", "east:shop", "--disks-only"), 15, 1):
             return write_at_both(s, "east", "north")
         s.run("site", "pair", "east", "north")

@@ -2,7 +2,7 @@
 
 In the control east is paired with north."""
 
-from chained_sites import chain, mesh, pass_on, rebuild
+from chained_sites import chain, mesh, pair_past_strangers, pass_on, rebuild
 from held_hand_over import launch_shop, write_at_both
 from partitioned_sites import jobs_end
 from sites_by_hand import main
@@ -17,7 +17,7 @@ def trial(s, control):
     s.stop("west1")
     s.run("site", "unpair", "east", "west", "--force")
     rebuild(s, "west")
-    s.run("site", "pair", "east", "west")
+    pair_past_strangers(s, "east", "west")
 
     s.stop("east1"), s.restore("east1", "backup.json"), s.start("east1")
     need(lambda: s.run("site", "pair", "east", "west"), 60, "the pairing")

@@ -14,9 +14,9 @@ def trial(s, control):
     for site in ("east", "west", "north"):
         s.site(site, {f"{site}1": ALL})
     s.run("site", "pair", "east", "north")
+    s.run("site", "pair", "east", "west")
     if not control:
         s.stop("north1")
-    s.run("site", "pair", "east", "west")
     s.load("east", "shop", {"vm": b"imported".ljust(1 << 20, b".")})
     s.run("copy", "east:shop@one", "west")
     jobs_end(s, "east")

@@ -2,7 +2,7 @@
 
 In the control south stays paired with west, which knew the lost east."""
 
-from chained_sites import chain, pass_on, rebuild, spread
+from chained_sites import chain, pair_past_strangers, pass_on, rebuild, spread
 from held_hand_over import write_at_both
 from partitioned_sites import ALL, jobs_end
 from sites_by_hand import main
@@ -25,7 +25,7 @@ def trial(s, control):
     pass_on(s, "east", "north")
     s.stop("east1")
     rebuild(s, "east")
-    s.run("site", "pair", "south", "east")
+    pair_past_strangers(s, "south", "east")
     if found := fault("south"):
         return found
 

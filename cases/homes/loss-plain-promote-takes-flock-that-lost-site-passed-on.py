@@ -2,7 +2,7 @@
 
 East has never heard of north. In the control west is not lost."""
 
-from chained_sites import chain, rebuild
+from chained_sites import chain, pair_past_strangers, rebuild
 from held_hand_over import launch_shop, write_at_both
 from partitioned_sites import jobs_end
 from sites_by_hand import main
@@ -30,7 +30,7 @@ def trial(s, control):
         if not (verdict := is_refused(s, LOST))[0]:
             return verdict
         rebuild(s, "west")
-        s.run("site", "pair", "east", "west")
+        pair_past_strangers(s, "east", "west")
     return is_refused(s, "site north may have" if control else LOST)
 
 

@@ -20,7 +20,10 @@ def trial(s: PartitionedSites, control: bool) -> tuple[bool, str]:
     await_trade(s, "north", "south")
     s.run("site", "backup", "north", "older.json")
     s.cut(["west1"], ["east1"], "east")
-    s.run("site", "pair", "east", "south")
+    if not s.attempt("site", "pair", "east", "south")[0]:
+        s.heal("east")
+        s.run("site", "pair", "east", "south")
+        s.cut(["west1"], ["east1"], "east")
     await_trade(s, "north", "south", about="east")
     s.run("site", "backup", "north", "newer.json")
 

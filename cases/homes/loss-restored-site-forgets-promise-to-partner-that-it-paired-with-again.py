@@ -8,7 +8,7 @@ from chained_sites import chain
 from failed_over import FAILOVER, copied, run_plan, served
 from partitioned_sites import PartitionedSites, get, jobs_end, main, put
 from passed_on_holes import restore
-from verdict import need
+from two_homes import await_trade
 
 
 def trial(sites: PartitionedSites, control: bool) -> tuple[bool, str]:
@@ -16,7 +16,7 @@ def trial(sites: PartitionedSites, control: bool) -> tuple[bool, str]:
         return sites.attempt("show", f"{site}:shop")[0] and bool(served(sites, f"{site}:shop"))
 
     chain(sites, "east", "west", "north")
-    need(lambda: sites.records("north", "look.json")["tables"].get("circles_traded"), 60, "a trade")
+    await_trade(sites, "north", "west")
     sites.run("site", "backup", "north", "backup.json")
     sites.run("site", "unpair", "north", "west")
     sites.run("site", "pair", "west", "north")

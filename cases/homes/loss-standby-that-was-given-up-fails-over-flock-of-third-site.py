@@ -1,4 +1,3 @@
-# Expected to fail: A standby that was cut off, and that a third site gave up meanwhile, can fail over a flock which that site then took.
 """A failover does not take a flock from a silent north, though north has given this site up while it was cut off.
 
 West is cut off. The operator calls it lost at north, pairs that with east and evacuates east there. Then the operator

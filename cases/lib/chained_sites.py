@@ -4,7 +4,7 @@ import re
 from itertools import combinations, pairwise
 
 from partitioned_sites import ALL, jobs_end
-from verdict import until
+from verdict import Refused, until
 
 
 def chain(sites, *names: str) -> None:
@@ -28,6 +28,18 @@ def rebuild(sites, name: str) -> None:
     entry = rf"\[sites.{name}\][^\[]*\[[^\]]*\][^\[]*"
     sites.config.write_text(re.sub(entry, "", sites.config.read_text()))
     sites.site(name, {f"{name}2": ALL})
+
+
+def pair_past_strangers(sites, site: str, newcomer: str) -> None:
+    """Pairs the two, and gives up each listed site that the refusal says cannot be told, though it may be running."""
+    for _ in sites.nodes:
+        is_paired, said = sites.attempt("site", "pair", site, newcomer)
+        step = re.search(r"`(site unpair \S+ \S+ --force)`", str(said))
+        if is_paired or not step:
+            break
+        sites.run(*step[1].split())
+    if not is_paired:
+        raise Refused(said)
 
 
 def asks_for_pairing(sites, site: str, other: str) -> bool:

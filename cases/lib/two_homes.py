@@ -5,14 +5,17 @@ from sites_by_hand import Sites
 from verdict import need
 
 
+def listed(sites: Sites, site: str) -> set[str]:
+    """The names in the site's list of sites."""
+    stored = sites.records(site, "look.json")["tables"].get("site_list", {}).get("site", {})
+    return {it.split("/")[0] for it in stored.get("sites", {})}
+
+
 def await_trade(sites: Sites, site: str, partner: str, about: str | None = None) -> None:
-    """Until `site` has asked `partner` for the pairings that it knows of, and has heard a site's."""
-
-    def has_heard() -> bool:
-        traded = sites.records(site, "look.json")["tables"].get("circles_traded", {}).get(partner)
-        return bool(traded and traded["asked_in"] and (about or partner) in traded["heard"])
-
-    need(has_heard, 60, f"{site} to hear from {partner}", 0.3)
+    """Until `site` lists `partner`, or the site that this one should tell it `about`."""
+    need(
+        lambda: (about or partner) in listed(sites, site), 60, f"{site} to hear from {partner}", 0.3
+    )
 
 
 def try_move(sites: Sites, flock: str, to: str) -> None:

@@ -16,7 +16,9 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 ## Homes
 
 - [A failback after the upgrade must find what 0.8.0 displaced](failback-takes-flocks-displaced-before-upgrade.md)
-- [A failover must not wait for an unrelated silent site](failover-passes-over-unrelated-silent-site.md)
+- [A failover does not wait for a move that the lost site had begun](failover-ends-move-from-lost-site-to-third.md)
+- [A failover is refused for a site that it cannot ask, and says how to go on](failover-is-refused-until-far-site-is-paired.md)
+- [A failover is refused for any silent site, and says how to go on](failover-is-refused-until-silent-site-is-given-up.md)
 - [A failover must spare a flock that left by a pairing which the standby does not know](failover-spares-flock-that-came-by-far-pairing.md)
 - [A flock that was arriving at a rebuilt site could not be promoted](hang-arriving-flock-of-rebuilt-site-cannot-be-promoted.md)
 - [The copy of a blank flock stalled every evacuation of its source](hang-copy-of-blank-flock-stalls-every-evacuation.md)
@@ -51,12 +53,17 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A backup calls a site gone that was paired again](loss-backup-calls-site-gone-that-was-paired-again.md)
 - [A site with a copy at second hand took a rebuilt site for the flock's home](loss-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
+- [A site that was failed over ran its flock again when it came back before its link](loss-failed-over-site-runs-flock-again-after-restart-behind-cut.md)
 - [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
 - [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
+- [A failover passed over a site that was given up and had come back](loss-failover-passes-over-site-that-came-back-after-it-was-given-up.md)
+- [A failover took a flock from a site that had joined while the standby was down](loss-failover-takes-flock-from-site-paired-while-standby-was-down.md)
+- [A failover took a flock from a site that only the lost one was paired with](loss-failover-takes-flock-from-site-that-standby-never-paired.md)
+- [A failover took a flock that a lost third site had passed on](loss-failover-takes-flock-that-given-up-third-site-passed-on.md)
 - [A failover took a flock that a third site had passed on](loss-failover-takes-flock-that-third-site-passed-on.md)
 - [A failover took a flock whose first copy had come unheard](loss-failover-takes-flock-whose-first-copy-came-unheard.md)
 - [A failover took an unpaired site for down](loss-failover-takes-unpaired-healthy-site-for-down.md)
@@ -83,6 +90,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored site forgot its promise to a partner that it had unpaired and paired again](loss-restored-site-forgets-promise-to-partner-that-it-paired-with-again.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site ran a flock that had left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
+- [A restored standby failed over a stale copy that its restored home had sent](loss-restored-standby-fails-over-stale-copy-from-restored-home.md)
 - [A restored standby failed over a stale copy that came from a third site](loss-restored-standby-fails-over-stale-copy-that-came-from-third-site.md)
 - [A restored standby failed over without asking a site that it had unpaired](loss-restored-standby-fails-over-without-asking-former-partner.md)
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
@@ -92,11 +100,13 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
-- [A standby that a third site has given up can fail over a flock which that site took](loss-standby-that-was-given-up-fails-over-flock-of-third-site.md) (open)
+- [A standby that a third site had given up failed over a flock which that site took](loss-standby-that-was-given-up-fails-over-flock-of-third-site.md)
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
 - [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
 - [Two unpaired standbys both failed a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
 - [Pairing again must fence a home whose flock has since moved on](pairing-again-fences-home-of-flock-that-moved-on.md)
+- [A new site joins only once all have stored it](pairing-is-refused-until-every-site-has-heard.md)
+- [An outage at the standby does not hold up what it serves or takes](paused-site-keeps-serving-and-starts-what-it-has-taken.md)
 - [An evacuation ended protection at the advised quota](promise-advised-quota-ends-protection-after-evacuation.md)
 - [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
@@ -104,7 +114,6 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
 - [An evacuation along a new pairing was refused while an unrelated site was silent](promise-evacuation-is-refused-while-unrelated-site-is-silent.md)
 - [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
-- [A failover waited for an unrelated site that had a partner of its own](promise-failover-waits-for-unrelated-site-with-own-partner.md)
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
@@ -122,6 +131,8 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`site unpair` never ended beside many schedules](promise-unpair-never-ends-beside-many-schedules.md)
 - [The upgrade forgot plans' request ids](promise-upgrade-forgets-request-ids-of-plans.md)
 - [A site that was once restored refused moves along an old pairing](promise-upgraded-site-refuses-moves-along-old-pairing.md)
+- [After a restore that lost a partner, `promote` needed `--force` even for newer flocks](promote-takes-flock-made-after-restore-that-lost-a-partner.md)
+- [A site that was down starts shared flocks only on an answer or the operator's word](site-that-was-down-asks-before-it-starts-flocks.md)
 - [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
@@ -152,6 +163,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
+- [A flock that was deleted after a failover ran again at its old home](wrong-flock-deleted-after-failover-runs-again.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
 - [The metrics count an evacuation's bytes twice](wrong-metrics-count-evacuation-twice.md)
@@ -165,6 +177,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A plan takes a zone that it cannot read for UTC](wrong-plan-takes-unknown-zone-for-utc.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
+- [`promote` could take an older snapshot than it need, after a promotion by 0.8.0](wrong-promote-guesses-what-an-old-promotion-overruled.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
 - [A promoted flock forgot `--disks-only`](wrong-promoted-flock-forgets-disks-only.md)
 - [A promotion was done while its old home wrote on behind a site on 0.6.0](wrong-promotion-is-done-behind-site-on-last-release.md)

@@ -2,6 +2,6 @@
 
 It shows that waiting for fewer sites has not brought a second writer back.
 
-**Cause and fix.** This is a further case for [the entry that has both](promise-failover-waits-for-unrelated-site-with-own-partner.md).
+**Cause and fix.** This is a further case for [the entry that has both](loss-failover-trusts-pairings-heard-before-a-cut.md).
 
 **Test.** [The case of this name](../../cases/homes/failover-spares-flock-that-came-by-far-pairing.py).

@@ -10,6 +10,6 @@ its stale copy, and north was fenced.
 **Fix.** The flock fails, and the error names `site unpair --force` for a site that is lost too. A site that no chain of pairings joins to the lost one
 need not answer. [What a failover may take](../failover-evidence.md) says why nothing better can be known.
 
-**Tests.** The case of this name, `failover-passes-over-unrelated-silent-site`, and the unit test in `third_sites/circles.rs`.
+**Tests.** The case of this name and `failover-is-refused-until-silent-site-is-given-up`.
 
 **Cost.** Where three sites are all paired, a failover with two of them silent needs one more command.

@@ -76,6 +76,10 @@ pub struct SiteInfo {
     #[serde(default)]
     #[schema(value_type = Option<Object>)]
     pub keys: Option<catalog::keys::NodeKeys>,
+    /// The other sites in its list. A request to pair must pass them on unchanged.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    pub sites: flock::Sites,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -131,6 +135,15 @@ pub struct PairRequest {
 #[serde(deny_unknown_fields)]
 pub struct UnpairRequest {
     /// The other site is gone for good, so it is not asked, and flocks that need it are stranded.
+    #[serde(default)]
+    pub force: bool,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeRequest {
+    /// Required. No other site has failed this one over.
     #[serde(default)]
     pub force: bool,
     pub request_id: Option<String>,

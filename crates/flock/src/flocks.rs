@@ -52,7 +52,8 @@ pub struct Flocks {
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
     pub(crate) vigils: Arc<homes::vigil::Vigils>,
-    pub(crate) contacts: Arc<homes::third_sites::Contacts>,
+    pub(crate) pulse: homes::comeback::LastPulse,
+    pub(crate) silences: Arc<homes::probe::Silences>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max_s: Option<u32>,
@@ -154,7 +155,8 @@ impl Flocks {
             deadlines: Arc::default(),
             outages: Arc::default(),
             vigils: Arc::default(),
-            contacts: Arc::default(),
+            pulse: Default::default(),
+            silences: Arc::default(),
             throttles: Arc::default(),
             has_many_schedules: Arc::default(),
         }
@@ -192,6 +194,7 @@ impl Flocks {
             let work = body(tx.clone());
             async move {
                 let reply = work.await?;
+                homes::comeback::note_arrivals(self, &tx)?;
                 conclude(&tx).await.map(|()| reply)
             }
         }))

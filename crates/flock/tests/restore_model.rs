@@ -1,9 +1,10 @@
-//! An exhaustive search of restores, moves and promotions among three sites, driving the rules that ship.
+//! An exhaustive search of restores, moves, promotions and failovers among three sites, driving the rules that ship.
 //!
 //! Each search has a bag of commands, which are given in any order and at any moment. A letter about a
 //! move stays in the network for good, so it may come at any later time, any number of times, or never.
 //! A source may act on an answer late. A census asks one site at a time, and any may be silent. A
-//! restored site's old hosts go on writing until its nodes have reported.
+//! restored site's old hosts go on writing until its nodes have reported. A failover names a site that is
+//! down, and which may be back before the promotion.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use catalog::Epoch;
 use flock::census::{Census, Claim, Recovery, Reply, Role, Trace, Verdict};
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use flock::partner::{Epochs, Partner};
+use flock::site_list::{Listing, SiteId, SiteList, Sites};
 use format::Name;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -60,6 +62,20 @@ enum Without {
     WaitingForPartners,
     /// A restored home gives way to news of a hand-over that was refused.
     NoticingRefusals,
+    /// A failover asks only the sites that its own is paired with.
+    Strangers,
+    /// A new site joins though a listed one is down.
+    Witnesses,
+    /// A restore takes the list of sites back too.
+    KeepingTheList,
+    /// A failover's second round leaves a hand-over from the lost site open.
+    RefusingHandOvers,
+    /// A site that has been down attaches its disks at once.
+    AskingAfterOutage,
+    /// Its question does not end a failover that is under way.
+    NotingReturns,
+    /// It hands its flock over before it has its answers.
+    HoldingMoves,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -76,6 +92,10 @@ enum Command {
     Restore(usize),
     Promote(usize),
     Force(usize),
+    Stop(usize),
+    Start(usize),
+    /// The second takes the flock from the first.
+    FailOver(usize, usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -91,6 +111,8 @@ enum Action {
     Begin(usize),
     Ask(usize, usize),
     Judge(usize),
+    /// The first has been down, and compares terms.
+    Compare(usize, usize),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -125,6 +147,10 @@ struct Site {
     old_hosts: Option<Term>,
     answer: Option<(Arrival, Term)>,
     asking: Option<Box<Asking>>,
+    listed: [bool; 3],
+    is_down: bool,
+    /// The partners that it has yet to ask after an outage.
+    unheard: [bool; 3],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -165,6 +191,8 @@ struct State {
 struct Search {
     /// A and C are not paired at first.
     is_chain: bool,
+    /// Nor are B and C.
+    is_c_apart: bool,
     /// The first is the home.
     holders: &'static [usize],
     commands: &'static [Command],
@@ -227,8 +255,34 @@ impl Catalog {
     }
 }
 
+fn site_id(site: usize) -> SiteId {
+    SiteId { name: name(site), authority: "ca".into() }
+}
+
 impl Site {
+    fn members(&self) -> Sites {
+        let listed = SITES.into_iter().filter(|it| self.listed[*it]);
+        listed.map(|it| (site_id(it), Listing { joins: 1, is_settled: true })).collect()
+    }
+
+    /// One that does not wait for the old home ends this site's part in any move, and has a job to tell the others.
+    fn promote(&mut self, me: usize, above: &Term, is_forced: bool) {
+        self.catalog.raise_term(me, above);
+        self.unheard = [false; 3];
+        if is_forced {
+            let expected = self.catalog.arrivals.iter_mut().flatten();
+            expected.filter(|it| it.1 == Arrival::Expected).for_each(|it| it.1 = Arrival::Refused);
+            (self.catalog.departure, self.catalog.forced) = (None, self.catalog.term());
+            (self.answer, self.asking) = (None, None);
+        }
+    }
+
+    fn is_sure(&self) -> bool {
+        !self.is_down && self.unheard == [false; 3]
+    }
+
     fn writes(&self) -> Option<Term> {
+        self.is_sure().then_some(())?;
         let own = self.catalog.term().filter(|_| self.catalog.role() == Role::Home);
         own.into_iter().chain(self.catalog.fencing.clone()).chain(self.old_hosts.clone()).min()
     }
@@ -238,8 +292,37 @@ impl Search {
     fn first_catalog(&self, at: usize) -> Catalog {
         let (home, holds) = (self.holders[0], self.holders.contains(&at));
         let standing = Standing { live: at == home, ..Standing::founded(&name(home)) };
-        let paired = SITES.map(|it| it != at && (!self.is_chain || it == B || at == B));
+        let paired = self.first_list(at);
+        let paired = SITES.map(|it| paired[it] && (!self.is_chain || it == B || at == B));
         Catalog { standing: holds.then_some(standing), holds, paired, ..Catalog::default() }
+    }
+
+    fn first_list(&self, at: usize) -> [bool; 3] {
+        SITES.map(|it| it != at && !(self.is_c_apart && [it, at].contains(&C)))
+    }
+
+    /// One side's part in a pairing. Among three sites, a witness is that side's partner.
+    fn introduce(
+        &self,
+        state: &mut State,
+        at: usize,
+        partner: usize,
+        theirs: &Sites,
+    ) -> Option<()> {
+        let mut list = SiteList::default();
+        list.add(&name(at), &state.sites[at].members());
+        let joining = list.join(&name(at), &site_id(partner), theirs);
+        let witnesses = joining.witnesses(&list);
+        for site in SITES.into_iter().filter(|it| *it == at || witnesses.contains(&site_id(*it))) {
+            let Site { listed, is_down, .. } = &mut state.sites[site];
+            if !*is_down {
+                *listed =
+                    SITES.map(|it| listed[it] || joining.newcomers.contains_key(&site_id(it)));
+            } else if site == at || self.without != Without::Witnesses {
+                return None;
+            }
+        }
+        Some(())
     }
 
     fn learn(&self, state: &mut State, at: usize, term: &Term) {
@@ -265,7 +348,10 @@ impl Search {
     }
 
     fn reach(&self, state: &mut State, from: usize, to: usize) -> Option<()> {
-        (state.sites[from].catalog.paired[to] && state.sites[to].catalog.paired[from]).then(|| {
+        let is_open = |at: usize, other: usize| {
+            !state.sites[at].is_down && state.sites[at].catalog.paired[other]
+        };
+        (is_open(from, to) && is_open(to, from)).then(|| {
             self.meet(state, from, to);
             self.meet(state, to, from);
         })
@@ -294,7 +380,8 @@ impl Search {
 
     fn deliver(&self, state: &mut State, place: usize) -> Option<Arrival> {
         let Letter { id, from, to, mut epochs, term, ask } = state.letters[place].clone();
-        let Site { catalog, epoch, .. } = &mut state.sites[to];
+        let Site { catalog, epoch, is_down, unheard, .. } = &mut state.sites[to];
+        (!*is_down).then_some(())?;
         match self.without {
             Without::SendersEpoch => epochs.from = catalog.partners[from].epoch,
             Without::ReceiversEpoch => epochs.to = *epoch,
@@ -308,11 +395,14 @@ impl Search {
         catalog.arrivals[from] = Some((id, arrival));
         if record != Some(arrival) && arrival != Arrival::Refused {
             (catalog.standing, catalog.holds) = (Some(standing), true);
+            let is_from_source = SITES.iter().all(|it| !unheard[*it] || *it == from);
+            *unheard = unheard.map(|it| it && record.is_some() && !is_from_source);
         }
         self.learn(state, to, &term);
         let (answer, source) = (state.sites[to].catalog.term(), &mut state.sites[from]);
         if matches!(source.catalog.departure, Some((open, _, Departure::Given(_))) if open == id)
             && ask != Ask::Offer
+            && !source.is_down
         {
             source.answer = Some((arrival, answer.unwrap_or(term)));
         }
@@ -342,7 +432,15 @@ impl Search {
     }
 
     fn new_round(&self, state: &State, at: usize) -> Census {
-        let replies = [(name(at), self.reply(state, at))].into();
+        let Site { listed, catalog, .. } = &state.sites[at];
+        let is_stranger =
+            |it: &usize| listed[*it] && !catalog.paired[*it] && self.without != Without::Strangers;
+        let strangers = SITES.into_iter().filter(is_stranger).map(name).collect();
+        let mut reply = Reply { strangers, ..self.reply(state, at) };
+        if self.without == Without::Strangers || self.without == Without::KeepingTheList {
+            reply.partners = SITES.into_iter().filter(|it| catalog.paired[*it]).map(name).collect();
+        }
+        let replies = [(name(at), reply)].into();
         let epochs = state.sites[at].catalog.epochs.clone();
         Census { me: name(at), replies, epochs }
     }
@@ -357,6 +455,11 @@ impl Search {
     fn ask(&self, state: &mut State, at: usize, other: usize) -> Option<()> {
         let mut asking = state.sites[at].asking.take()?;
         (!asking.round.replies.contains_key(&name(other))).then_some(())?;
+        let lost = match &asking.claim {
+            Some(Claim::Failover { lost }) => SITES.into_iter().find(|it| name(*it) == *lost),
+            _ => None,
+        };
+        (lost != Some(other)).then_some(())?;
         self.reach(state, at, other)?;
         let told = match &asking.claim {
             None => state.sites[at].catalog.forced.clone(),
@@ -373,7 +476,16 @@ impl Search {
         } else if let Some(term) = told {
             self.tell(state, at, other, &term)?;
         }
-        let reply = self.reply(state, other);
+        let mut reply = self.reply(state, other);
+        if let Some(lost) = lost
+            && let Some((id, Arrival::Expected)) = state.sites[other].catalog.arrivals[lost]
+            && reply.role == Role::Moving
+        {
+            reply.role = Role::Away;
+            if asking.first.is_some() && self.without != Without::RefusingHandOvers {
+                state.sites[other].catalog.arrivals[lost] = Some((id, Arrival::Refused));
+            }
+        }
         let is_trusted = self.without == Without::RestoredSitesPartners;
         let partners = if is_trusted { BTreeSet::new() } else { reply.partners.clone() };
         asking.round.hear(name(other), Reply { partners, ..reply });
@@ -401,6 +513,13 @@ impl Search {
         }
         let latest = match asking.claim.as_ref().map(|claim| census.judge(claim)) {
             Some(Ok(Verdict::Take(latest))) => Some(latest),
+            Some(Ok(Verdict::GiveWay(term)))
+                if matches!(asking.claim, Some(Claim::Failover { .. })) =>
+            {
+                self.learn(state, at, &term);
+                state.has_ended_well = self.is_through(state);
+                return Some(());
+            }
             Some(Ok(Verdict::GiveWay(term))) => {
                 catalog.give_way(&term);
                 (catalog.claim, catalog.epochs) = Default::default();
@@ -418,7 +537,10 @@ impl Search {
             return Some(());
         }
         let promoted = catalog.forced.take_if(|_| latest.is_none());
-        latest.iter().for_each(|latest| catalog.raise_term(at, latest));
+        if let Some(latest) = &latest {
+            let is_failover = matches!(asking.claim, Some(Claim::Failover { .. }));
+            state.sites[at].promote(at, latest, is_failover);
+        }
         promoted.iter().for_each(|term| _ = state.forced.remove(term));
         let mut writers =
             SITES.iter().filter(|it| **it != at).flat_map(|it| state.sites[*it].writes());
@@ -433,6 +555,10 @@ impl Search {
         // A source that still awaits its answer has a later state than the backup, and takes it back.
         let is_calm =
             state.sites.iter().all(|it| it.epoch == Epoch::default() && !it.catalog.is_moving());
+        let is_failover = |(id, it): (usize, &Command)| {
+            matches!(it, FailOver(..)) && state.given & (1 << id) != 0
+        };
+        let is_calm = is_calm && !self.commands.iter().enumerate().any(is_failover);
         let site = &mut state.sites[at];
         let mut catalog = site.backup.take().map_or_else(|| self.first_catalog(at), |it| *it);
         let is_owed = site.catalog.role() == Role::Home && catalog.is_live();
@@ -452,7 +578,17 @@ impl Search {
         };
         let (unreported, old_hosts) = (Some(SITES.map(known)), site.writes());
         let epoch = Epoch(site.epoch.0 + 1);
-        *site = Site { catalog, epoch, unreported, old_hosts, ..Site::default() };
+        let listed =
+            if self.without == Without::KeepingTheList { self.first_list(at) } else { site.listed };
+        *site = Site { catalog, epoch, unreported, old_hosts, listed, ..Site::default() };
+    }
+
+    fn start(&self, state: &mut State, at: usize) -> Option<()> {
+        let site = &mut state.sites[at];
+        std::mem::take(&mut site.is_down).then_some(())?;
+        let asks = site.catalog.holds && self.without != Without::AskingAfterOutage;
+        site.unheard = site.catalog.paired.map(|it| it && asks);
+        Some(())
     }
 
     fn run(&self, state: &mut State, id: usize) -> Option<()> {
@@ -468,6 +604,9 @@ impl Search {
             Tell(from, to) => self.tell(state, from, to, &state.sites[from].catalog.term()?)?,
             Pair(one, other) => {
                 self.reach(&mut state.clone(), one, other).is_none().then_some(())?;
+                let lists = [one, other].map(|at| state.sites[at].members());
+                self.introduce(state, one, other, &lists[1])?;
+                self.introduce(state, other, one, &lists[0])?;
                 state.sites[one].catalog.paired[other] = true;
                 state.sites[other].catalog.paired[one] = true;
             }
@@ -494,20 +633,28 @@ impl Search {
                 self.begin(state, at, Some(Claim::Operator))?;
             }
             Force(at) => {
-                let Site { catalog, answer, asking, .. } = &mut state.sites[at];
-                let may = !matches!(catalog.role(), Role::Home | Role::Fencing);
-                (catalog.holds && may).then_some(())?;
-                let expected = catalog.arrivals.iter_mut().flatten();
-                expected
-                    .filter(|it| it.1 == Arrival::Expected)
-                    .for_each(|it| it.1 = Arrival::Refused);
-                catalog.raise_term(at, &catalog.term()?);
-                (catalog.departure, catalog.forced, *answer, *asking) =
-                    (None, catalog.term(), None, None);
-                state.forced.extend(catalog.term());
+                let site = &mut state.sites[at];
+                let may = !matches!(site.catalog.role(), Role::Home | Role::Fencing);
+                (site.catalog.holds && may).then_some(())?;
+                site.promote(at, &site.catalog.term()?, true);
+                state.forced.extend(site.catalog.term());
                 state.owed = None;
                 let all = state.sites.iter_mut().flat_map(|site| &mut site.asking);
                 all.for_each(|asking| asking.is_forced_since = true);
+            }
+            Stop(at) => {
+                let site = &mut state.sites[at];
+                (site.is_down, site.asking, site.answer) = (true, None, None);
+                (site.old_hosts, site.catalog.fencing) = (None, None);
+            }
+            Start(at) => self.start(state, at)?,
+            FailOver(lost, at) => {
+                let Site { catalog, is_down, .. } = &state.sites[at];
+                let is_copy = catalog.holds && matches!(catalog.role(), Role::Away | Role::Moving);
+                (is_copy && !is_down && catalog.term()?.home == name(lost)).then_some(())?;
+                (state.sites[lost].is_down && catalog.paired[lost]).then_some(())?;
+                self.begin(state, at, Some(Claim::Failover { lost: name(lost) }))?;
+                state.owed = None;
             }
         }
         state.given |= 1 << id;
@@ -518,6 +665,8 @@ impl Search {
         match action {
             Action::Run(id) => self.run(state, id)?,
             Action::Give(at) => {
+                (state.sites[at].is_sure() || self.without == Without::HoldingMoves)
+                    .then_some(())?;
                 let catalog = &mut state.sites[at].catalog;
                 (catalog.role() != Role::Restored).then_some(())?;
                 let (_, to, departure) = catalog.departure.as_mut()?;
@@ -550,6 +699,17 @@ impl Search {
             }
             Action::Ask(at, other) => self.ask(state, at, other)?,
             Action::Judge(at) => self.judge(state, at)?,
+            Action::Compare(at, other) => {
+                (self.reply(state, other).recovery == Recovery::Done).then_some(())?;
+                self.tell(state, at, other, &state.sites[at].catalog.term()?)?;
+                let names_it =
+                    |it: &mut Box<Asking>| it.claim == Some(Claim::Failover { lost: name(at) });
+                state.sites[other]
+                    .asking
+                    .take_if(|it| names_it(it) && self.without != Without::NotingReturns);
+                // Its disks have not been attached, so there is nothing to fence.
+                (state.sites[at].unheard[other], state.sites[at].catalog.fencing) = (false, None);
+            }
         }
         Some(())
     }
@@ -581,7 +741,9 @@ impl Search {
         };
         let state = &mut state.clone();
         links().for_each(|(at, other)| state.sites[at].catalog.paired[other] = true);
+        SITES.into_iter().for_each(|at| _ = self.start(state, at));
         self.try_to(state, SITES.map(Action::Report));
+        self.try_to(state, links().map(|(at, other)| Action::Compare(at, other)));
         for _ in 0..4 {
             for (from, to) in links() {
                 let term = state.sites[from].catalog.term();
@@ -611,8 +773,13 @@ impl Search {
     /// Saves copying the state for most actions that would do nothing.
     fn is_possible(&self, state: &State, action: Action) -> bool {
         let (site, catalog) = (|at: usize| &state.sites[at], |at: usize| &state.sites[at].catalog);
+        use Action::*;
         match action {
+            Give(at) | Refuse(at, _) | Meet(at, _) | Report(at) | Begin(at) if site(at).is_down => {
+                false
+            }
             Action::Run(id) => state.given & (1 << id) == 0,
+            Action::Compare(at, other) => site(at).unheard[other],
             Action::Give(at) => catalog(at).departure.is_some(),
             Action::Deliver(_) => true,
             Action::Refuse(at, from) => {
@@ -643,7 +810,12 @@ impl Model for Search {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let sites = SITES.map(|at| Site { catalog: self.first_catalog(at), ..Site::default() });
+        let first = |at| Site {
+            catalog: self.first_catalog(at),
+            listed: self.first_list(at),
+            ..Site::default()
+        };
+        let sites = SITES.map(first);
         vec![State { sites, ..State::default() }]
     }
 
@@ -653,7 +825,9 @@ impl Model for Search {
         actions.extend((0..state.letters.len()).map(Deliver));
         actions
             .extend([Give, Hear, Report, Fence, Begin, Judge].iter().flat_map(|at| SITES.map(at)));
-        actions.extend(links().flat_map(|(at, other)| [Refuse, Meet, Ask].map(|it| it(at, other))));
+        actions.extend(
+            links().flat_map(|(at, other)| [Refuse, Meet, Ask, Compare].map(|it| it(at, other))),
+        );
         actions.retain(|action| self.is_possible(state, *action));
     }
 
@@ -681,11 +855,16 @@ impl Model for Search {
 }
 
 const fn paired(holders: &'static [usize], commands: &'static [Command]) -> Search {
-    Search { is_chain: false, holders, commands, without: Without::Nothing }
+    Search { is_chain: false, is_c_apart: false, holders, commands, without: Without::Nothing }
 }
 
 const fn chain(holders: &'static [usize], commands: &'static [Command]) -> Search {
     Search { is_chain: true, ..paired(holders, commands) }
+}
+
+/// Only A and B are paired at first.
+const fn apart(holders: &'static [usize], commands: &'static [Command]) -> Search {
+    Search { is_c_apart: true, ..chain(holders, commands) }
 }
 
 impl Search {
@@ -796,4 +975,70 @@ fn two_operators_promote_a_flock_that_has_no_home() {
     const COMMANDS: &[Command] = &[Delete(B), Promote(A), Promote(C), Restore(B)];
     paired(&[B, A, C], COMMANDS).holds(&[(Without::Voiding, ONE_WRITER)]);
     chain(&[B, A, C], COMMANDS).holds(&[(Without::NamingClaimants, ONE_WRITER)]);
+}
+
+#[test]
+fn a_site_is_lost_while_it_moves_the_flock_to_a_third() {
+    paired(&[A, B], &[Move(A, C), Stop(A), FailOver(A, B)])
+        .holds(&[(Without::RefusingHandOvers, ONE_WRITER)]);
+}
+
+#[test]
+fn a_site_that_was_failed_over_comes_back() {
+    paired(&[A, B], &[Stop(A), FailOver(A, B), Start(A), Move(A, C)]).holds(&[
+        (Without::AskingAfterOutage, ONE_WRITER),
+        (Without::NotingReturns, ONE_WRITER),
+        (Without::HoldingMoves, ONE_WRITER),
+    ]);
+}
+
+#[test]
+fn the_standby_is_restored_before_the_lost_site_comes_back() {
+    paired(&[A, B], &[Stop(A), FailOver(A, B), Restore(B), Start(A)])
+        .holds(&[(Without::WaitingForNodes, ONE_WRITER)]);
+}
+
+#[test]
+fn the_lost_site_is_restored_during_its_failover() {
+    paired(&[A, B], &[Stop(A), FailOver(A, B), Restore(A)]).holds(&[]);
+}
+
+#[test]
+fn two_standbys_fail_a_site_over_at_once() {
+    paired(&[A, B, C], &[Stop(A), FailOver(A, B), FailOver(A, C)])
+        .holds(&[(Without::Voiding, ONE_WRITER)]);
+    chain(&[B, A, C], &[Stop(B), FailOver(B, A), FailOver(B, C), Pair(A, C)])
+        .holds(&[(Without::Strangers, ONE_WRITER)]);
+}
+
+#[test]
+fn a_site_joins_while_the_standby_is_down() {
+    const COMMANDS: &[Command] =
+        &[Stop(A), Pair(B, C), Move(B, C), Start(A), Stop(B), FailOver(B, A), Pair(A, C)];
+    apart(&[B, A], COMMANDS).holds(&[(Without::Witnesses, ONE_WRITER)]);
+}
+
+#[test]
+fn the_standby_forgets_a_pairing_and_that_it_passed_the_flock_on() {
+    const COMMANDS: &[Command] =
+        &[Pair(B, C), Move(A, B), Move(B, C), Restore(B), Stop(A), FailOver(A, B), Pair(B, C)];
+    apart(&[A, B], COMMANDS).holds(&[(Without::KeepingTheList, ONE_WRITER)]);
+}
+
+#[test]
+fn a_third_site_is_restored_around_a_failover() {
+    const COMMANDS: &[Command] = &[Move(A, C), BackUp(C), Restore(C), Stop(A), FailOver(A, B)];
+    paired(&[A, B], COMMANDS).holds(&[]);
+}
+
+#[test]
+fn the_lost_site_was_being_handed_the_flock() {
+    const COMMANDS: &[Command] = &[Move(C, A), Tell(C, B), Stop(A), FailOver(A, B), Start(A)];
+    paired(&[C, B], COMMANDS).holds(&[(Without::WaitingForMoves, ONE_WRITER)]);
+}
+
+#[test]
+fn the_standby_moves_the_flock_on_before_the_lost_site_comes_back() {
+    const COMMANDS: &[Command] = &[Stop(A), FailOver(A, B), Move(B, C), Delete(B), Start(A)];
+    paired(&[A, B], COMMANDS).holds(&[]);
 }

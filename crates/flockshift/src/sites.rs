@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use api::{CapRequest, Empty, UnpairRequest};
+use api::{CapRequest, Empty, ResumeRequest, UnpairRequest};
 use flock::Unpaired;
 use format::Name;
 use serde_json::json;
@@ -33,6 +33,14 @@ pub enum SiteCommand {
         #[arg(value_parser = args::site)]
         other: Name,
         /// OTHER is gone for good: do not ask it, and strand any flock that still needs it
+        #[arg(long)]
+        force: bool,
+    },
+    /// Let a site that has been down start its flocks, though it cannot ask whether it was failed over
+    Resume {
+        #[arg(value_parser = args::site)]
+        site: Name,
+        /// No other site has failed it over. If one has, both run the flocks until they meet
         #[arg(long)]
         force: bool,
     },
@@ -104,6 +112,12 @@ impl SiteCommand {
                 let route = format!("/v1/pairs/{other}/unpair");
                 let unpaired = session.client(&site)?.change(&route, &request).await?;
                 session.print(&unpaired, describe_unpaired(&site, &unpaired))
+            }
+            Self::Resume { site, force } => {
+                let request = ResumeRequest { force, request_id: None };
+                let Empty {} = session.client(&site)?.change("/v1/resume", &request).await?;
+                session
+                    .print(&json!({ "site": site }), format!("Site {site} may start its flocks."))
             }
             Self::Backup { site, file, plain } => back_up(session, site, file, plain).await,
             Self::BackupKey => {

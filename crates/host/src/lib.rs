@@ -35,7 +35,7 @@ mod wire;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-pub use agent::{end_guests, inherit_guests, kill_guests, start};
+pub use agent::{MayAttach, end_guests, inherit_guests, kill_guests, start};
 pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};

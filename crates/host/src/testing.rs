@@ -29,10 +29,18 @@ pub fn agent(node: &Node, link: Link, config: Config) {
     let (config, dir) = (for_node(config, &node.dir), node.dir.join("host"));
     let (name, site, stop) = (node.name.clone(), node.site.clone(), node.stop.clone());
     // The first poll starts the agent, and the rest is only waiting.
-    crate::start(config, &dir, name, site, link, &node.router, stop)
-        .now_or_never()
-        .transpose()
-        .unwrap();
+    crate::start(
+        config,
+        &dir,
+        name,
+        (site, link),
+        |_, _| Box::pin(async { Ok(()) }),
+        &node.router,
+        stop,
+    )
+    .now_or_never()
+    .transpose()
+    .unwrap();
 }
 
 /// The run folder lies beside the node's folder, so that it survives a wipe but not the test.

@@ -2,7 +2,7 @@
 //!
 //! A site that was not handed a flock becomes its home in one of two ways. `promote --force` takes it
 //! first, and its job is done once a census shows that every earlier home has given way. Any other
-//! [`Claim`] needs a census that shows no home at all.
+//! [`Claim`] needs a census that shows no home at all, but for the lost one that a failover names.
 //!
 //! Sites answer at different times, so a flock could move behind the questions. A census therefore
 //! counts only if a second round gets the same replies, which shows that all were true at one instant.
@@ -29,6 +29,10 @@ pub struct Trace {
     /// The most promotions that a term may have which one of those has led to.
     #[serde(default)]
     pub claimed: u64,
+    /// The restored sites' epochs before the flock first left this site, where it was made. None that is still in
+    /// that epoch has forgotten anything of it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_epochs: BTreeMap<Name, Epoch>,
 }
 
 impl Trace {
@@ -138,6 +142,11 @@ pub struct Reply {
     /// Those that it was ever paired with and that can no longer be asked. A site that answers to such
     /// a name is another.
     pub lost: BTreeSet<(Name, Gap)>,
+    /// For a failover: the members of its [list](crate::site_list) that the asking site is not paired with, and
+    /// has not given up.
+    pub strangers: BTreeSet<Name>,
+    /// See [`Trace::first_epochs`].
+    pub first_epochs: BTreeMap<Name, Epoch>,
 }
 
 impl Reply {
@@ -151,7 +160,7 @@ impl Reply {
         let mut homes = trace.rivals.clone();
         homes.extend(term.iter().map(|term| (term.home.clone(), term.promotions)));
         let (recovery, is_blank) = (Recovery::Done, term.is_none() || trace.was_blank);
-        let (gone, lost) = Default::default();
+        let (gone, lost, strangers) = Default::default();
         Self {
             epoch,
             recovery,
@@ -163,11 +172,13 @@ impl Reply {
             partners,
             gone,
             lost,
+            strangers,
+            first_epochs: trace.first_epochs.clone(),
         }
     }
 }
 
-/// Why a site would become a flock's home without `--force`.
+/// Why a site would become a flock's home without `promote --force`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Claim {
     /// It was the home in its backup.
@@ -176,6 +187,8 @@ pub enum Claim {
     Given { term: Term, was_taken: bool },
     /// A plain `promote`.
     Operator,
+    /// The operator's word that this site is lost, and writes nothing.
+    Failover { lost: Name },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -197,6 +210,8 @@ impl Verdict {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Obstacle {
     Unheard(Name),
+    /// One of the [`Reply::strangers`].
+    Stranger(Name),
     Recovering(Name, Recovery),
     Has(Name, Role),
     /// The last home that anyone knows of is gone for good, and may have passed the flock on.
@@ -247,6 +262,7 @@ impl Census {
             }
             // That site may have a later state than any copy, and takes the flock by itself.
             Claim::Operator => self.require_none(&[Role::Home, Role::Restored])?,
+            Claim::Failover { lost } => return self.judge_failover(lost, latest),
         }
         self.require_all_heard()?;
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
@@ -263,6 +279,21 @@ impl Census {
         if let Some(site) = self.lost_holder(claim) {
             return Err(Obstacle::PartnerLost(site.clone()));
         }
+        Ok(Verdict::Take(latest.clone()))
+    }
+
+    /// The lost site cannot say where the flock went, so every other listed site says whether it came there.
+    /// None speaks for another, and so it does not matter what a restore has made one forget.
+    fn judge_failover(&self, lost: &Name, latest: &Term) -> Result<Verdict, Obstacle> {
+        if ![lost, &self.me].contains(&&latest.home) {
+            return Ok(Verdict::GiveWay(latest.clone()));
+        }
+        if let Some(site) = self.replies.values().flat_map(|reply| &reply.strangers).next() {
+            return Err(Obstacle::Stranger(site.clone()));
+        }
+        self.require_heard(self.own().partners.iter().filter(|site| *site != lost))?;
+        self.require_recovered(Recovery::Waiting, |_, _| true)?;
+        self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
         Ok(Verdict::Take(latest.clone()))
     }
 
@@ -288,6 +319,7 @@ impl Census {
 
     fn is_restored(&self, site: &Name, reply: &Reply) -> bool {
         reply.epoch != self.epochs.get(site).copied().unwrap_or_default()
+            && self.replies.values().all(|it| it.first_epochs.get(site) != Some(&reply.epoch))
     }
 
     /// Whether the site that `term` names would remember it, and does not.

@@ -352,7 +352,16 @@ impl Node {
         config.node_folders.extend(settings.data_folders().into_iter().map(|it| it.data_dir));
         self.simulator.iter().for_each(|it| it.adjust(&mut config));
         let me = settings.name.clone();
-        Ok(host::start(config, &dir, me, site.clone(), link, router, stop.clone()).await?)
+        Ok(host::start(
+            config,
+            &dir,
+            me,
+            (site.clone(), link),
+            flock::may_attach,
+            router,
+            stop.clone(),
+        )
+        .await?)
     }
 
     fn start_metrics(&mut self, address: SocketAddr) -> anyhow::Result<()> {

@@ -17,13 +17,14 @@ use super::Api;
 use super::auth::Caller;
 use super::extract::{Json, Path, Reply};
 use super::once::{once, once_in_steps};
-use crate::{CapRequest, Code, Empty, PairRequest, Role, SiteInfo, UnpairRequest};
+use crate::{CapRequest, Code, Empty, PairRequest, ResumeRequest, Role, SiteInfo, UnpairRequest};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(site_info))
         .routes(routes!(pair))
         .routes(routes!(unpair))
+        .routes(routes!(resume))
         .routes(routes!(cap))
 }
 
@@ -40,7 +41,8 @@ async fn site_info(
         .filter_map(|(_, node)| Some(Peer { name: node.name, address: node.wan_address? }))
         .collect();
     let keys = Some(api.site.catalog().transact(keys::enrolled).await?);
-    Ok(SiteInfo { name: api.name.clone(), ca_pem: api.ca_pem.clone(), link_nodes, keys }.into())
+    let (name, sites) = (api.name.clone(), api.flocks.listed_sites().await?);
+    Ok(SiteInfo { name, ca_pem: api.ca_pem.clone(), link_nodes, keys, sites }.into())
 }
 
 /// Makes this site trust another. Pairing takes one such request at each.
@@ -52,7 +54,8 @@ async fn pair(
     Json(request): Json<PairRequest>,
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
-    let (SiteInfo { name, ca_pem, link_nodes, keys }, replace) = (&request.site, request.replace);
+    let (SiteInfo { name, ca_pem, link_nodes, keys, sites }, replace) =
+        (&request.site, request.replace);
     if *name == api.name {
         return Err(Code::Invalid.because(format!("both sites are named {name}; pair two sites")));
     }
@@ -64,7 +67,7 @@ async fn pair(
     let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
     let site = PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s: None };
     let record = async {
-        api.flocks.pair(&site, replace).await?;
+        api.flocks.pair(&site, sites, replace).await?;
         Ok(match keys.clone().map(|keys| PartnerKeys { ca_pem: site.ca_pem.clone(), keys }) {
             Some(keys) => api.site.catalog().put(name, &keys).await,
             None => api.site.catalog().delete::<PartnerKeys>(name).await,
@@ -101,6 +104,27 @@ async fn unpair(
         None => api.flocks.unpaired_by(&site, id).await?,
     };
     api.lasting(Ok(unpaired.into())).await
+}
+
+/// Lets a site that has been down start its flocks, though a partner has yet to say that it has not taken them.
+#[utoipa::path(post, path = "/v1/resume", tag = "site", request_body = ResumeRequest,
+    responses((status = OK, body = Empty)))]
+async fn resume(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Json(ResumeRequest { force, request_id }): Json<ResumeRequest>,
+) -> Reply<Empty> {
+    caller.whole_site(Role::Admin)?;
+    let resume = async {
+        if !force {
+            return Err(Code::Invalid.because(format!(
+                "a flock that another site has taken would run twice; add --force if none has failed site {} over",
+                api.name
+            )));
+        }
+        Ok(api.flocks.resume().await?)
+    };
+    once(&api, request_id.as_deref(), ("resume", force), resume).await
 }
 
 /// Caps the traffic from a paired site that no guest is waiting for: boot sets and bulk.

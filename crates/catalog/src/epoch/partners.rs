@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::roster::Vouchers;
+use super::roster::{Roster, Vouchers};
 use crate::{CatalogError, Txn};
 
 /// Adds these sites, each with the number of its latest pairing, and returns whether enough nodes have
@@ -11,11 +11,24 @@ use crate::{CatalogError, Txn};
 ///
 /// It begins a change of roster, or joins one. The leader ends that like any other.
 pub async fn keep(tx: &Txn, pairings: BTreeMap<String, u64>) -> Result<bool, CatalogError> {
+    raise(tx, |roster| &mut roster.pairings, pairings).await
+}
+
+/// As [`keep`], for the list of all sites that a chain of pairings has joined to this one.
+pub async fn keep_listed(tx: &Txn, sites: BTreeMap<String, u64>) -> Result<bool, CatalogError> {
+    raise(tx, |roster| &mut roster.listed, sites).await
+}
+
+async fn raise(
+    tx: &Txn,
+    part: fn(&mut Roster) -> &mut BTreeMap<String, u64>,
+    numbers: BTreeMap<String, u64>,
+) -> Result<bool, CatalogError> {
     // A catalog with no roster has no nodes to keep one.
     let Some(Vouchers { roster, previous }) = tx.get(Vouchers::KEY).await? else { return Ok(true) };
     let mut next = roster.clone();
-    for (site, number) in pairings {
-        let kept = next.pairings.entry(site).or_default();
+    for (site, number) in numbers {
+        let kept = part(&mut next).entry(site).or_default();
         *kept = number.max(*kept);
     }
     if next == roster {
@@ -28,4 +41,8 @@ pub async fn keep(tx: &Txn, pairings: BTreeMap<String, u64>) -> Result<bool, Cat
 
 pub async fn list(tx: &Txn) -> Result<BTreeMap<String, u64>, CatalogError> {
     Ok(tx.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default().roster.pairings)
+}
+
+pub async fn listed(tx: &Txn) -> Result<BTreeMap<String, u64>, CatalogError> {
+    Ok(tx.get::<Vouchers>(Vouchers::KEY).await?.unwrap_or_default().roster.listed)
 }

@@ -37,6 +37,9 @@ pub struct Roster {
     /// See [`super::partners`].
     #[serde(default)]
     pub pairings: BTreeMap<String, u64>,
+    /// See [`super::partners::keep_listed`].
+    #[serde(default)]
+    pub listed: BTreeMap<String, u64>,
     /// The number of the version that last changed the members, or gave notice of a change.
     #[serde(default)]
     pub seated: u64,

@@ -10,7 +10,7 @@ use crate::commands::unfolded;
 use crate::flocks::{Once, names, optional_name};
 use crate::guests::vms;
 use crate::handover::Standing;
-use crate::homes::inquiry;
+use crate::homes::{comeback, inquiry};
 use crate::records::{Entry, Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
 use crate::runner::Runner;
 use crate::transfer::wire::{Body, Letter};
@@ -58,6 +58,9 @@ impl Flocks {
             if self.rehearse(once, check).await? {
                 snapshot = self.snapshot_to_clone(key, once).await?;
             }
+        }
+        if clone.is_none() {
+            comeback::refuse_launch(self, key, once).await?;
         }
         let id = self.once(once, |tx| begin(tx, snapshot.clone(), false)).await?;
         let job = &self.completed(&id).await?;

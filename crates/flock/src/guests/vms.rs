@@ -22,6 +22,7 @@ pub use self::power::{ask, start};
 pub use self::turns::give_turns;
 use crate::guests::{memory, relief};
 use crate::handover::Arrival;
+use crate::homes::comeback;
 use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
 use crate::runner::Runner;
 use crate::transfer::open_cuts::LeftOut;
@@ -329,6 +330,9 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             return Ok(assigned);
         }
         let transits = host::transits(&tx, &job.id).await?;
+        if transits.is_empty() {
+            comeback::require_sure(&runner.flocks, &tx, &flock, None).await?;
+        }
         // A paused guest has its cards already, and a refusal now would cost it its memory.
         let as_paused = |vm: &VmSpec| {
             let transit = transits.iter().find(|transit| transit.spec.name == vm.name)?;

@@ -1,16 +1,26 @@
 //! Failing one flock over: whether this site may take it from a lost home, and the promotion.
 //!
-//! A failover and its dry run both call [`may_take`]. Which flocks they call it for is the plan's business.
+//! A failover and its dry run both call [`may_take`], which takes a [census](crate::census). Which flocks they call it for is the plan's business.
+
+use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
+use futures::future::join_all;
 use jiff::Timestamp;
+use link::PairedSite;
 
+use crate::census::{Claim, Trace, Verdict};
 use crate::commands::unfolded::Unfoldable;
-use crate::homes::third_sites::{self, circles::Known};
+use crate::homes::inquiry::{Finding, Inquiry};
+use crate::homes::terms;
 use crate::homes::vigil::Vigil;
 use crate::records::{Flock, Key, Schedule};
-use crate::{Flocks, Result};
+use crate::{Error, Flocks, Result};
+
+/// Longer than a census usually takes.
+const TURN: Duration = Duration::from_millis(500);
+const TURNS_MAX: u64 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attempt {
@@ -31,6 +41,7 @@ pub enum Decision {
 pub struct Permit {
     lost: Name,
     vigil: Option<Vigil>,
+    finding: Option<Finding<Verdict>>,
     unfoldable: Unfoldable,
 }
 
@@ -50,30 +61,53 @@ pub async fn may_take(
     lost: &Name,
     attempt: Attempt,
 ) -> Result<Decision> {
-    let (mut vigil, mut unfoldable) = (None, Unfoldable::default());
+    let mut permit = Permit {
+        lost: lost.clone(),
+        vigil: None,
+        finding: None,
+        unfoldable: Unfoldable::default(),
+    };
     if attempt == (Attempt::Run { even_if_up: false }) {
-        let vigil = vigil.insert(Vigil::over(flocks, lost).await?);
+        let vigil = permit.vigil.insert(Vigil::over(flocks, lost).await?);
         if !vigil.is_down().await? {
             return Err(vigil.refusal(&flocks.name));
         }
     }
-    if attempt == Attempt::DryRun {
-        let (copy, circles) = (flocks.flock(key).await?, Known::read(flocks).await?);
-        third_sites::require_no_stranger(flocks, &copy, lost).await?;
-        for site in &third_sites::silent(flocks, lost).await? {
-            third_sites::rule_out(flocks, &circles, &copy, lost, site)?;
-        }
+    let (copy, claim) = (&flocks.flock(key).await?, &Claim::Failover { lost: lost.clone() });
+    let inquiry = Inquiry { flocks, key, lineage: &copy.lineage };
+    let verdict = if attempt == Attempt::DryRun {
+        inquiry.foresee(claim).await?
     } else {
-        unfoldable = flocks.fold_for_promotion(key).await?;
-        let copy = flocks.flock(key).await?;
-        third_sites::consult(flocks, &copy, lost).await?;
-        third_sites::require_no_stranger(flocks, &copy, lost).await?;
-        let home = flocks.flock(key).await?.standing.term.home;
-        if home != *lost {
-            return Ok(Decision::LivesAt(home));
+        permit.unfoldable = flocks.fold_for_promotion(key).await?;
+        await_turn(flocks, &copy.lineage, lost).await?;
+        let verdict = permit.finding.insert(inquiry.judge(claim).await?).foreseen().clone();
+        if let Verdict::GiveWay(_) = verdict {
+            catch_up(flocks, copy, lost).await?;
         }
-    }
-    Ok(Decision::Take(Box::new(Permit { lost: lost.clone(), vigil, unfoldable })))
+        verdict
+    };
+    Ok(match verdict {
+        Verdict::Take(_) => Decision::Take(Box::new(permit)),
+        Verdict::GiveWay(term) => Decision::LivesAt(term.home),
+    })
+}
+
+/// Two sites that claim a flock at once void each other's census. The one whose name sorts later then waits, and for
+/// longer each time, since a census is slow on a busy site.
+async fn await_turn(flocks: &Flocks, lineage: &str, lost: &Name) -> Result<()> {
+    let trace = flocks.catalog().get::<Trace>(lineage).await?.unwrap_or_default();
+    let earlier = trace.rivals.keys().filter(|rival| **rival < flocks.name && *rival != lost);
+    tokio::time::sleep(TURN * (earlier.count() as u64 * trace.claims.min(TURNS_MAX)) as u32).await;
+    Ok(())
+}
+
+/// Has the copy name its new home. The verdict holds whether or not that works.
+async fn catch_up(flocks: &Flocks, copy: &Flock, lost: &Name) -> Result<()> {
+    let paired = flocks.catalog().list::<PairedSite>("").await?;
+    let others = paired.iter().map(|(_, site)| &site.name).filter(|site| *site != lost);
+    join_all(Vec::from_iter(others.map(|site| Box::pin(terms::catch_up(flocks, site, copy)))))
+        .await;
+    Ok(())
 }
 
 pub struct Promoted {
@@ -94,11 +128,15 @@ pub async fn promote(
     snapshot: Option<&Name>,
     permit: &Permit,
 ) -> Result<Promoted> {
-    let Permit { lost, unfoldable, .. } = permit;
+    let Permit { lost, vigil, finding, unfoldable } = permit;
+    if let Some(vigil) = vigil {
+        vigil.require_no_return(tx).await?;
+    }
+    let finding = finding.as_ref().ok_or(Error::Invalid("a dry run promotes nothing".into()))?;
+    let term = Box::pin(finding.verdict(tx, &copy.key, &copy.lineage)).await?.term().clone();
     let displaced_from = copy.displacement().taken_from(lost);
     let owed_there = copy.bulletin.as_ref().map(|it| it.owed_vms.clone()).unwrap_or_default();
     let unchanged = tx.get::<Schedule>(&copy.key.path()).await?.and_then(|it| it.unchanged);
-    let term = copy.standing.term.clone();
     let taken = Box::pin(flocks.take_flock(tx, copy.clone(), term, snapshot, unfoldable)).await?;
     let snapshot = Name::new(taken.snapshot)?;
     let as_of =

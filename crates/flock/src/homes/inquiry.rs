@@ -14,13 +14,16 @@ use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
-use crate::handover::Term;
+use crate::handover::{Standing, Term};
+use crate::homes::probe::PATIENCE;
 use crate::homes::{recover, retraction};
 use crate::pairing::acquaintance::{self, Acquaintance};
 use crate::pairing::detour::{Portable, Route};
-use crate::pairing::partner::{self, Epochs};
+use crate::pairing::partner::{self, Epochs, Partner};
+use crate::pairing::site_list::{self, SiteId, SiteList, Sites};
 use crate::pairing::unpair::GoneSite;
-use crate::records::{Flock, Key, Remnant};
+use crate::records::{Flock, Incoming, Job, Key, Outcome, Remnant};
+use crate::transfer::incoming;
 use crate::{Error, Flocks, ForgottenSite, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -46,12 +49,15 @@ pub struct Question {
     lineage: String,
     /// In a second round: the most promotions that the asking site's term may have afterwards.
     claim: Option<u64>,
+    /// The site that a failover names. The second round refuses a hand-over from there that has yet to come.
+    lost: Option<Name>,
 }
 
 rpc::method!(Question, "flock.census.v1" -> Result<Option<Answer>>);
 
-/// The asking site works out [`Reply::lost`] from the list, since that depends on whom it can ask.
-type Answer = (Reply, Vec<Acquaintance>);
+/// The asking site works out [`Reply::lost`] and [`Reply::strangers`] from the two lists, since those depend on
+/// whom it can ask.
+type Answer = (Reply, Vec<Acquaintance>, Sites);
 
 pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trace)) -> Result<()> {
     let before: Trace = tx.get(lineage).await?.unwrap_or_default();
@@ -63,6 +69,26 @@ pub async fn update_trace(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Trac
     Ok(())
 }
 
+/// Call it before site `me` notes an offer of the flock. It keeps the [`Trace::first_epochs`], if this is the first.
+pub async fn note_first_offer(tx: &Txn, me: &Name, flock: &Flock) -> Result<()> {
+    if flock.standing != Standing::founded(me)
+        || flock.unconfirmed
+        || !flock.readers.is_empty()
+        || !flock.offered_to.is_empty()
+    {
+        return Ok(());
+    }
+    let (own, partners) = tokio::join!(partner::own_epoch(tx), tx.list::<Partner>(""));
+    let partners =
+        partners?.into_iter().filter_map(|(site, it)| Some((Name::new(site).ok()?, it.epoch)));
+    let mut epochs = BTreeMap::from_iter(partners.chain([(me.clone(), own?)]));
+    epochs.retain(|_, epoch| *epoch != Epoch::default());
+    if epochs.is_empty() {
+        return Ok(());
+    }
+    update_trace(tx, &flock.lineage, |trace| trace.first_epochs = epochs).await
+}
+
 /// All that a census reads of one site's catalog.
 #[derive(PartialEq)]
 struct View {
@@ -71,9 +97,18 @@ struct View {
     /// The sites that are paired now.
     paired: BTreeMap<Name, Acquaintance>,
     known: Vec<Acquaintance>,
+    /// Empty but for a failover.
+    list: SiteList,
 }
 
 impl View {
+    /// With the list of site `me`, for a failover.
+    async fn read_listed(tx: &Txn, key: &Key, lineage: &str, me: Option<&Name>) -> Result<Self> {
+        let Some(me) = me else { return Self::read(tx, key, lineage).await };
+        let (view, list) = tokio::join!(Self::read(tx, key, lineage), site_list::read(tx, me));
+        Ok(Self { list: list?, ..view? })
+    }
+
     async fn read(tx: &Txn, key: &Key, lineage: &str) -> Result<Self> {
         let (flock, epoch, forgotten, gone) = tokio::try_join!(
             Flock::find_of(tx, key, lineage),
@@ -96,7 +131,7 @@ impl View {
         let mut reply = Reply::new(epoch, role, term, &trace, partners.cloned().collect());
         reply.gone = gone;
         reply.is_untraced = succession.is_some_and(|it| !it.unsettled.is_empty());
-        Ok(Self { reply, trace, paired, known })
+        Ok(Self { reply, trace, paired, known, list: SiteList::default() })
     }
 
     /// Those of some site's acquaintances that this one cannot ask, and will not wait for.
@@ -106,6 +141,20 @@ impl View {
             None => it.is_given_up || self.reply.gone.contains(&it.site),
         };
         known.iter().filter(is_lost).map(|it| (it.site.clone(), it.gap)).collect()
+    }
+
+    /// Those members of this site's list and of `theirs` that site `me` cannot ask. The operator's word on `lost`
+    /// does not cover a site that has been founded under that name since this one met it.
+    fn strangers_with(&self, theirs: &Sites, me: &Name, lost: &Name) -> BTreeSet<Name> {
+        let met = Vec::from_iter(self.known.iter().filter(|it| it.site == *lost));
+        let is_lost = |id: &SiteId| {
+            id.name == *lost && (met.is_empty() || met.iter().any(|it| it.id() == *id))
+        };
+        let is_paired = |id: &SiteId| self.paired.get(&id.name).is_some_and(|it| it.id() == *id);
+        let mut list = self.list.clone();
+        list.add(me, theirs);
+        let members = list.members().into_keys();
+        members.filter(|id| !is_lost(id) && !is_paired(id)).map(|id| id.name).collect()
     }
 }
 
@@ -121,12 +170,20 @@ async fn sites<R: Record>(tx: &Txn) -> Result<BTreeSet<Name>> {
 pub struct Finding<T> {
     verdict: T,
     own: View,
+    /// This site, if that view has its list.
+    listed_at: Option<Name>,
 }
 
 impl<T> Finding<T> {
+    /// The verdict, which may no longer hold.
+    pub fn foreseen(&self) -> &T {
+        &self.verdict
+    }
+
     /// Call it in the transaction that acts on the verdict, before that changes anything.
     pub async fn verdict(&self, tx: &Txn, key: &Key, lineage: &str) -> Result<&T> {
-        let is_current = View::read(tx, key, lineage).await? == self.own;
+        let now = View::read_listed(tx, key, lineage, self.listed_at.as_ref()).await?;
+        let is_current = now == self.own;
         is_current.then_some(&self.verdict).ok_or_else(|| changed(key))
     }
 }
@@ -164,57 +221,87 @@ pub struct Inquiry<'a> {
     pub lineage: &'a str,
 }
 
+/// How a census is taken.
+#[derive(Clone, Copy, Default)]
+struct Mode<'a> {
+    /// The site that a failover names, which is not asked.
+    lost: Option<&'a Name>,
+    is_dry_run: bool,
+}
+
 impl Inquiry<'_> {
     pub async fn judge(&self, claim: &Claim) -> Result<Finding<Verdict>> {
-        let epochs = match claim {
-            Claim::Restored => recover::epochs_in_backup(self.flocks.catalog()).await?,
-            Claim::Given { .. } | Claim::Operator => BTreeMap::new(),
+        self.judge_as(claim, false).await
+    }
+
+    /// Asks only the first round, which leaves no mark at any site.
+    pub async fn foresee(&self, claim: &Claim) -> Result<Verdict> {
+        Ok(self.judge_as(claim, true).await?.verdict)
+    }
+
+    async fn judge_as(&self, claim: &Claim, is_dry_run: bool) -> Result<Finding<Verdict>> {
+        let (epochs, lost) = match claim {
+            Claim::Restored => (recover::epochs_in_backup(self.flocks.catalog()).await?, None),
+            Claim::Given { .. } | Claim::Operator => (BTreeMap::new(), None),
+            Claim::Failover { lost } => (BTreeMap::new(), Some(lost)),
         };
         let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
-        Box::pin(self.take(epochs, |census| census.judge(claim), makes_no_home)).await
+        let mode = Mode { lost, is_dry_run };
+        Box::pin(self.take(mode, epochs, |census| census.judge(claim), makes_no_home)).await
     }
 
     pub async fn require_fenced(&self, promoted: &Term) -> Result<Finding<()>> {
-        Box::pin(self.take(BTreeMap::new(), |census| census.require_fenced(promoted), |()| false))
-            .await
+        let judge = |census: &Census| census.require_fenced(promoted);
+        Box::pin(self.take(Mode::default(), BTreeMap::new(), judge, |()| false)).await
     }
 
     async fn take<T>(
         &self,
+        mode: Mode<'_>,
         epochs: BTreeMap<Name, Epoch>,
         judge: impl Fn(&Census) -> Result<T, Obstacle>,
-        needs_one_round: fn(&T) -> bool,
+        makes_no_home: fn(&T) -> bool,
     ) -> Result<Finding<T>> {
         let Self { flocks, key, lineage } = *self;
+        let listed_at = mode.lost.map(|_| &flocks.name);
         for _ in 0..TRIES_MAX {
-            let own =
-                flocks.transact(|tx| async move { View::read(&tx, key, lineage).await }).await?;
+            let read = |tx| async move { View::read_listed(&tx, key, lineage, listed_at).await };
+            let own = flocks.transact(read).await?;
             let mut reply = own.reply.clone();
             reply.recovery = recover::recovery(flocks.catalog(), reply.epoch).await?;
             // A site that has forgotten nothing knows whether a former partner had the flock.
             if reply.epoch == Epoch::default() {
                 reply.partners = own.paired.keys().cloned().collect();
             }
-            reply.lost = own.lost_among(&own.known);
+            let reply = self.complete((reply, own.known.clone(), Sites::new()), &own, mode);
             let (me, epochs) = (flocks.name.clone(), epochs.clone());
             let mut first = Census { replies: [(me.clone(), reply)].into(), me, epochs };
             let mut second = first.clone();
-            let silent = self.ask_all(&mut first, &own, None).await;
+            let silent = self.ask_all(&mut first, &own, mode, None).await;
             let verdict = match judge(&first) {
                 Ok(verdict) => verdict,
+                Err(obstacle) if mode.lost.is_some() => {
+                    return Err(self.refuse_failover(obstacle, &own).await);
+                }
                 Err(obstacle) => return Err(self.explain(obstacle, silent).await),
             };
-            if !needs_one_round(&verdict) {
+            let needs_one_round = mode.is_dry_run || makes_no_home(&verdict);
+            if !needs_one_round {
                 let terms = first.replies.values().flat_map(|reply| &reply.term);
                 let heard = terms.map(|it| it.promotions).fold(own.trace.promotions(), Ord::max);
                 let next = flocks.transact(|tx| async move { Ok(tx.next_number(heard).await?) });
-                self.ask_all(&mut second, &own, Some(next.await?)).await;
+                self.ask_all(&mut second, &own, mode, Some(next.await?)).await;
             }
-            if needs_one_round(&verdict) || second == first {
-                return Ok(Finding { verdict, own });
+            if needs_one_round || second == first {
+                return Ok(Finding { verdict, own, listed_at: listed_at.cloned() });
             }
         }
         Err(changed(key))
+    }
+
+    fn complete(&self, (reply, known, listed): Answer, own: &View, mode: Mode<'_>) -> Reply {
+        let strangers = mode.lost.map(|lost| own.strangers_with(&listed, &self.flocks.name, lost));
+        Reply { lost: own.lost_among(&known), strangers: strangers.unwrap_or_default(), ..reply }
     }
 
     /// Returns why each site that has not replied did not.
@@ -222,33 +309,73 @@ impl Inquiry<'_> {
         &self,
         census: &mut Census,
         own: &View,
+        mode: Mode<'_>,
         claim: Option<u64>,
     ) -> BTreeMap<Name, Error> {
-        let replies =
-            join_all(Vec::from_iter(own.paired.keys().map(|it| self.ask(it, claim)))).await;
+        let sites = Vec::from_iter(own.paired.keys().filter(|site| Some(*site) != mode.lost));
+        let answers = join_all(Vec::from_iter(sites.iter().map(|it| self.ask(it, mode, claim))));
         let mut silent = BTreeMap::new();
-        for (site, reply) in own.paired.keys().cloned().zip(replies) {
-            match reply {
-                Ok((reply, known)) => {
-                    census.hear(site, Reply { lost: own.lost_among(&known), ..reply })
-                }
-                Err(error) => drop(silent.insert(site, error)),
+        for (site, answer) in sites.iter().zip(answers.await) {
+            match answer {
+                Ok(answer) => census.hear((*site).clone(), self.complete(answer, own, mode)),
+                Err(error) => drop(silent.insert((*site).clone(), error)),
             }
         }
         silent
     }
 
-    async fn ask(&self, site: &Name, claim: Option<u64>) -> Result<Answer> {
+    async fn ask(&self, site: &Name, mode: Mode<'_>, claim: Option<u64>) -> Result<Answer> {
         let Self { flocks, key, lineage } = *self;
-        let question =
-            |epochs| Question { epochs, flock: key.clone(), lineage: lineage.into(), claim };
-        partner::call(flocks, Route::Any, site, question, TIMEOUT).await
+        let question = |epochs| Question {
+            epochs,
+            flock: key.clone(),
+            lineage: lineage.into(),
+            claim,
+            lost: mode.lost.cloned(),
+        };
+        // The site that a dry run supposes to be lost would carry the question.
+        let route = if mode.is_dry_run { Route::Direct } else { Route::Any };
+        let ask = |timeout| Box::pin(partner::call(flocks, route, site, question, timeout));
+        match mode.lost {
+            None => ask(TIMEOUT).await,
+            // Silence fails the flock, where a job would ask again.
+            Some(_) => {
+                let answer = flocks.silences.persist(site, || ask(PATIENCE)).await;
+                answer.ok_or_else(|| Error::Unreachable(site.to_string()))
+            }
+        }
+    }
+
+    /// What only an operator can end fails the flock. A failover waits for the rest.
+    async fn refuse_failover(&self, obstacle: Obstacle, own: &View) -> Error {
+        let (me, key) = (&self.flocks.name, self.key);
+        Error::Conflict(match obstacle {
+            Obstacle::Unheard(site) => format!(
+                "site {site} does not answer, and {key} may have moved there; run the failover again once \
+                 it does, or after `site unpair {me} {site} --force` if that site is lost too"
+            ),
+            Obstacle::Stranger(site) if own.paired.contains_key(&site) => format!(
+                "two sites have been named {site}, and {key} may have moved to the one that is not paired \
+                 with this one; `site pair {me} {site} --replace` pairs the one in your client's settings, \
+                 and gives up the other"
+            ),
+            Obstacle::Stranger(site) => format!(
+                "{key} may have moved to site {site}, which is not paired with this one; `site pair {me} \
+                 {site}`, or `site unpair {me} {site} --force` if it is lost too"
+            ),
+            Obstacle::Has(site, Role::Home) => format!("{key} lives at site {site}"),
+            Obstacle::Has(site, Role::Moving) => format!(
+                "site {site} has yet to settle a move of {key}, and may have its latest state; fail it over \
+                 at {site}, or here once `job ls {site}` shows that the move has ended"
+            ),
+            obstacle => return self.explain(obstacle, BTreeMap::new()).await,
+        })
     }
 
     async fn explain(&self, obstacle: Obstacle, mut silent: BTreeMap<Name, Error>) -> Error {
         let (me, key) = (&self.flocks.name, self.key);
         Error::Unavailable(match obstacle {
-            Obstacle::Unheard(site) => {
+            Obstacle::Unheard(site) | Obstacle::Stranger(site) => {
                 let cure = format!("If it is gone for good, `site unpair {me} {site} --force`");
                 match silent.remove(&site) {
                     Some(Error::Unreachable(cause)) => {
@@ -312,12 +439,24 @@ impl Portable for Question {
 }
 
 async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Option<Answer>> {
-    let Question { epochs, flock, lineage, claim } = question;
+    let Question { epochs, flock, lineage, claim, lost } = question;
+    let listed_at = lost.as_ref().map(|_| &flocks.name);
     // First, so that the reply names every partner that the nodes have reported.
     let recovery = recover::recovery(flocks.catalog(), epochs.to).await?;
     let read = |tx: Txn| async move {
-        let (is_admitted, view) =
-            tokio::try_join!(partner::admits(&tx, from, *epochs), View::read(&tx, flock, lineage))?;
+        let view = View::read_listed(&tx, flock, lineage, listed_at);
+        let (is_admitted, mut view) = tokio::try_join!(partner::admits(&tx, from, *epochs), view)?;
+        if let Some(lost) = lost.as_ref().filter(|_| is_admitted && view.reply.role == Role::Moving)
+            && let Some(job) = move_from(&tx, flock, lineage, lost).await?
+        {
+            view.reply.role = Role::Away;
+            if claim.is_some() {
+                let text =
+                    format!("site {from} has failed {flock} over before the move was through");
+                let outcome = Outcome::Failed(Error::Conflict(text));
+                Box::pin(incoming::abandon(&tx, &job, outcome)).await?;
+            }
+        }
         if let Some(promotions) = claim.filter(|_| is_admitted) {
             let note = |trace: &mut Trace| {
                 trace.note_claim(from);
@@ -325,10 +464,14 @@ async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Opt
             };
             update_trace(&tx, lineage, note).await?;
         }
-        Ok(is_admitted.then_some((Reply { recovery, ..view.reply }, view.known)))
+        Ok(is_admitted.then_some((
+            Reply { recovery, ..view.reply },
+            view.known,
+            view.list.members(),
+        )))
     };
     let reply = flocks.transact(read).await?;
-    if let Some((Reply { term: Some(term), .. }, _)) = &reply
+    if let Some((Reply { term: Some(term), .. }, ..)) = &reply
         && retraction::finalise(flocks, lineage, term).await?.is_some()
     {
         return Err(changed(flock));
@@ -336,12 +479,18 @@ async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Opt
     Ok(reply)
 }
 
+/// The job that waits for `source` to hand the flock over.
+async fn move_from(tx: &Txn, key: &Key, lineage: &str, source: &Name) -> Result<Option<String>> {
+    let moving = Flock::find_of(tx, key, lineage).await?.and_then(|flock| flock.moving);
+    let Some(id) = moving else { return Ok(None) };
+    Ok(Job::<Incoming>::find(tx, &id).await?.filter(|job| job.task.from == *source).map(|_| id))
+}
+
 #[cfg(test)]
 mod tests {
     use serde_json::{Value, json};
 
     use super::*;
-    use crate::handover::Standing;
     use crate::samples::{West, cargo, flock, label, name};
 
     #[derive(Serialize, Deserialize)]
@@ -424,7 +573,8 @@ mod tests {
             Ok(())
         };
         west.flocks.transact(store).await.unwrap();
-        let last = Question { epochs: Epochs::default(), flock: key, lineage, claim: Some(700) };
+        let (epochs, claim) = (Epochs::default(), Some(700));
+        let last = Question { epochs, flock: key, lineage, claim, lost: None };
         answer(&west.flocks, &name("east"), &last).await.unwrap().unwrap();
         west.promote().await;
         assert!(west.shop().await.standing.term.promotions > 700);
@@ -434,7 +584,7 @@ mod tests {
     async fn each_second_round_of_another_site_voids_a_finding() {
         let (west, Flock { key, lineage, .. }) = (West::start().await, &flock("shop"));
         for _ in 0..2 {
-            let finding = &Finding { verdict: (), own: view(&west).await };
+            let finding = &Finding { verdict: (), own: view(&west).await, listed_at: None };
             let act = |tx| async move { finding.verdict(&tx, key, lineage).await.copied() };
             assert_eq!(west.flocks.transact(act).await, Ok(()));
             let ask = |tx| async move {

@@ -1,13 +1,15 @@
 //! What a plan asks other sites before it acts. Silence lets a failover go ahead, so each question is repeated.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catalog::Role;
 use format::Name;
 use futures::future::select_ok;
+use parking_lot::Mutex;
 use rpc::{Call, OtherProtocol, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Flocks, Result};
 
@@ -15,6 +17,7 @@ use crate::{Flocks, Result};
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// Outlasts an election there, and the finding that one of its link nodes is silent.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+const SHORT_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
 const ASKS: u32 = (PATIENCE.as_millis() / ASK_PAUSE.as_millis()) as u32;
 
@@ -55,6 +58,38 @@ pub(crate) async fn insist<T, F: Future<Output = Result<T>>>(attempt: impl Fn() 
 
 pub(crate) async fn answers(flocks: &Flocks, site: &Name) -> bool {
     insist(|| flocks.ask(site, &CanEvacuate, PATIENCE)).await.is_some()
+}
+
+/// When each site last let all of [`PATIENCE`] pass without an answer.
+#[derive(Default)]
+pub struct Silences(Mutex<BTreeMap<Name, Instant>>);
+
+impl Silences {
+    /// Repeats an attempt that fails, but never beside one that is open, which would bury a slow site in a whole
+    /// failover's questions. A site that has only just been found silent gets little time, so that the failover does
+    /// not wait for it again with each batch of flocks.
+    pub(crate) async fn persist<T, F>(&self, site: &Name, attempt: impl Fn() -> F) -> Option<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let was_silent = self.0.lock().get(site).is_some_and(|at| at.elapsed() < PATIENCE);
+        let attempts = async {
+            loop {
+                match attempt().await {
+                    Ok(answer) => return answer,
+                    Err(_) => sleep(ASK_PAUSE).await,
+                }
+            }
+        };
+        let answer =
+            timeout(if was_silent { SHORT_PATIENCE } else { PATIENCE }, attempts).await.ok();
+        if answer.is_some() {
+            self.0.lock().remove(site);
+        } else if !was_silent {
+            self.0.lock().insert(site.clone(), Instant::now());
+        }
+        answer
+    }
 }
 
 /// Asks once.

@@ -86,6 +86,15 @@ impl Flocks {
             Some(name) => Some(Choice::named(flock.whole(Some(name))?)),
             None => flock.promotable(&damage),
         };
+        if let Some(choice) = &choice
+            && let Some(later) = flock.passed_over_on_a_guess(choice)
+        {
+            let (me, later, sure) = (&self.name, &later.label.name, &choice.entry.label.name);
+            return Err(Error::Conflict(format!(
+                "a promotion from before 0.9.0 may have overruled {key}@{later}, and did not overrule \
+                 {key}@{sure}; name the one to take, as in `promote {me}:{key}@{later} --force`"
+            )));
+        }
         let passed_over = choice.iter().flat_map(Choice::report).collect();
         // Either may hold the last writes alone, and would be pruned like any other.
         let holed = flock.history().next_back().filter(|it| it.missing_bytes > 0);

@@ -28,11 +28,7 @@ use crate::{GoneSite, Result};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ForgottenSite {
-    /// The roster has a later pairing than the backup, which may have ended an earlier one.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(crate) was_paired_since: bool,
-}
+pub struct ForgottenSite {}
 
 impl Record for ForgottenSite {
     const TABLE: &str = "forgotten_site";
@@ -192,11 +188,8 @@ impl ForgottenSite {
             else {
                 continue;
             };
-            let was_paired_since = recalled.contains(site);
-            if was_paired_since || known.is_none() {
-                tx.put(site, &Self { was_paired_since });
-            }
             if known.is_none() {
+                tx.put(site, &Self {});
                 let (job, hold) = sparing::begin(home, site);
                 tx.put(&job.cut_hold(), &hold);
                 tx.put(&job.id, &job);
@@ -296,19 +289,17 @@ pub fn after_restore(
     me: &Name,
     ever_paired: &[Name],
     new_node: Option<&Name>,
-    taken: &Taken,
+    _: &Taken,
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;
-    crate::homes::third_sites::circles::after_restore(dump, me, taken.was_restored_since)?;
     Lease::end_all_in(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});
     let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);
     let ever_paired = ever_paired.iter().filter(|site| gone.iter().all(|it| it.0 != site.as_str()));
     for site in ever_paired.clone().filter(|site| known.iter().all(|known| known.1.name != **site))
     {
-        let known = dump.get::<ForgottenSite>(site)?;
-        dump.put(site, &known.unwrap_or_default());
+        dump.put(site, &ForgottenSite {});
     }
     let known = known.iter().map(|(_, site)| &site.name);
     for site in BTreeSet::from_iter(known.chain(ever_paired)) {

@@ -3,6 +3,8 @@
 //! A message may arrive at any later time. So the term goes into none until another site has been heard
 //! from, and the promotion has been made final.
 
+use std::collections::BTreeSet;
+
 use catalog::{Record, Txn};
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +31,11 @@ pub fn allow(tx: &Txn, flock: &Flock, before: Term, job: String) {
     tx.put(&flock.lineage, &Untold { promotion, job, is_retracted: false });
 }
 
-/// For a flock that is being deleted. The caller saves it.
+/// For a flock that is being deleted. The caller saves it. A failover is never taken back, since its flock has
+/// gone on in the lost site's place.
 pub async fn retract(tx: &Txn, flock: &mut Flock) -> Result<()> {
-    if let Some(untold) = find(tx, &flock.lineage, &flock.standing.term).await?
+    if flock.failed_over_from.is_none()
+        && let Some(untold) = find(tx, &flock.lineage, &flock.standing.term).await?
         && !is_being_copied(tx, flock).await?
         && untold.promotion.retract(&mut flock.standing)
     {
@@ -55,6 +59,17 @@ async fn is_being_copied(tx: &Txn, flock: &Flock) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// The lineages whose promotions here stand, though no other site has heard of them.
+pub async fn unannounced(flocks: &Flocks) -> Result<BTreeSet<String>> {
+    let untold = flocks.catalog().list::<Untold>("").await?.into_iter();
+    Ok(untold.filter(|(_, it)| !it.is_retracted).map(|(lineage, _)| lineage).collect())
+}
+
+/// Whether no other site has heard of the flock's present term.
+pub async fn is_untold(tx: &Txn, flock: &Flock) -> Result<bool> {
+    Ok(find(tx, &flock.lineage, &flock.standing.term).await?.is_some())
 }
 
 /// The term that a message must carry in place of `term`, unless that is final.

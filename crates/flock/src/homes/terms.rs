@@ -1,10 +1,10 @@
-//! Comparing the terms of all flocks after each pairing.
+//! Comparing the terms of all flocks after each pairing, and after an [outage](super::comeback).
 //!
 //! While two sites were not paired, neither told the other of a promotion, so both may be writing one
 //! flock. A comparison only finds the flocks whose terms differ. An ordinary letter then settles each, in
 //! both directions. It is owed until the catalog says that it was made for this very pairing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{Record, Txn};
@@ -17,12 +17,15 @@ use serde::{Deserialize, Serialize};
 use site::Trouble;
 use tokio::time::timeout;
 
+use crate::census::Recovery;
 use crate::flocks::heir;
 use crate::handover::Term;
+use crate::homes::{recover, retraction, vigil};
 use crate::pairing::acquaintance::{self, Acquaintance};
+use crate::pairing::partner;
 use crate::records::{Flock, Key, Remnant, Task};
 use crate::transfer::wire::{Body, Letter};
-use crate::{Flocks, Result};
+use crate::{Error, Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -46,7 +49,11 @@ impl Record for Compared {
 /// Lineages with their terms, from which the receiver learns nothing. It answers with those that it knows
 /// under another term, and their flocks if it still has them.
 #[derive(Serialize, Deserialize)]
-struct Compare(Vec<(String, Term)>);
+struct Compare {
+    terms: Vec<(String, Term)>,
+    /// The caller has been down, and will run the flocks that the receiver has not taken by now.
+    is_back: bool,
+}
 
 rpc::method!(Compare, "flock.compare-terms.v1" -> Result<Vec<(String, Option<Key>)>>);
 
@@ -57,8 +64,12 @@ struct Trail(Key, String);
 rpc::method!(Trail, "flock.trail.v1" -> Result<Option<(Term, Vec<Acquaintance>)>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, Compare(theirs)| async move {
-        flocks.caller(&call).await?;
+    wan.handle_with(flocks, |flocks, call: Call, Compare { terms: theirs, is_back }| async move {
+        let caller = flocks.caller(&call).await?;
+        if is_back {
+            vigil::note_return(&flocks, &caller).await?;
+            require_recovered(&flocks).await?;
+        }
         let mut own = known(&flocks).await?;
         let differing = theirs.into_iter().filter_map(|(lineage, their_term)| {
             let (key, term) = own.remove(&lineage)?;
@@ -69,7 +80,9 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, Trail(key, lineage)| async move {
         flocks.caller(&call).await?;
         let remnant = flocks.catalog().get::<Remnant>(&lineage).await?;
-        let Some(Remnant(term)) = remnant.filter(|it| lives_on(&flocks, it)) else {
+        let unannounced = retraction::unannounced(&flocks).await?;
+        let Some(Remnant(term)) = remnant.filter(|it| fences(&flocks, &lineage, it, &unannounced))
+        else {
             return Ok(None);
         };
         let homes = acquaintance::homes_named(&flocks, &key, &lineage, &term.home).await?;
@@ -77,15 +90,33 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
 }
 
-/// A flock that was deleted at its home has no writer, so its last term need fence nobody.
-fn lives_on(flocks: &Flocks, Remnant(term): &Remnant) -> bool {
-    term.home != flocks.name
+/// Hosts may still write a flock that this site took in a time which a restore has made it forget.
+async fn require_recovered(flocks: &Flocks) -> Result<()> {
+    let epoch = flocks.transact(|tx| async move { partner::own_epoch(&tx).await }).await?;
+    match recover::recovery(flocks.catalog(), epoch).await? {
+        Recovery::Waiting => {
+            Err(Error::Unavailable(format!("site {} is being restored", flocks.name)))
+        }
+        Recovery::Done | Recovery::PartnersUnknown => Ok(()),
+    }
+}
+
+/// A flock that was deleted at its home has no writer, so its last term need fence nobody. But the site that it
+/// was taken from must not run it again while the job that tells that one is on its way.
+fn fences(
+    flocks: &Flocks,
+    lineage: &str,
+    Remnant(term): &Remnant,
+    unannounced: &BTreeSet<String>,
+) -> bool {
+    term.home != flocks.name || unannounced.contains(lineage)
 }
 
 /// By lineage. A restored flock is left to its `confirm` job, which asks every paired site.
 async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Key>, Term)>> {
+    let unannounced = retraction::unannounced(flocks).await?;
     let (held, mut gone) = flocks.catalog().snapshot2::<Flock, Remnant>().await?;
-    gone.retain(|(_, remnant)| lives_on(flocks, remnant));
+    gone.retain(|(lineage, remnant)| fences(flocks, lineage, remnant, &unannounced));
     let mut known = BTreeMap::from_iter(gone.into_iter().map(|(id, it)| (id, (None, it.0))));
     for (_, flock) in held {
         match flock.unconfirmed && flock.standing.live {
@@ -96,11 +127,12 @@ async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Key>, Term)>>
     Ok(known)
 }
 
-async fn compare(flocks: &Flocks, site: &Name) -> Result<()> {
+pub async fn compare(flocks: &Flocks, site: &Name, is_back: bool) -> Result<()> {
     let own = &known(flocks).await?;
     let terms = Vec::from_iter(own.iter().map(|(lineage, it)| (lineage.clone(), it.1.clone())));
     for some in terms.chunks(TERMS_PER_CALL) {
-        let differing = flocks.ask(site, &Compare(some.to_vec()), TIMEOUT).await?;
+        let differing =
+            flocks.ask(site, &Compare { terms: some.to_vec(), is_back }, TIMEOUT).await?;
         let settle = |(lineage, there): (String, Option<Key>)| async move {
             match (own.get(&lineage), there) {
                 (Some((_, term)), Some(key)) => trade(flocks, site, &key, &lineage, term).await,
@@ -118,8 +150,18 @@ async fn trade(flocks: &Flocks, site: &Name, key: &Key, lineage: &str, term: &Te
     Letter::new(flocks, key, lineage, term, Body::Notice).send(flocks, site).await.map(drop)
 }
 
+/// Takes in whatever later term `site` knows of the flock.
+pub async fn catch_up(flocks: &Flocks, site: &Name, flock: &Flock) -> Result<()> {
+    let Flock { key, lineage, standing, .. } = flock;
+    let letter = Letter::new(flocks, key, lineage, &standing.term, Body::Notice);
+    match letter.send(flocks, site).await?.term {
+        Some(_) => Ok(()),
+        None => follow(flocks, site, key, lineage).await,
+    }
+}
+
 /// Takes in where a flock went that `site` no longer has.
-pub async fn follow(flocks: &Flocks, site: &Name, key: &Key, lineage: &str) -> Result<()> {
+async fn follow(flocks: &Flocks, site: &Name, key: &Key, lineage: &str) -> Result<()> {
     let trail = flocks.ask(site, &Trail(key.clone(), lineage.into()), TIMEOUT).await?;
     let Some((term, homes)) = trail else { return Ok(()) };
     acquaintance::note_homes(flocks, lineage, &homes).await?;
@@ -168,7 +210,7 @@ pub async fn run(flocks: Flocks) {
 
 async fn compare_owed(flocks: &Flocks) -> Result<()> {
     let each = |(site, done): (Name, Compared)| async move {
-        compare(flocks, &site).await?;
+        compare(flocks, &site, false).await?;
         Ok(flocks.catalog().put(&site, &done).await?)
     };
     join_all(Vec::from_iter(owed(flocks).await?.into_iter().map(each))).await.into_iter().collect()

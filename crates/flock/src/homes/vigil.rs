@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use catalog::{Record, Txn};
 use format::Name;
 use link::PairedSite;
 use parking_lot::Mutex;
 use rpc::OtherProtocol;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,6 +27,24 @@ const LINGER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
 
+/// How often a site has asked, after an outage, which of its flocks this one has taken. Keyed by its name.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Returns(u64);
+
+impl Record for Returns {
+    const TABLE: &str = "site_returns";
+}
+
+/// Call it before answering. No failover then takes a flock on the silence that the `site` has just ended.
+pub async fn note_return(flocks: &Flocks, site: &Name) -> Result<()> {
+    let note = |tx: Txn| async move {
+        let Returns(count) = tx.get(site).await?.unwrap_or_default();
+        tx.put(site, &Returns(count + 1));
+        Ok(())
+    };
+    flocks.transact(note).await
+}
+
 #[derive(Clone, Copy)]
 struct Seen {
     /// Throughout this stretch the site was asked, and never said that it could evacuate.
@@ -33,20 +53,23 @@ struct Seen {
     able: Option<Instant>,
     /// It did not say so then, but answered as another release, which may be well.
     other_protocol: Option<OtherProtocol>,
+    /// As they were throughout the silence.
+    returns: Returns,
 }
 
 impl Seen {
     fn new(now: Instant) -> Self {
-        Self { silent: (now, now), able: None, other_protocol: None }
+        Self { silent: (now, now), able: None, other_protocol: None, returns: Returns(0) }
     }
 
-    fn reach_own_site(&mut self, now: Instant) {
+    fn reach_own_site(&mut self, now: Instant, returns: Returns) {
         let (from, to) = self.silent;
-        self.silent = (if now - to > GAP_MAX { now } else { from }, now);
+        let is_broken = now - to > GAP_MAX || returns != self.returns;
+        (self.silent, self.returns) = ((if is_broken { now } else { from }, now), returns);
     }
 
     fn hear_able(&mut self, asked: Instant, now: Instant) {
-        *self = Self { able: self.able.max(Some(asked)), ..Self::new(now) };
+        *self = Self { able: self.able.max(Some(asked)), returns: self.returns, ..Self::new(now) };
     }
 
     /// Whether it has been silent for long enough until just now, counting from `since` at the earliest.
@@ -118,6 +141,15 @@ impl Vigil {
         self.seen.borrow().is_down(None, Instant::now()).then_some(()).ok_or_else(|| self.doubt())
     }
 
+    /// For the same transaction, which then conflicts with [`note_return`].
+    pub async fn require_no_return(&self, tx: &Txn) -> Result<()> {
+        let returns: Returns = tx.get(&self.site).await?.unwrap_or_default();
+        let is_away = returns == self.seen.borrow().returns;
+        is_away
+            .then_some(())
+            .ok_or_else(|| Error::Unavailable(format!("site {} is back", self.site)))
+    }
+
     async fn judge(&mut self, since: Option<Instant>) -> Result<bool> {
         let began = Some(Instant::now());
         let is_known = |seen: &Seen| seen.able >= began || seen.is_down(since, Instant::now());
@@ -140,9 +172,11 @@ async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
     loop {
         while questions.try_join_next().is_some() {}
         questions.spawn(ask(flocks.clone(), site.clone(), seen.clone()));
-        let read = timeout(GAP_MAX, flocks.catalog().get::<PairedSite>(&site));
-        if let (Ok(Ok(_)), ()) = tokio::join!(read, sleep(ASK_PAUSE)) {
-            seen.send_modify(|seen| seen.reach_own_site(Instant::now()));
+        let read = timeout(GAP_MAX, flocks.catalog().get::<Returns>(&site));
+        if let (Ok(Ok(returns)), ()) = tokio::join!(read, sleep(ASK_PAUSE)) {
+            seen.send_modify(|seen| {
+                seen.reach_own_site(Instant::now(), returns.unwrap_or_default())
+            });
         }
         let mut all = flocks.vigils.0.lock();
         if !seen.is_closed() {
@@ -178,7 +212,7 @@ mod tests {
         let end = *now + time;
         while *now < end {
             *now += ASK_PAUSE;
-            seen.reach_own_site(*now);
+            seen.reach_own_site(*now, seen.returns);
         }
     }
 
@@ -186,13 +220,14 @@ mod tests {
     fn only_a_whole_unbroken_and_recent_silence_shows_that_a_site_is_down() {
         let mut now = Instant::now();
         let mut seen = Seen::new(now);
-        let breaks: [fn(&mut Seen, &mut Instant); 2] = [
+        let breaks: [fn(&mut Seen, &mut Instant); 3] = [
             |seen, now| seen.hear_able(*now, *now),
             |seen, now| {
                 *now += GAP_MAX + ASK_PAUSE;
                 assert!(!seen.is_down(None, *now), "an old finding counts");
-                seen.reach_own_site(*now);
+                seen.reach_own_site(*now, seen.returns);
             },
+            |seen, now| seen.reach_own_site(*now, Returns(1)),
         ];
         watch_for(&mut seen, &mut now, PATIENCE);
         for interrupt in breaks {

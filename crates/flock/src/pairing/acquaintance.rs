@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use catalog::{CatalogError, Dump, Record, Txn, partners};
 use format::{Fingerprint, Name};
 use link::PairedSite;
+use model::site_list::{SiteId, UNKNOWN_AUTHORITY as UNKNOWN};
 use serde::{Deserialize, Serialize};
 
 use crate::census::Gap;
@@ -17,9 +18,6 @@ use crate::records::{Flock, Key};
 use crate::{Flocks, ForgottenSite, Right, Withdrawal};
 
 type Result<T> = std::result::Result<T, CatalogError>;
-
-/// For a site of which nodes kept only the name. No site that answers can be shown to be that one.
-const UNKNOWN: &str = "unknown";
 
 /// Keyed by the site's name and authority.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,7 +49,11 @@ impl Acquaintance {
     }
 
     pub fn key(&self) -> String {
-        format!("{}/{}", self.site, self.authority)
+        self.id().to_string()
+    }
+
+    pub fn id(&self) -> SiteId {
+        SiteId { name: self.site.clone(), authority: self.authority.clone() }
     }
 
     pub fn is(&self, paired: &PairedSite) -> bool {

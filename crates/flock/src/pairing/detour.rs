@@ -18,7 +18,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::homes::inquiry::Question;
-use crate::homes::third_sites::circles::Circles;
 use crate::pairing::acquaintance::Acquaintance;
 use crate::pairing::partner::Greet;
 use crate::transfer::wire::{Post, decode, encode};
@@ -75,7 +74,6 @@ async fn open(flocks: &Flocks, from: &Name, parcel: &Parcel) -> Option<Bytes> {
         Greet::NAME => answer::<Greet>(flocks, from, &parcel.request).await,
         Question::NAME => answer::<Question>(flocks, from, &parcel.request).await,
         Post::NAME => answer::<Post>(flocks, from, &parcel.request).await,
-        Circles::NAME => answer::<Circles>(flocks, from, &parcel.request).await,
         _ => None,
     }
 }

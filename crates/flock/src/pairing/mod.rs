@@ -3,6 +3,7 @@
 pub mod acquaintance;
 pub mod detour;
 pub mod partner;
+pub mod site_list;
 pub mod unpair;
 pub mod withdrawal;
 
@@ -10,6 +11,8 @@ use crate::flocks::Wiring;
 
 pub(crate) fn start(wiring: &Wiring) {
     detour::serve(wiring.flocks, wiring.wan);
+    site_list::serve(wiring.flocks, wiring.wan);
     unpair::serve(wiring.flocks, wiring.wan);
+    wiring.spawn(site_list::run);
     wiring.spawn(unpair::parting::run);
 }

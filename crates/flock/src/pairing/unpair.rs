@@ -25,6 +25,7 @@ use self::parting::Agreed;
 use crate::handover::Departure;
 use crate::pairing::acquaintance;
 use crate::pairing::partner::Partner;
+use crate::pairing::site_list::{self, Sites};
 use crate::records::{
     Flock, Job, Key, Outcome, Plan, Progress, Run, Schedule, Severed, Step, Task, is_scheduled,
 };
@@ -198,9 +199,12 @@ impl Flocks {
         }
     }
 
-    /// Makes this site trust `site`. One that was founded anew under a paired name needs `replace`.
+    /// Makes this site trust `site`, which has [`listed`](Self::listed_sites) these others. One that was founded
+    /// anew under a paired name needs `replace`.
     #[rpc::boxed]
-    pub async fn pair(&self, site: &PairedSite, replace: bool) -> Result<()> {
+    pub async fn pair(&self, site: &PairedSite, listed: &Sites, replace: bool) -> Result<()> {
+        replaced(self.catalog().get(&site.name).await?.as_ref(), site, replace)?;
+        Box::pin(site_list::introduce(self, site, listed)).await?;
         let deadline = Instant::now() + PATIENCE;
         while !self.try_to_pair(site, replace).await? {
             if Instant::now() > deadline {
@@ -219,12 +223,7 @@ impl Flocks {
         let name = &site.name;
         self.transact(|tx| async move {
             let old = tx.get::<PairedSite>(name).await?;
-            let replaced = old.as_ref().filter(|old| old.ca_pem != site.ca_pem);
-                if replaced.is_some() && !replace {
-                    return Err(Error::Conflict(format!(
-                        "a different site named {name} is paired already; add --replace if it was rebuilt"
-                    )));
-                }
+            let replaced = replaced(old.as_ref(), site, replace)?;
             ForgottenSite::take_in(&tx, &self.name, &[]).await?;
             if !acquaintance::pair(&tx, site).await? {
                 return Ok(false);
@@ -234,6 +233,7 @@ impl Flocks {
                 sever::with_site(&tx, name, Severed::Unpaired).await?;
             }
             acquaintance::withdraw_all_but(&tx, name, Some(site)).await?;
+            site_list::replace(&tx, &self.name, site).await?;
             trust_in(site).record_giving(&tx).await?;
             if tx.get::<GoneSite>(name).await?.is_some() {
                 sparing::begin_in(self, &tx, name);
@@ -246,6 +246,20 @@ impl Flocks {
             Ok(true)
         })
         .await
+    }
+}
+
+/// The `old` pairing under the name of `site`, if it is with another site.
+fn replaced<'a>(
+    old: Option<&'a PairedSite>,
+    site: &PairedSite,
+    replace: bool,
+) -> Result<Option<&'a PairedSite>> {
+    match old.filter(|old| old.ca_pem != site.ca_pem) {
+        Some(PairedSite { name, .. }) if !replace => Err(Error::Conflict(format!(
+            "a different site named {name} is paired already; add --replace if it was rebuilt"
+        ))),
+        replaced => Ok(replaced),
     }
 }
 
@@ -315,6 +329,7 @@ impl Flocks {
         let end = |tx: Txn| async move {
             ForgottenSite::take_in(&tx, me, &[]).await?;
             if force {
+                site_list::give_up(&tx, me, other).await?;
                 tx.put(other, &GoneSite {});
             }
             // A request with an id notes itself, and its repeat would take this for a later one's change.

@@ -13,6 +13,7 @@ use super::source::Event;
 use super::timing::between;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
+use crate::homes::{comeback, inquiry};
 use crate::pairing::detour::Route;
 use crate::pairing::partner;
 use crate::pairing::partner::Epochs;
@@ -45,10 +46,11 @@ pub async fn letter(
         tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path), partner::address(tx, &task.to));
     let mut flock = flock?;
     // The link may be cut between the arrival and the report of it.
-    if let Some(flock) = flock.as_mut().filter(|_| task.round > 0 && !task.is_unoffered)
-        && flock.note_offer(&task.to)
-    {
-        flock.save(tx);
+    if let Some(flock) = flock.as_mut().filter(|_| task.round > 0 && !task.is_unoffered) {
+        Box::pin(inquiry::note_first_offer(tx, &flocks.name, flock)).await?;
+        if flock.note_offer(&task.to) {
+            flock.save(tx);
+        }
     }
     let plan = match flock {
         Some(_) => schedule?.map(|schedule| schedule.plan),
@@ -56,6 +58,12 @@ pub async fn letter(
     };
     let standing = flock.as_ref().map(|flock| &flock.standing);
     let ask = ask.filter(|_| job.severed.is_none()).unwrap_or_else(|| job.ask(standing));
+    // No hand-over is made without a fresh answer to an offer.
+    if let (Ask::Offer, Some(_), Some(flock)) = (&ask, &task.moving, &flock)
+        && flock.standing.live
+    {
+        comeback::require_sure(flocks, tx, flock, Some(&task.to)).await?;
+    }
     let may_be_news = match ask {
         Ask::Offer => task.round_heard < task.round,
         // A restored destination that lacks the round could not even report that.

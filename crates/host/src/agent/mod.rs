@@ -26,7 +26,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use disk::Disks;
 use format::{Name, Root};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use link::{Class, Link, Transfer};
 use parking_lot::Mutex;
 use rpc::{Backoff, Identity, Router};
@@ -58,6 +58,9 @@ const SERVE_WAIT: Duration = Duration::from_secs(3);
 /// A file in the data folder: the run folder went with the guests, so no record was lost with it.
 const UNPLUGGED: &str = "unplugged";
 
+/// Says why the disks of a flock may not be attached again for now, since another site may have taken it.
+pub type MayAttach = fn(catalog::Catalog, String) -> BoxFuture<'static, Result<(), String>>;
+
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
 ///
 /// It waits a little for its disks to be served again, so that a host that shows as up has its
@@ -67,8 +70,8 @@ pub async fn start(
     mut config: Config,
     data_dir: &Path,
     me: Name,
-    site: Site,
-    link: Link,
+    (site, link): (Site, Link),
+    may_attach: MayAttach,
     router: &Router,
     stop: CancellationToken,
 ) -> io::Result<()> {
@@ -113,6 +116,7 @@ pub async fn start(
         me,
         site,
         link,
+        may_attach,
         stop: stop.clone(),
     };
     let agent = Arc::new(Agent {
@@ -195,6 +199,7 @@ struct Host {
     me: Name,
     site: Site,
     link: Link,
+    may_attach: MayAttach,
     disks: Disks,
     /// Where new launches go.
     run_dir: RunDir,

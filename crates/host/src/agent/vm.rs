@@ -278,6 +278,9 @@ impl Vm {
         if self.is_served() {
             return Ok(revised);
         }
+        if served.is_none() && self.is_inherited {
+            self.require_still_home().await?;
+        }
         let mut disks = served.as_deref().unwrap_or_default().to_vec();
         let failed = |error| HostError::of_disk(&revised.spec.name, &error);
         for ((_, disk), spec) in disks.iter().zip(&revised.spec.disks) {
@@ -305,6 +308,18 @@ impl Vm {
         }
         self.disks.send_replace(Some(disks));
         Ok(revised)
+    }
+
+    /// The site may have been failed over while this launch was not served. A guest that has lived through that
+    /// goes on if nobody can say, as it would behind a cut link.
+    async fn require_still_home(&self) -> Result<(), HostError> {
+        let Host { may_attach, site, .. } = &*self.host;
+        match may_attach(site.catalog().clone(), self.assignment.flock.clone()).await {
+            Err(cause) if !self.has_qemu() && !self.gate.tickets.has_user() => {
+                Err(HostError::Unavailable(cause))
+            }
+            _ => Ok(()),
+        }
     }
 
     async fn await_earlier(&self) {

@@ -39,7 +39,10 @@ pub async fn three_sites(stage: &Stage, sides: &[Side]) -> Result<()> {
         stop(west, "local").await?;
         launch(west, "none").await?;
         for site in &pairings {
-            persist("pairing", async || Ok(north.flocks.pair(site, false).await?)).await?;
+            persist("pairing", async || {
+                Ok(north.flocks.pair(site, &Default::default(), false).await?)
+            })
+            .await?;
             stage.note("pairings", &site.name);
         }
         agree([east, north], "west", &["none", "standby"]).await?;

@@ -188,7 +188,16 @@ impl Plan {
                 fake: crate::scenarios::HYPERVISOR.get().cloned(),
                 ..Default::default()
             };
-            host::start(config, &dir, me.clone(), site, link, router, stop.clone()).await?;
+            host::start(
+                config,
+                &dir,
+                me.clone(),
+                (site, link),
+                flock::may_attach,
+                router,
+                stop.clone(),
+            )
+            .await?;
         }
         catalog.heartbeat(me.clone(), stop.clone());
         tokio::spawn(report_to_restored(catalog.clone(), self.name.clone(), me.clone()));

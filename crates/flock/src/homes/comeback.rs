@@ -1,0 +1,314 @@
+//! A site that [has been down](model::outage) asks its partners before it attaches a flock that has a copy elsewhere.
+//!
+//! Nothing is stopped or fenced on suspicion. With the link up the wait is one round trip for the whole site.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use catalog::{Catalog, Changed, Record, Txn};
+use format::Name;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use jiff::Timestamp;
+use link::PairedSite;
+use model::outage::{BEAT_PERIOD, GAP_MAX, Pulse};
+use serde::{Deserialize, Serialize};
+use site::Trouble;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{retraction, terms};
+use crate::flocks::Once;
+use crate::records::{Flock, Job, Key, Task};
+use crate::{Error, Flocks, Result};
+
+/// For the partners to answer, before an attachment is refused.
+const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+
+/// The pulse as this link node last saw it, and when it began to look.
+pub type LastPulse = watch::Sender<Option<(Pulse, Instant)>>;
+
+/// The flock came here after so many [`Pulse::outages`], so those put it in no doubt. Keyed by its lineage.
+#[derive(Serialize, Deserialize)]
+struct CameAfter {
+    outages: u64,
+}
+
+impl Record for CameAfter {
+    const TABLE: &str = "flock_came_after";
+}
+
+/// Keeps the pulse, for as long as the site is paired.
+pub async fn beat(flocks: Flocks) {
+    let mut paired = flocks.catalog().mirror::<PairedSite>("").await;
+    while paired.wait_for(|all| !all.is_empty()).await.is_ok() {
+        let (began, last) = (Instant::now(), &flocks.pulse.borrow().clone());
+        let beat = |tx: Txn| async move {
+            let (stored, partners) =
+                tokio::try_join!(tx.get::<Pulse>(Pulse::KEY), tx.list::<PairedSite>(""))?;
+            let (now, ago) = (Timestamp::now(), last.as_ref().map(|(_, at)| at.elapsed()));
+            let mut pulse = stored.unwrap_or(Pulse { at: now, ..Pulse::default() });
+            // Another link node's beat will do.
+            let is_kept =
+                |(seen, at): &(Pulse, Instant)| seen.at != pulse.at && at.elapsed() < GAP_MAX;
+            if !last.as_ref().is_some_and(is_kept) || !pulse.is_recent(now) {
+                pulse.beat(now, ago, &partners.into_iter().map(|(_, it)| it.name).collect());
+                tx.put(Pulse::KEY, &pulse);
+            }
+            Ok((pulse, Instant::now()))
+        };
+        // A beat that commits long after it was judged would hide the wait.
+        match timeout(GAP_MAX, flocks.transact(beat)).await {
+            Ok(Ok(seen)) => {
+                flocks.pulse.send_replace(Some(seen));
+                sleep(BEAT_PERIOD.saturating_sub(began.elapsed())).await;
+            }
+            _ => sleep(RETRY_PAUSE_MIN).await,
+        }
+    }
+}
+
+/// Compares terms with each partner after an outage, which fences the flocks that it has taken.
+pub async fn ask_partners(flocks: Flocks) {
+    let owed = |last: &Option<(Pulse, Instant)>| {
+        last.as_ref().map(|(pulse, _)| (pulse.outages, pulse.unheard.clone())).unwrap_or_default()
+    };
+    let ask = async |site: &Name, outages| {
+        Box::pin(terms::compare(&flocks, site, true)).await?;
+        change(&flocks, |pulse| pulse.hear(site, outages)).await
+    };
+    let mut last = flocks.pulse.subscribe();
+    loop {
+        let now = owed(&last.borrow());
+        let insist = async |site: &Name| {
+            let mut backoff = rpc::Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+            while ask(site, now.0).await.is_err() {
+                backoff.wait().await;
+            }
+        };
+        let asking = async {
+            join_all(Vec::from_iter(now.1.iter().map(insist))).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            () = async { _ = last.wait_for(|last| owed(last) != now).await } => {}
+            () = asking => {}
+        }
+    }
+}
+
+async fn change(flocks: &Flocks, edit: impl Fn(&mut Pulse) + Sync) -> Result<()> {
+    let edit = &edit;
+    let update = |tx: Txn| async move {
+        let before = tx.get::<Pulse>(Pulse::KEY).await?.unwrap_or_default();
+        let mut after = before.clone();
+        edit(&mut after);
+        if after != before {
+            tx.put(Pulse::KEY, &after);
+        }
+        if after != before && after.unheard.is_empty() {
+            tx.list::<CameAfter>("").await?.iter().for_each(|(key, _)| tx.delete::<CameAfter>(key));
+        }
+        Ok(())
+    };
+    flocks.transact(update).await
+}
+
+impl Flocks {
+    /// The operator's word that no site has failed this one over.
+    #[rpc::boxed]
+    pub async fn resume(&self) -> Result<()> {
+        // The word covers an outage that has only just ended.
+        if !self.catalog().list::<PairedSite>("").await?.is_empty() {
+            _ = timeout(GAP_MAX, self.pulse.subscribe().wait_for(is_fresh)).await;
+        }
+        change(self, |pulse| pulse.unheard.clear()).await
+    }
+}
+
+fn is_fresh(last: &Option<(Pulse, Instant)>) -> bool {
+    last.as_ref().is_some_and(|(_, at)| at.elapsed() < GAP_MAX)
+}
+
+/// The last step of each transaction on flocks. It does nothing unless a partner is unheard.
+pub fn note_arrivals(flocks: &Flocks, tx: &Txn) -> Result<()> {
+    let last = flocks.pulse.borrow();
+    let Some((Pulse { outages, unheard, .. }, _)) =
+        last.as_ref().filter(|it| !it.0.unheard.is_empty())
+    else {
+        return Ok(());
+    };
+    for Changed { before, after } in tx.changes::<Flock>()? {
+        let Some(flock) = after else { continue };
+        let (was, moving) = before.map(|it| (it.standing, it.moving)).unzip();
+        let (moving, jobs) = (moving.flatten(), tx.changes::<Job>()?);
+        let source = |id: &Option<String>| {
+            let job =
+                jobs.iter().flat_map(|it| &it.after).find(|it| Some(&it.id) == id.as_ref())?;
+            if let Task::Receive(task) = &job.task { Some(&task.from) } else { None }
+        };
+        let is_news = match was {
+            // A move is offered.
+            _ if !flock.standing.live => flock.moving != moving && source(&flock.moving).is_some(),
+            Some(was) if was.term.promotions == flock.standing.term.promotions => {
+                // One that was offered before the outage speaks only for its source.
+                !was.live && source(&moving).is_some_and(|from| unheard.iter().all(|it| it == from))
+            }
+            // It is made or promoted.
+            _ => true,
+        };
+        if is_news {
+            tx.put(&flock.lineage, &CameAfter { outages: *outages });
+        }
+    }
+    Ok(())
+}
+
+/// Why the flock may not run, here or at the site that it is `moving_to`. A pulse that is not current has stopped.
+async fn doubt(
+    tx: &Txn,
+    flock: &Flock,
+    moving_to: Option<&Name>,
+    pulse: &Pulse,
+    is_current: bool,
+) -> Result<Option<String>> {
+    let Flock { key, lineage, standing, .. } = flock;
+    let has_copy = !flock.readers.is_empty() || !flock.offered_to.is_empty();
+    if !has_copy {
+        return Ok(None);
+    }
+    let me = &standing.term.home;
+    if !standing.live {
+        return Ok(Some(format!("{key} lives at site {me} now")));
+    }
+    let (paired, came, is_untold) = tokio::join!(
+        tx.list::<PairedSite>(""),
+        tx.get::<CameAfter>(lineage),
+        retraction::is_untold(tx, flock),
+    );
+    let (mut paired, came) = (paired?, came?);
+    // That one refuses the flock if it has taken it.
+    paired.retain(|(_, site)| Some(&site.name) != moving_to);
+    // No other site takes this one for the flock's home.
+    if paired.is_empty() || is_untold? {
+        return Ok(None);
+    }
+    if !is_current {
+        return Ok(Some(format!(
+            "no link node of site {me} is working, so another site may have failed {key} over; start one"
+        )));
+    }
+    let unheard = paired.iter().map(|(_, it)| &it.name).find(|site| pulse.unheard.contains(*site));
+    Ok(unheard.filter(|_| came.is_none_or(|it| it.outages < pulse.outages)).map(|site| {
+        format!(
+            "site {me} has been down, and site {site} has yet to say whether it has failed {key} over; bring \
+             the link back, or make sure that it has not and run `site resume {me} --force`"
+        )
+    }))
+}
+
+/// A scan, so that the beats conflict with nothing.
+async fn read_pulse(tx: &Txn) -> Result<Option<Pulse>> {
+    let mut found = None;
+    let take = |_, pulse| {
+        found = Some(pulse);
+        ControlFlow::Break(())
+    };
+    tx.scan(Pulse::KEY, take).await?;
+    Ok(found)
+}
+
+fn is_sure(flocks: &Flocks) -> bool {
+    let last = flocks.pulse.borrow();
+    is_fresh(&last) && last.as_ref().is_some_and(|(pulse, _)| pulse.unheard.is_empty())
+}
+
+/// For a transaction that gives the flock's VMs hosts, or offers it to another site. Its job waits while this fails.
+pub async fn require_sure(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &Flock,
+    moving_to: Option<&Name>,
+) -> Result<()> {
+    if is_sure(flocks) {
+        return Ok(());
+    }
+    let is_current = is_fresh(&flocks.pulse.borrow());
+    let Some(pulse) = read_pulse(tx).await? else { return Ok(()) };
+    let cause = Box::pin(doubt(tx, flock, moving_to, &pulse, is_current)).await?;
+    cause.map_or(Ok(()), |cause| Err(Error::Unavailable(cause)))
+}
+
+/// For `launch`, which is refused in place of a job that would wait.
+pub async fn refuse_launch(flocks: &Flocks, key: &Key, once: &Once) -> Result<()> {
+    if is_sure(flocks) || !flocks.rehearse(once, |_| async { Ok(()) }).await? {
+        return Ok(());
+    }
+    let is_current = |_: &Pulse| is_fresh(&flocks.pulse.borrow());
+    let cause = Box::pin(await_answers(flocks.catalog(), &key.path(), is_current)).await?;
+    match cause {
+        // Any other flock gets its own refusal.
+        Some(cause) if flocks.flock(key).await?.live().is_ok() => Err(Error::Conflict(cause)),
+        _ => Ok(()),
+    }
+}
+
+/// What a host asks before it serves a launch that it has found at its start.
+pub fn may_attach(catalog: Catalog, path: String) -> BoxFuture<'static, Result<(), String>> {
+    async move {
+        let first = catalog.get::<Pulse>(Pulse::KEY).await.map_err(|error| error.to_string())?;
+        // The host's clock may be wrong.
+        let has_beaten = |pulse: &Pulse| first.as_ref().is_none_or(|first| first.at != pulse.at);
+        let is_current = |pulse: &Pulse| pulse.is_recent(Timestamp::now()) || has_beaten(pulse);
+        let cause = await_answers(&catalog, &path, is_current).await;
+        cause.map_err(|error| error.to_string())?.map_or(Ok(()), Err)
+    }
+    .boxed()
+}
+
+/// Gives the partners a little time. Returns the [`doubt`] that is then left.
+async fn await_answers(
+    catalog: &Catalog,
+    path: &str,
+    is_current: impl Fn(&Pulse) -> bool + Sync,
+) -> Result<Option<String>> {
+    let (is_current, deadline) = (&is_current, Instant::now() + PATIENCE);
+    let look = |tx: Txn| async move {
+        let pulse = tx.get::<Pulse>(Pulse::KEY).await?;
+        let Some(pulse) = pulse.filter(|it| !is_current(it) || !it.unheard.is_empty()) else {
+            return Ok(None);
+        };
+        let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(None) };
+        let cause = doubt(&tx, &flock, None, &pulse, is_current(&pulse)).await?;
+        Ok::<_, Error>(cause.map(|cause| (cause, pulse)))
+    };
+    loop {
+        let Some((cause, seen)) = catalog.transact(look).await? else { return Ok(None) };
+        let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now != Some(&seen));
+        if tokio::time::timeout_at(deadline, news).await.is_err() {
+            return Ok(Some(cause));
+        }
+    }
+}
+
+/// For `status`.
+pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
+    let (me, catalog) = (&flocks.name, flocks.catalog());
+    if cut_off.is_empty() {
+        return Ok(Vec::new());
+    }
+    let pulse = catalog.get::<Pulse>(Pulse::KEY).await?.unwrap_or_default();
+    let silent = cut_off.iter().filter(|site| pulse.unheard.contains(*site));
+    let describe = |site: &Name| {
+        let text = format!(
+            "this site has been down, and site {site} has yet to say whether it has failed it over, so flocks \
+             that have a copy elsewhere do not start; bring the link back, or make sure that it has not and \
+             run `site resume {me} --force`"
+        );
+        Trouble::of("may have been failed over", site, text)
+    };
+    Ok(silent.map(describe).collect())
+}
