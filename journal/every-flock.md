@@ -66,4 +66,10 @@ undone: the run held back other flocks than the search had named, and one failed
 | **Add up, and measure only when a flock would be refused** | Chosen. One pass serves quotas, turnover and room, and measures nothing while the plain sum fits |
 
 A transfer reserves all that the site lacks, so flocks that fit only by sharing cannot start together. They are deferred, and weighed again once the others have
-crossed. After 10 s of measuring the rest count in full, so a dry run of very many flocks at a nearly full site can name more than then fail.
+crossed.
+
+**A wrong guess** was that a turnover needs no such order, since the real sum never passes the foreseen one. But it is checked as each transfer begins. On a busy machine
+0.9.0 failed a clone in the new case that its dry run had passed, most likely because a later, large flock had overtaken it. So a flock that would take its project past the
+turnover is deferred too.
+
+After 10 s of measuring the rest count in full, so a dry run of very many flocks at a nearly full site can name more than then fail.

@@ -36,7 +36,7 @@ pub struct Order {
 /// By their paths.
 #[derive(Default)]
 pub struct HeldBack {
-    /// They fit once the others have brought the data that they share, and wait until they are weighed again.
+    /// They fit only after the others, and wait until they are weighed again.
     pub deferred: BTreeSet<String>,
     /// They wait while any other is open or deferred, since they would take its quota or room.
     pub crowded_out: BTreeSet<String>,

@@ -97,8 +97,9 @@ impl Data {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Verdict {
     pub refused: Vec<Unready>,
-    /// The paths of flocks that fit only because they share data with those before them. A transfer reserves
-    /// room for all that the site lacks, so these must wait until the others have ended.
+    /// The paths of flocks that must wait until those before them have ended. Some fit only because they share
+    /// data with those, and a transfer reserves room for all that the site lacks. Others would take their project
+    /// past its turnover, after which no transfer begins.
     pub deferred: BTreeSet<String>,
 }
 
@@ -235,10 +236,12 @@ impl<'a> Space<'a> {
 
     /// Admits a flock, given the answer of [`Self::with`]. Returns whether it is [deferred](Verdict::deferred).
     fn take(&mut self, project: &Name, data: &Data, all: Data) -> bool {
+        let is_first = !self.projects.contains_key(project);
         let own = self.projects.entry(project.clone()).or_default();
         (*own, self.all) = (own.plus(data), all);
         self.reserved_bytes = self.reserved_bytes.saturating_add(data.bytes);
-        data.bytes > 0 && self.reserved_bytes > self.unreserved
+        let may_bar_others = !is_first && self.over_turnover(project).is_some();
+        data.bytes > 0 && (self.reserved_bytes > self.unreserved || may_bar_others)
     }
 }
 
