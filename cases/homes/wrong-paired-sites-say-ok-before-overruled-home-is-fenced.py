@@ -42,6 +42,7 @@ def trial(sites: Sites, control: bool) -> tuple[bool, str]:
         jobs_end(sites, "west")
         sites.start("e1")
         sites.settle("east")
+        sites.resume("east")  # The word is false, so east runs what west has taken.
         disks = list(pool.map(attach, FLOCKS))
     sites.run("site", "pair", "east", "west")
     need(lambda: all(sites.status(it)["state"] == "ok" for it in ("west", "east")), 90, "`ok`")

@@ -291,6 +291,10 @@ class Sites:
             )
         return status
 
+    def resume(self, site: str) -> None:
+        """For a site that has started again while a partner is away, and is to run its flocks."""
+        need(lambda: self.run("site", "resume", site, "--force"), 60, f"{site} to resume")
+
     def voters(self, name: str) -> list[str]:
         """As the node last heard of them."""
         return sorted(

@@ -39,6 +39,8 @@ def lose_and_return(s: Sites, unpairs: bool) -> None:
 
     s.start("e1")
     s.settle("east")
+    if unpairs:
+        s.resume("east")
     s.run("launch", "east:shop", "--disks-only")
     if unpairs:
         s.run("site", "pair", "east", "west")

@@ -249,7 +249,7 @@ pub(crate) fn rebuild(
     let adjust = move |dump: &mut Dump, floor| {
         crate::abandoned::note(dump, floor)?;
         site::after_restore(dump, floor, &taken)?;
-        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node, &taken)?;
+        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         partners::after_restore(dump)?;
         collect::after_restore(dump);
         disk::after_restore(dump, age)?;

@@ -69,8 +69,6 @@ pub struct Taken {
     pub lost_witnesses: BTreeSet<Name>,
     /// The other nodes, of every role, that took the new roster, each where it answered.
     pub fenced: BTreeSet<Peer>,
-    /// A node knew of a later epoch than the records'.
-    pub was_restored_since: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -145,8 +143,6 @@ pub async fn take_epoch(
     if is_blind && !is_complete {
         return Err(EpochError::Blind(restore.known(&heard).into()));
     }
-    let Epoch(last) = Epoch::of(records.get::<Restored>(Restored::KEY)?.as_ref());
-    let was_restored_since = heard.promises.values().any(|promise| *promise > last);
     restore.known = heard.promises.values().copied().fold(restore.known, u64::max);
     restore.epoch = epoch_after(restore.known, is_blind, rand::random()).ok_or_else(|| {
         io::Error::other("this site has used up its epochs; found another, and import the flocks")
@@ -160,7 +156,7 @@ pub async fn take_epoch(
     fenced.retain(|peer| peer.name != *endpoint.name());
     let Roster { keepers, lost_witnesses, .. } =
         restore.roster.without(&restore.lost, restore.epoch);
-    Ok(Taken { epoch: Epoch(restore.epoch), keepers, lost_witnesses, fenced, was_restored_since })
+    Ok(Taken { epoch: Epoch(restore.epoch), keepers, lost_witnesses, fenced })
 }
 
 /// Whether a catalog of these records could confirm changes without these nodes. If not, only a new

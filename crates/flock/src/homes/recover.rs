@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Taken, Txn};
+use catalog::{Catalog, CatalogError, Dump, Epoch, Node, Record, Role, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
@@ -289,7 +289,6 @@ pub fn after_restore(
     me: &Name,
     ever_paired: &[Name],
     new_node: Option<&Name>,
-    _: &Taken,
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;

@@ -113,7 +113,7 @@ impl Plan {
         let taken = catalog::take_epoch(&endpoint, &own_dir, &backup, Default::default()).await?;
         let adjust = |dump: &mut Dump, floor| {
             site::after_restore(dump, floor, &taken)?;
-            flock::after_restore(dump, &self.name, std::slice::from_ref(partner), None, &taken)?;
+            flock::after_restore(dump, &self.name, std::slice::from_ref(partner), None)?;
             disk::after_restore(dump, disk::Age::MayLag)?;
             host::after_restore(dump)
         };
