@@ -7,7 +7,7 @@ import os
 
 from chained_sites import chain
 from lose_pages import flip, pages
-from passed_on_holes import cap, restore
+from passed_on_holes import copy_across_backup, restore
 from sites_by_hand import Sites, main
 from verdict import need
 
@@ -22,12 +22,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.load("east", "probe", {"a": images["a"]})
     (top, *_) = pages(s, "east1")  # The map of so small a disk has one page.
     s.load("east", "shop", images)
-    cap(s, "east", "west", "100kbit")
-    job = s.run("copy", "east:shop@one", "west", "--detach")["job"]
-    need(lambda: s.run("show", "west:shop")["arriving"], 60, "the copy to begin")
-    s.run("site", "backup", "west", "backup.json")
-    cap(s, "east", "west", "off")
-    s.run("job", "wait", job)
+    copy_across_backup(s)
     need(lambda: s.run("site", "unpair", "west", "east"), 60, "the unpairing")
     need(lambda: not s.attempt("rm", "west:shop", "--yes")[0], 0, "the lock")
     s.stop("west1")

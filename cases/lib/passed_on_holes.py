@@ -46,6 +46,16 @@ def cap(s: Sites, one: str, other: str, rate: str) -> None:
     need(lambda: s.run("link", "cap", one, other, rate), 60, "the cap to change")
 
 
+def copy_across_backup(s: Sites) -> None:
+    """Copies shop@one to west, whose backup.json lists it as arriving."""
+    cap(s, "east", "west", "100kbit")
+    job = s.run("copy", "east:shop@one", "west", "--detach")["job"]
+    need(lambda: s.run("show", "west:shop")["arriving"], 60, "the copy to begin")
+    s.run("site", "backup", "west", "backup.json")
+    cap(s, "east", "west", "off")
+    s.run("job", "wait", job)
+
+
 def start_east(s: Sites) -> None:
     s.start("east1")
     need(lambda: s.status("east"), 60, "east to start")

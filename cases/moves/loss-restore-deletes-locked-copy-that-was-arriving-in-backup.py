@@ -7,7 +7,7 @@ import os
 import time
 
 from chained_sites import chain
-from passed_on_holes import cap, restore
+from passed_on_holes import copy_across_backup, restore
 from sites_by_hand import Sites, main
 from verdict import need, until
 
@@ -16,12 +16,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     images = {"a": os.urandom(16 << 20)}
     chain(s, "east", "west")
     s.load("east", "shop", images)
-    cap(s, "east", "west", "100kbit")
-    job = s.run("copy", "east:shop@one", "west", "--detach")["job"]
-    need(lambda: s.run("show", "west:shop")["arriving"], 60, "the copy to begin")
-    s.run("site", "backup", "west", "backup.json")
-    cap(s, "east", "west", "off")
-    s.run("job", "wait", job)
+    copy_across_backup(s)
     s.run("lock", "west:shop@one", "--until", "1h")
     if not control:
         need(lambda: s.run("site", "unpair", "west", "east"), 60, "the unpairing")

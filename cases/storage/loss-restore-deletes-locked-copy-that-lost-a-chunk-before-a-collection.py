@@ -7,7 +7,7 @@ import os
 
 from chained_sites import chain
 from lose_chunks import lose_in
-from passed_on_holes import cap, restore
+from passed_on_holes import copy_across_backup, restore
 from sites_by_hand import Sites, main
 from verdict import SetUpFailed, need
 
@@ -20,12 +20,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     chain(s, "east", "west")
     s.run("project", "set", "west", "default", "--lock", "1h")
     s.load("east", "shop", images)
-    cap(s, "east", "west", "100kbit")
-    job = s.run("copy", "east:shop@one", "west", "--detach")["job"]
-    need(lambda: s.run("show", "west:shop")["arriving"], 60, "the copy to begin")
-    s.run("site", "backup", "west", "backup.json")
-    cap(s, "east", "west", "off")
-    s.run("job", "wait", job)
+    copy_across_backup(s)
     need(lambda: s.run("site", "unpair", "west", "east"), 60, "the unpairing")
     need(lambda: lose_in(s.home / "west1/data", images["a"][70000:70100]), 0, "the block")
     if s.attempt("verify", "west:shop@one")[0]:
