@@ -30,7 +30,8 @@ def check() -> tuple[bool, str]:
         synced = guest.synced()
         name = c.run("snapshot", "east:f")["snapshot"]
         c.run("stop", "east:f", "--force")
-        c.run("launch", f"east:f@{name}", "--disks-only")
+        c.run("restore", f"east:f@{name}")
+        c.run("launch", "east:f", "--disks-only")
         lost = guest.lacked_by("east:f", synced)
         return not lost, f"the snapshot lacks {len(lost)} of {len(synced)} writes"
 

@@ -11,7 +11,7 @@ from hooks import set_hooks
 from nbd import Disk
 from own_libvirt import Libvirt, at_both_sites
 from real_guests import load, vm
-from verdict import SetUpFailed, need
+from verdict import CONTROL, SetUpFailed, need
 
 DOMAIN = "default:f:a"
 SCRIPT = """! grep -q paid /dev/vdb || exit
@@ -21,8 +21,8 @@ done"""
 
 
 class Guest:
-    def __init__(self, c: Cluster, host: Libvirt) -> None:
-        self.c, self.host = c, host
+    def __init__(self, c: Cluster, host: Libvirt, west: Libvirt) -> None:
+        self.c, self.host, self.west = c, host, west
 
     def virsh(self, line: str) -> None:
         if (done := self.host.virsh(*line.split())).returncode:
@@ -45,7 +45,7 @@ class Guest:
 
     def error_of(self, *words: str) -> str:
         """Empty if the command succeeds."""
-        status, said = attempt(self.c, *words, timeout=400)
+        status, said = attempt(self.c, *words, timeout=500)
         return said["error"] if status else ""
 
     def lacked_by(self, flock: str, blocks: list[int]) -> list[int]:
@@ -54,6 +54,18 @@ class Guest:
         lacking = [n for n in blocks if disk.read(n * 4096, 4) != b"paid"]
         disk.close()
         return lacking
+
+    def judge_move(self, sign_of_life: str, *flags: str) -> tuple[bool, str]:
+        """Under an overlay, which the control merges first, a move must be refused or take every write."""
+        self.add_overlay()
+        if CONTROL:
+            self.merge_overlay()
+        if error := self.error_of("move", "east:f", "west", *flags):
+            self.await_writes()
+            return not CONTROL and "vdb" in error, f"refused: {error}"
+        need(lambda: sign_of_life in self.west.console("a"), 120, "the guest at west")
+        lost = self.lacked_by("west:f", self.synced())
+        return not lost, f"it runs at west, without {len(lost)} of {len(self.synced())} writes"
 
 
 @contextmanager
@@ -73,6 +85,6 @@ def writing_guest(*plain_hooks: str) -> Iterator[Guest]:
                 }
                 set_hooks(c, c.nodes("east", "host")[0], **scripts)
             need(lambda: c.works("launch", "east:f", "--disks-only", timeout=200), 200, "a launch")
-            guest = Guest(c, east)
+            guest = Guest(c, east, sites["west"])
             guest.await_writes()
             yield guest
