@@ -43,6 +43,9 @@ A forced move waits 2 s and goes on, since `--force` is for what does not answer
 
 A guest with a local scratch disk can no longer be snapshotted, moved or stopped without `--force`. A hooked guest that has lost its monitor gets no snapshot.
 
+QEMU 7.2 answered `query-block` for four disks in 0.4 ms at the median and 1.9 ms at the 99th percentile, in 500 calls on an overloaded machine. A cut waits for one such answer before it holds any write, and the other
+comes while it is stored. The disks hook costs a run of `virsh` in the same places, which was not timed.
+
 ## What is left
 
 - An overlay that is made while the agent is down, if the guest also ends in that time.

@@ -36,7 +36,7 @@ On a shared network, a guest could answer ARP for another project's address. A g
 | **It may use any but those of the others** | Chosen. One grant protects that project from all |
 
 So an address that is granted to nobody is still open. Classic BPF has 4,096 instructions, and an IPv6 range takes 26, hence the limit of 128 ranges in a filter.
-The case writes 22 frames into a real port, among them ARP behind two VLAN tags and an advertisement behind an extension header.
+The case writes 22 frames into a real port, among them ARP behind two VLAN tags and an advertisement behind an extension header. Release 0.9.0 passed all 22. With both projects' ranges granted, the 10 with the guest's own address or none pass.
 
 ## Cost
 
