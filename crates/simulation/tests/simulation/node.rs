@@ -110,7 +110,8 @@ impl Plan {
         let node = &self.nodes[0];
         let (endpoint, keeper) = (self.endpoint(&node.name)?, self.keeper(node));
         let own_dir = self.data_dir(&node.name).with_extension("node");
-        let taken = catalog::take_epoch(&endpoint, &own_dir, &backup, Default::default()).await?;
+        let takeover = catalog::Takeover { is_complete: true, ..Default::default() };
+        let taken = catalog::take_epoch(&endpoint, &own_dir, &backup, takeover).await?;
         let adjust = |dump: &mut Dump, floor| {
             site::after_restore(dump, floor, &taken)?;
             flock::after_restore(dump, &self.name, std::slice::from_ref(partner), None)?;
