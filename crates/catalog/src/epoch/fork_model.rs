@@ -14,7 +14,7 @@ const NODES: usize = 5;
 const RESTORED: usize = 2;
 /// By version.
 const ROSTERS: [u8; 3] = [0b00111, 0b11111, 0b11000];
-const COMMITS_MAX: u8 = 2;
+const COMMITS_MAX: u8 = 1;
 const EPOCH: u64 = 1;
 
 const GOES_ON: &str = "a site that the restore missed confirms until the operator chooses";

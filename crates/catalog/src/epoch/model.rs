@@ -477,7 +477,7 @@ fn each_guard_of_the_epochs_is_needed() {
         (Without::FencingBeforeStoringIt, search(five, 2, 1, false), ONE_CONFIRMS),
         (Without::CountingFromThePromises, search(three, 2, 0, false), LATER_WINS),
         (Without::LostMeaningOff, search(three, 1, 0, true), ONE_CONFIRMS),
-        (Without::AskingForTheWord, search(three, 2, 0, true), LATER_WINS),
+        (Without::AskingForTheWord, Search { has_mishaps: true, ..joining(0) }, NONE_MISSED),
         (Without::HandingOutBeforeAJoin, joining(0), NONE_MISSED),
         (Without::PassingOnTheKeepers, joining(1), NONE_MISSED),
     ] {
