@@ -204,9 +204,10 @@ async def _plan(
     elif kind == "failover":
         await asyncio.gather(*(it.copy_and_live_on() for it in due))
         command += ["--even-if-up"]
+        bare = _Bare(client, site, stem, command)
+        await bare.begin(shared)
         if choices.random() < 0.5:
-            bare = _Bare(client, site, stem, command)
-            await bare.begin(shared)
+            await bare.excuse()
     else:
         command += ["--when", choices.choice(("ready", "ready", "complete"))]
     begin = now()

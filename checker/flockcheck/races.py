@@ -60,7 +60,9 @@ def _of_plans(history: History) -> dict[str, int]:
     return {
         **{f"flocks moved by {kind}": sum(it.kind == kind for it in moved) for kind in KINDS},
         "stopped flocks moved": sum(not it.ran for it in moved),
-        "flocks that a plan had to name and leave": len(history.all(Untaken)),
+        "failovers beside a flock with no copy": sum(
+            it.command == "failover" for it in history.all(Untaken)
+        ),
         "flocks of cancelled plans": sum(it.state == "cancelled" for it in due),
     }
 
@@ -138,7 +140,7 @@ def count(history: History) -> dict[str, int]:
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )
-        if seen["protect"]:
+        if seen["protect"] and not history.all(Start)[0].plans:
             counts["scheduled copies read"] = sum(call.ok for call in history.calls("scheduled"))
             counts["disks added or grown while served"] = len(history.all(Grown))
             counts["stops of one VM"] = sum(call.ok for call in history.calls("one VM"))
