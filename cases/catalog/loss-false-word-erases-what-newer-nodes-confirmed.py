@@ -36,8 +36,8 @@ def trial(s: PartitionedSites, control: bool) -> tuple[bool, str]:
     need(lambda: s.listens("c"), 60, "c to start")
     s.heal()
     if control:
-        s.settle("east")
-        return keeps_it() and not forks(s, running), "nothing has forked"
+        named = until(lambda: forks(s, running), 20, 1)
+        return keeps_it() and not named, f"forks: {named}"
     for side in running, restored:
         if not until(lambda it=side: forks(s, it), 60, 1) or not gc_waits(s, side):
             return False, f"no fork is named: {s.attempt('status', 'east', *side)[1]!s:.400}"
