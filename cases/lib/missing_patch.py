@@ -1,4 +1,4 @@
-"""A flock that moves to a site which holds its base, and whose patch of scattered writes never arrives."""
+"""A flock that starts early at a site which holds its base, and whose patch of scattered writes never arrives."""
 
 import os
 import random
@@ -6,7 +6,7 @@ import time
 
 from nbd import NbdError
 from partitioned_sites import jobs_end
-from salvaged import BLOCK, MIB, connect, write
+from salvaged import BLOCK, MIB, clone_early, connect, write
 from sites_by_hand import Sites
 from verdict import need, until
 
@@ -14,8 +14,8 @@ SIZE = 96 * MIB
 FIRST = 18 * MIB + 301 * BLOCK  # Two blocks before the end of one of the base's chunks.
 
 
-def move_and_lose_source(s: Sites) -> bytearray:
-    """Returns the disk's true bytes."""
+def write_at_source(s: Sites) -> bytearray:
+    """Returns the disk's true bytes, once the link is too busy for any patch."""
     truth = bytearray(random.Random(1).randbytes(20 * MIB).ljust(SIZE, b"\0"))
     s.found_pair()
     s.load("east", "shop", {"a": truth})
@@ -28,23 +28,41 @@ def move_and_lose_source(s: Sites) -> bytearray:
     s.load("east", "other", {"a": os.urandom(4 * MIB)})
     s.run("copy", "east:other@one", "west", "--detach")
     time.sleep(3)
-    s.run("move", "east:shop", "west")
-    with connect(s, "west:shop") as disk:
-        disk.read(SIZE - BLOCK, BLOCK)  # Brings the top page alone.
-    s.stop("e1")
     return truth
 
 
-def write_up_to_patch(s: Sites, truth: bytearray) -> None:
-    write(s, "west:shop", truth, FIRST - MIB, MIB)
-    write(s, "west:shop", truth, FIRST - 18 * MIB, 17 * MIB)
+def lose_source(s: Sites, flock: str) -> None:
+    with connect(s, flock) as disk:
+        disk.read(SIZE - BLOCK, BLOCK)  # Brings the top page alone.
+    s.stop("e1")
 
 
-def salvage(s: Sites) -> int:
+def move_and_lose_source(s: Sites) -> bytearray:
+    """For the releases whose moves did not bring their patches ahead."""
+    truth = write_at_source(s)
+    s.run("move", "east:shop", "west")
+    lose_source(s, "west:shop")
+    return truth
+
+
+def clone_and_lose_source(s: Sites) -> bytearray:
+    """Starts `west:twin` from a copy that is under way."""
+    truth = write_at_source(s)
+    clone_early(s, "east:shop", "west:twin")
+    lose_source(s, "west:twin")
+    return truth
+
+
+def write_up_to_patch(s: Sites, truth: bytearray, flock: str = "west:shop") -> None:
+    write(s, flock, truth, FIRST - MIB, MIB)
+    write(s, flock, truth, FIRST - 18 * MIB, 17 * MIB)
+
+
+def salvage(s: Sites, flock: str = "west:shop") -> int:
     """Returns the bytes that are missing."""
     time.sleep(2)
-    s.run("salvage", "west:shop", "--force")
-    holes = s.run("show", "west:shop")["missing_bytes"]
+    s.run("salvage", flock, "--force")
+    holes = s.run("show", flock)["missing_bytes"]
     need(
         lambda: 10 * MIB < holes < 30 * MIB, 0, f"the patch alone to be missing, not {holes} bytes"
     )
@@ -57,8 +75,8 @@ def restart_west(s: Sites) -> None:
     need(lambda: s.run("show", "west:shop")["vms"][0]["state"] == "serving", 60, "west to start")
 
 
-def write_on(s: Sites, truth: bytearray) -> None:
-    write(s, "west:shop", truth, SIZE - 40 * MIB, 36 * MIB)
+def write_on(s: Sites, truth: bytearray, flock: str = "west:shop") -> None:
+    write(s, flock, truth, SIZE - 40 * MIB, 36 * MIB)
     time.sleep(2)
 
 

@@ -12,7 +12,7 @@ from contextlib import closing
 
 from cluster import Cluster, cluster, uris
 from nbd import Disk, NbdError
-from verdict import conclude, until
+from verdict import conclude, need, until
 
 BLOCK, MIB = 4096, 1 << 20
 EIO = 5
@@ -73,6 +73,15 @@ def write(c, flock: str, truth: bytearray, offset: int, length: int) -> None:
         for at in range(offset, offset + length, MIB):
             disk.write(at, truth[at : min(at + MIB, offset + length)])
         disk.flush()
+
+
+def clone_early(c, flock: str, clone: str) -> None:
+    """Starts `clone` from a copy that has only begun. Unlike a move, that brings no page ahead."""
+    (site, name), snapshot = clone.split(":"), f"{flock.split(':')[1]}@early"
+    c.run("snapshot", f"{flock}@early")
+    c.run("copy", f"{flock}@early", site, "--detach")
+    launch = "launch", f"{site}:{snapshot}", "--as", name, "--disks-only"
+    need(lambda: c.run(*launch), 60, "the clone")
 
 
 def gaps(missing: Ranges, size: int) -> Ranges:

@@ -1,7 +1,7 @@
 """Salvaging a sparse disk of 4 TiB ends, and takes its link node under 1.5 GiB of memory, also if it had holes already.
 
-The disk has 4 MiB of data. It is salvaged at west before its map has come, moved on to north, and salvaged there
-in the same way. The control lets the first move end."""
+The disk has 4 MiB of data. A clone of it is salvaged at west before its map has come, and a clone of that at north
+in the same way. The control moves it to west whole."""
 
 import os
 import re
@@ -10,19 +10,20 @@ import time
 from pathlib import Path
 
 from chained_sites import chain, pass_on
-from salvaged import MIB
+from salvaged import MIB, clone_early
 from sites_by_hand import Sites, main
 from verdict import need
 
 LIMIT_MIB = 1536
 
 
-def move_and_lose_source(s: Sites, source: str, target: str) -> None:
+def clone_and_lose_source(s: Sites, flock: str, clone: str) -> None:
+    source, target = flock.split(":")[0], clone.split(":")[0]
     s.run("link", "cap", source, target, "8kbit")
     s.load(source, f"from-{source}", {"a": os.urandom(4 * MIB)})
     s.run("copy", f"{source}:from-{source}", target, "--detach")  # Keeps pages from crossing.
     time.sleep(3)
-    s.run("move", f"{source}:shop", target)
+    clone_early(s, flock, clone)
     s.stop(f"{source}1")
 
 
@@ -39,12 +40,12 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
         pass_on(s, "east", "west")
         s.stop("east1")
     else:
-        move_and_lose_source(s, "east", "west")
-        s.run("salvage", "west:shop", "--force")
-        need(lambda: s.run("show", "west:shop")["missing_bytes"] == 4 << 40, 0, "one large hole")
-    move_and_lose_source(s, "west", "north")
+        clone_and_lose_source(s, "east:shop", "west:twin")
+        s.run("salvage", "west:twin", "--force")
+        need(lambda: s.run("show", "west:twin")["missing_bytes"] == 4 << 40, 0, "one large hole")
+    clone_and_lose_source(s, "west:shop" if control else "west:twin", "north:third")
 
-    command = [s.program, "salvage", "north:shop", "--force"]
+    command = [s.program, "salvage", "north:third", "--force"]
     with subprocess.Popen(command, env=s.env, stdout=subprocess.DEVNULL) as client:
         try:
             need(lambda: client.poll() == 0 or peak_mib() > LIMIT_MIB, 180, "the salvage")

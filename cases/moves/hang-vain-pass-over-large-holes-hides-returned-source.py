@@ -7,7 +7,7 @@ import os
 import time
 
 from nbd import NbdError
-from salvaged import MIB, connect
+from salvaged import MIB, clone_early, connect
 from sites_by_hand import Sites, main
 from verdict import need, until
 
@@ -15,7 +15,7 @@ from verdict import need, until
 def trial(s: Sites, control: bool) -> tuple[bool, str]:
     def reads() -> bool:
         try:
-            with connect(s, "west:shop") as disk:
+            with connect(s, "west:clone") as disk:
                 return disk.read(0, len(image)) == image
         except NbdError:
             return False
@@ -29,17 +29,18 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     s.load("east", "other", {"a": os.urandom(4 * MIB)})
     s.run("copy", "east:other@one", "west", "--detach")  # Keeps the map's pages from crossing.
     time.sleep(3)
-    s.run("move", "east:shop", "west")
+    # Flocks are filled one at a time, by name, and the copy's snapshot has the same large hole.
+    clone_early(s, "east:shop", "west:clone")
     s.stop("e1")
-    s.run("salvage", "west:shop", "--force")
-    need(lambda: s.run("show", "west:shop")["missing_bytes"] == size, 0, "one large hole")
+    s.run("salvage", "west:clone", "--force")
+    need(lambda: s.run("show", "west:clone")["missing_bytes"] == size, 0, "one large hole")
 
     time.sleep(15)
     s.start("e1")
     need(lambda: s.attempt("link", "cap", "east", "west", "off")[0], 60, "the cap to go")
     if until(reads, 60, 1):
         return True, "the data was filled"
-    missing = s.run("show", "west:shop")["missing_bytes"]
+    missing = s.run("show", "west:clone")["missing_bytes"]
     return False, f"a minute after the source's return, {size - missing} bytes have been filled"
 
 

@@ -1,4 +1,3 @@
-# Expected to fail: If a moved disk's source is lost before the top page of its map has come, its writes wait after 64 MiB.
 """A moved disk goes on taking writes while its source is down, also if the top page of its map has not come.
 
 In the control a read has brought that page."""

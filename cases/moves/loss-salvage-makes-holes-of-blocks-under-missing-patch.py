@@ -1,4 +1,3 @@
-# Expected to fail: A salvage makes holes of all blocks in the range of a patch that never came, also of those that the site has.
 """A salvage makes no hole of a block that the site has and that nobody has written since, and serves no older bytes.
 
 West holds the flock's base, so a move brings only a patch of three scattered writes. East fails before that

@@ -447,7 +447,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
-- [Writes wait for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md) (open)
+- [Writes waited for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md)
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
 - [Changing a flock's priority deleted its history](loss-changing-priority-resets-retention.md)
@@ -477,7 +477,8 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
-- [A salvage makes holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md) (open)
+- [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
+- [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
@@ -579,6 +580,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
 - [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
+- [A failed move was `unknown`, and advised unpairing a source that answered](wrong-failed-move-advises-unpairing-a-source-that-answers.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [`status` called a failing schedule well during each try](wrong-failing-schedule-looks-well-during-retry.md)
@@ -589,6 +591,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
 - [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
+- [A job's `link_bytes` is low after link nodes die](wrong-link-bytes-are-low-after-link-nodes-die.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
 - [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)

@@ -37,6 +37,15 @@ impl Method for Miss {
     type Reply = Result<Vec<(Fingerprint, Packed)>, LinkError>;
 }
 
+/// Makes durable the pages in which these disks' maps differ from their bases', in one round trip.
+#[derive(Serialize, Deserialize)]
+pub struct FetchChanges {
+    pub transfer: Transfer,
+    pub disks: Vec<Disk>,
+}
+
+rpc::method!(FetchChanges, "link.changes.v1" -> Result<(), LinkError>);
+
 /// Waits on another trip's claims.
 #[derive(Serialize, Deserialize)]
 pub struct Join {
@@ -84,6 +93,8 @@ pub enum Part {
     Pages(Disk, u8, Vec<Placed>),
     /// The branches above these spans, and their leaves too if the site lacks at most this many.
     Map(Disk, Range<u64>, usize),
+    /// These patches, and none of their chunks.
+    PatchPages(Disk, Vec<Listed>),
     /// These bytes, in this order, and the pages that lead to them.
     Ranges(Disk, Vec<Range<u64>>),
     /// These patches and all their chunks. The patches are then sealed.

@@ -41,6 +41,10 @@ impl Link {
         Link { crew: Crew::new(site.for_transfers(), tuning), plans: Arc::default() }
     }
 
+    pub fn tuning(&self) -> &'static Tuning {
+        self.crew.tuning
+    }
+
     /// Reads fail with [`tree::ReadError::Unavailable`] within seconds while the link is cut.
     pub fn source(&self, transfer: &Transfer, class: Class) -> LinkSource {
         LinkSource::new(&self.crew, transfer, class)
@@ -82,6 +86,25 @@ impl Link {
         AbortOnDropHandle::new(tokio::spawn(maps))
             .await
             .unwrap_or_else(|_| Err(LinkError::stopping()))
+    }
+
+    /// Brings the pages in which the maps differ from their bases', up to 8 MiB, in one round trip and
+    /// whatever the cap. Of a map with no basis it brings the top page and the first patches.
+    pub async fn bring_changes(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+    ) -> Result<(), LinkError> {
+        walk::changes::at_once(&self.crew, transfer, wanted).await
+    }
+
+    /// Brings all the pages in which the maps differ from their bases', however many, like a boot set.
+    pub async fn bring_many_changes(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+    ) -> Result<(), LinkError> {
+        walk::changes::in_bulk(&self.crew, transfer, wanted).await
     }
 
     /// Returns once the guests of a large flock have stopped missing all the time, or after some seconds.

@@ -29,6 +29,8 @@ pub struct Tuning {
     pub unstored_bytes_max: usize,
     /// Up to this rate every byte is worth coding for. It is clearly more than 1 Gbit/s.
     pub fast_bytes_per_s: f64,
+    /// A hand-over's one round trip is left to bring this much of changed pages. It has room for a third more.
+    pub hand_over_page_bytes: u64,
 }
 
 impl Tuning {
@@ -45,6 +47,7 @@ impl Tuning {
         split_chunks_min: 256,
         unstored_bytes_max: 160 << 20,
         fast_bytes_per_s: 145e6,
+        hand_over_page_bytes: 6 << 20,
     };
 
     /// Has a few nodes and small disks on a slow link take the paths of a large site's moves. It
@@ -62,5 +65,6 @@ impl Tuning {
         split_chunks_min: 2,
         unstored_bytes_max: 2 << 20,
         fast_bytes_per_s: 1e6,
+        hand_over_page_bytes: 1 << 20,
     };
 }

@@ -264,6 +264,15 @@ impl Method for Expect {
     type Reply = ();
 }
 
+/// Asks for the pages in which these disks' maps differ from their bases', all in one reply.
+#[derive(Serialize, Deserialize)]
+pub struct AskChanges(pub Vec<Disk>);
+
+/// A piece of pages, with each one's fingerprint and that of the page which it is coded against.
+pub type PagePiece = (Vec<(Fingerprint, Option<Fingerprint>)>, Piece);
+
+rpc::method!(AskChanges, "link.wan.changes.v1" -> Result<Vec<PagePiece>, Refusal>);
+
 /// Shows that the other end lives, and how long the queue towards us is.
 #[derive(Serialize, Deserialize)]
 pub struct Probe;

@@ -2,6 +2,7 @@
 //!
 //! Every function works a whole level at a time, so its round trips follow the map's depth.
 
+mod changed;
 mod compare;
 pub mod holes;
 mod likeness;
@@ -12,6 +13,7 @@ mod store;
 mod unheard;
 mod write;
 
+pub use changed::{ChangedPage, ChangedPages, PageLimits, changed_pages};
 pub use compare::added_bytes;
 pub use likeness::{Likeness, likeness};
 pub use memory::Memory;

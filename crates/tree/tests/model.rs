@@ -1,12 +1,12 @@
 //! Maps against a plain table of blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Change, Leaf, Page, Patch, Root, SPAN_BLOCKS, SPAN_BYTES};
+use format::{BLOCK_BYTES, Change, Fingerprint, Leaf, Page, Patch, Root, SPAN_BLOCKS, SPAN_BYTES};
 use futures::executor::block_on;
 use proptest::prelude::*;
-use tree::{ChunkSink, Memory};
+use tree::{ChangedPages, ChunkSink, Memory, PageLimits};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// Spans on both sides of the boundaries between branches, at two levels.
@@ -134,4 +134,73 @@ fn what_a_map_adds_to_its_basis_is_found_from_a_sample() {
     let clone = filled(written, 2, |span| 100 + (span / 700) as u8);
     let [one, two] = [all(&[(written, None)]), all(&[(written, None), (clone, None)])];
     assert_eq!(two - one, 90.0);
+}
+
+/// A write of one block that goes into a leaf or a patch of its own.
+async fn change(
+    store: &Memory,
+    root: Root,
+    (span, block, fill, is_patch): (usize, usize, u8, bool),
+) -> Root {
+    let (span, bytes) = (SPANS[span] % root.spans(), Bytes::from(vec![fill; BLOCK_BYTES]));
+    if !is_patch && tree::patch_refs(store, root).await.unwrap().is_empty() {
+        return write(store, root, span, block, bytes).await;
+    }
+    let mut leaf = Leaf::default();
+    store.put(leaf.overwrite(block, bytes)).await.unwrap();
+    let changes = leaf.extents.into_iter().map(|extent| Change::Data { span, extent }).collect();
+    let (listed, page) = Patch { changes }.encode().unwrap();
+    store.put(vec![page]).await.unwrap();
+    let mut all = tree::patch_refs(store, root).await.unwrap();
+    all.push(listed);
+    tree::repatch(store, store, root, [].into(), all).await.unwrap()
+}
+
+fn pages_of(store: &Memory, root: Root) -> BTreeSet<Fingerprint> {
+    let (mut all, mut due) = (BTreeSet::new(), Vec::from_iter(root.top.map(|top| top.page)));
+    while let Some(id) = due.pop() {
+        all.insert(id);
+        let children = Page::decode(&store.chunks.lock()[&id]).unwrap().children();
+        due.extend(children.into_iter().filter(|child| child.is_page()));
+    }
+    all
+}
+
+proptest! {
+    #[test]
+    fn the_changed_pages_and_the_earlier_map_make_the_whole_map(
+        before in prop::collection::vec((0..SPANS.len(), 0..9usize, 1..=255u8, prop::bool::weighted(0.1)), 0..8),
+        after in prop::collection::vec((0..SPANS.len(), 0..9usize, 1..=255u8, prop::bool::weighted(0.3)), 0..8),
+        first_spans in prop::sample::select(vec![2, 300, 70_000]),
+        is_earlier_gone: bool,
+    ) {
+        let store = &Memory::default();
+        let apply = |root, it| block_on(change(store, root, it));
+        let earlier = before.into_iter().fold(Root::zeros(first_spans * SPAN_BYTES), apply);
+        let grown = block_on(tree::grow(store, store, earlier, 70_000 * SPAN_BYTES)).unwrap();
+        let root = after.into_iter().fold(grown, apply);
+        let (held, all) = (pages_of(store, earlier), pages_of(store, root));
+        let is_earlier_gone = is_earlier_gone && earlier.top.is_some_and(|top| !all.contains(&top.page));
+        store.chunks.lock().retain(|id, _| !is_earlier_gone || Some(*id) != earlier.top.map(|it| it.page));
+        let changed = |bytes| {
+            let limits = PageLimits { bytes, first_patch_bytes: u64::MAX };
+            block_on(tree::changed_pages(store, &[(root, Some(earlier))], limits)).unwrap()
+        };
+
+        let ChangedPages { pages, is_complete } = changed(u64::MAX);
+        let sent = BTreeSet::from_iter(pages.iter().map(|it| it.page.id()));
+        prop_assert!(is_complete && sent.len() == pages.len() && sent.is_subset(&all));
+        prop_assert!(pages.iter().flat_map(|it| &it.earlier).all(|it| held.contains(&it.id())));
+        prop_assert!(pages.iter().all(|it| Some(&it.page) != it.earlier.as_ref()));
+        if is_earlier_gone {
+            let patches = block_on(tree::patch_refs(store, root)).unwrap().into_iter();
+            let tops = root.top.map(|top| top.page);
+            prop_assert_eq!(&sent, &patches.map(|it| it.page).chain(tops).collect());
+        } else {
+            prop_assert!(all.is_subset(&(&held | &sent)));
+            prop_assert!(root != earlier || sent.is_empty());
+        }
+        let first = changed(1);
+        prop_assert_eq!((first.pages.len(), first.is_complete), (sent.len().min(1), sent.len() <= 1));
+    }
 }

@@ -59,9 +59,9 @@ async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
         _ => {}
     }
     match (task.step, &task.moving) {
-        (Step::Begin, moving) => {
-            begin::round(runner, moving.as_ref()).await.map(|took| exchange.begin_round(took))
-        }
+        (Step::Begin, moving) => begin::round(runner, &task.to, moving.as_ref())
+            .await
+            .map(|took| exchange.begin_round(took)),
         (Step::Copying, Some(Move { live: Some(live), max_pause, .. })) => {
             live::copy(exchange, max_pause.unwrap_or(live.max_pause)).await
         }

@@ -1,6 +1,7 @@
 //! What the destination of a move does while the guests still run at the source.
 
 use std::collections::HashSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use catalog::Txn;
@@ -46,6 +47,13 @@ pub async fn prepare(
     let is_staged = cargo.wanted.iter().all(|it| it.profile.is_none() || it.basis.is_some())
         && (blobs.is_empty() || cargo.wanted.iter().any(|wanted| wanted.basis.is_some()));
     let reached = if is_staged { Reached::Staged } else { Reached::Checked };
+    if cargo.has_many_changes && job.task.reached < Reached::Checked {
+        Box::pin(room::admit(runner, transfer, cargo, Reached::Recorded)).await?;
+        tokio::select! {
+            brought = Box::pin(link.bring_many_changes(transfer, &cargo.wanted)) => brought?,
+            never = keep_reporting(runner, job) => match never {},
+        }
+    }
     Box::pin(room::admit(runner, transfer, cargo, reached)).await?;
     tracing::debug!(job = job.id, "there is room");
     let source = &link.source(transfer, Class::Boot);
@@ -76,19 +84,20 @@ pub async fn prepare(
             .await;
         std::future::pending().await
     };
-    let reporting = async {
-        let pacer = Pacer::start();
-        loop {
-            pacer.tick().await;
-            report(runner, job, |_| {}).await;
-        }
-    };
     tokio::select! {
         done = async { tokio::try_join!(checked, brought) } => done?,
         never = mapping => never,
-        never = reporting => never,
+        never = keep_reporting(runner, job) => match never {},
     };
     Ok(())
+}
+
+async fn keep_reporting(runner: &Runner, job: &Received) -> Infallible {
+    let pacer = Pacer::start();
+    loop {
+        pacer.tick().await;
+        report(runner, job, |_| {}).await;
+    }
 }
 
 /// Brings files to this site, and reads none of their data.

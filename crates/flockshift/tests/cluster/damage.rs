@@ -176,9 +176,9 @@ async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
     Ok(())
 }
 
-/// No node is empty or finds a bad copy, so only a reader can notice.
+/// No node is empty or finds a bad copy, and nobody reads.
 #[tokio::test]
-async fn a_hole_that_only_a_reader_meets_is_named() -> Result<()> {
+async fn what_is_lost_when_every_store_goes_back_is_named_or_mended() -> Result<()> {
     let lab = &small_lab().await?;
     lab.json(&["import", &flock_of(lab.dir(), "old", &noise(1, MIB))?, "east"]).await?;
     let nodes = &lab.nodes(Side::East, Role::Storage);
@@ -195,33 +195,27 @@ async fn a_hole_that_only_a_reader_meets_is_named() -> Result<()> {
                     .success()
             );
         }
-        try_join_all(nodes.iter().map(|node| lab.start(node))).await?;
-        lab.healthy(Side::East).await
+        try_join_all(nodes.iter().map(|node| lab.start(node))).await.map(drop)
     };
     with_nodes_down("cp -a store ../older").await?;
+    lab.healthy(Side::East).await?;
     lab.json(&["import", &flock_of(lab.dir(), "f", &noise(2, MIB))?, "east", "--snapshot", "s"])
         .await?;
     with_nodes_down("rm -r store; cp -a ../older store").await?;
+    status_when(lab, "east", "f@s").await?;
     refused(lab, format!("export east:f@s {}", lab.dir().join("out").display()), "no good copy")
         .await?;
-    status_when(lab, "east", "f@s").await?;
     for command in ["copy east:f@s west", "copy east:f west --dry-run", "move east:f west"] {
         refused(lab, command, "is damaged").await?;
     }
     run(lab, "rm east:f --yes").await?;
 
-    lab.json(&["import", &flock_of(lab.dir(), "sent", &noise(4, MIB))?, "east", "--snapshot", "s"])
-        .await?;
-    with_nodes_down("rm -r store; cp -a ../older store").await?;
-    let job = crate::flock_support::detach(lab, "copy east:sent@s west").await?;
-    status_when(lab, "east", "sent@s").await?;
-    run(lab, format!("job cancel {job}")).await?;
-    run(lab, "rm east:sent --yes").await?;
-
     lab.json(&["import", &flock_of(lab.dir(), "g", &noise(3, MIB))?, "east", "--snapshot", "s"])
         .await?;
     run(lab, "copy east:g@s west").await?;
     with_nodes_down("rm -r store; cp -a ../older store").await?;
+    lab.healthy(Side::East).await?;
+    assert!(is_whole(lab, "east:g@s").await?);
     let uris = served(lab, "launch east:g --disks-only").await?;
     assert!(nbd::Client::connect(&uris[0]).await?.read(0, MIB).await? == noise(3, MIB));
     Ok(())

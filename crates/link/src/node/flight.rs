@@ -333,7 +333,7 @@ impl Flight {
 }
 
 /// Has the next trips take another of the source's link nodes.
-fn blame(remote: &Remote) -> LinkError {
+pub(super) fn blame(remote: &Remote) -> LinkError {
     METRICS.bad_pieces.inc();
     let why = format!(
         "link node {} of the source sent bytes that fail verification; check that node",

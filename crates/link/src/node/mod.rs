@@ -1,6 +1,7 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
 mod borrow;
+mod changes;
 mod courier;
 mod dispatch;
 mod fetch;
@@ -146,6 +147,7 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             .await
             .inspect(|_| METRICS.demand_seconds.observe(began.elapsed().as_secs_f64()))
     });
+    handle(router, node, |node, _, fetch| async move { node.fetch_changes(fetch).await });
     handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, Share { transfer, plan }| async move {
         if let Ok(job) = node.job(&transfer).await {

@@ -74,6 +74,9 @@ impl LinkNode {
                 drop(surveying);
                 self.bring(&errand, wants).await?;
             }
+            Part::PatchPages(disk, listed) => {
+                self.open_patches(&errand(Tier::Pages, disk), listed).await?;
+            }
             Part::Patches(disk, listed) => {
                 self.seal_patches(&errand(Tier::Sweep, disk), listed).await?
             }

@@ -3,6 +3,7 @@
 //! It keeps nothing but each lane's zstd stream, so any link node can answer any request.
 
 mod blocks;
+mod changes;
 mod expected;
 mod gate;
 mod moved;
@@ -103,6 +104,7 @@ impl Source {
                 source.answer(ask).await.ok()
             },
         );
+        handle(wan_router, &source, |source, _, ask| async move { source.changes(ask).await });
         blocks::serve(router);
         handle(wan_router, &source, |source, _, steer| async move { source.gates.steer(steer) });
         handle(wan_router, &source, |source, _, weigh| async move { source.weigh(weigh).await });

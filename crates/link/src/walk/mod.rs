@@ -1,5 +1,6 @@
 //! Drives a transfer from whichever node runs its job.
 
+pub mod changes;
 mod hot;
 mod leaves;
 pub mod lost;

@@ -60,10 +60,10 @@ pub enum Event<'a> {
 /// What the transaction must store, beside the job and its flock.
 #[derive(Debug, PartialEq)]
 pub enum Effect<'a> {
-    /// Lists a round as arriving. If the one before `was_whole`, it is the best basis.
+    /// Lists a round as arriving. The one before it had come as far as `before`. If whole, that is the best basis.
     Unload {
         cargo: &'a Cargo,
-        was_whole: bool,
+        before: Reached,
     },
     /// Gives the flock writable disks from the last round.
     MakeDisks,
@@ -186,8 +186,7 @@ impl<'a> Destination<'_, 'a> {
 
     fn unload(&mut self, cargo: &'a Cargo) {
         let job = &mut *self.job;
-        self.effects
-            .push(Effect::Unload { cargo, was_whole: job.task.reached == Reached::Committed });
+        self.effects.push(Effect::Unload { cargo, before: job.task.reached });
         job.snapshot = cargo.snapshot.as_ref().map(|label| label.name.clone());
         job.logical_bytes = cargo.description.logical_bytes();
         (job.task.round, job.task.reached) = (cargo.round, Reached::Recorded);
