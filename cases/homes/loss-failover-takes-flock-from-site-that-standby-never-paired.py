@@ -28,7 +28,7 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     for site in homes:
         put(s, f"{site}:shop", f"written at {site}")
     return homes == ["north"], (
-        f"the failover is {report['state']}, with the note {report['flocks'][0].get('note')}; "
+        f"the failover is {report['state']}, with the rows {report['flocks']}; "
         f"flushed writes: {[get(s, f'{site}:shop') for site in homes]}"
     )
 
