@@ -4,11 +4,42 @@ Each entry records one design decision: the problem, the options with their numb
 An entry describes the product as it was when written, and [the manual](../docs) describes it today.
 [The glossary](../docs/glossary.md) explains the words. A folder beside an entry holds its scripts and the patches that lost.
 
+## Ten to read first
+
+1. [The size of chunks](chunk-size.md)
+2. [The shape of a map](map-shape.md)
+3. [A live disk's journal](disk-journal.md)
+4. [The hand-over](hand-over.md)
+5. [Time to running](time-to-running.md)
+6. [Boot storms](boot-storms.md)
+7. [Marks, which keep collection from racing a move](marks.md)
+8. [One path for writes](one-path-for-writes.md)
+9. [One list of sites](list-of-sites.md)
+10. [Six hundred machines](six-hundred-machines.md)
+
 ## Bugs, and the designs that they changed
 
 | Entry | Outcome |
 |---|---|
 | [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
+| [One list of sites](list-of-sites.md) | Every site answers a failover or has been given up. It replaces the inference about third sites |
+| [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
+| [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |
+| [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
+| [A backup is no identity](backup-is-no-identity.md) | A rebuilt machine needs one `node admit` |
+| [Final unpairing](final-unpairing.md) | An agreement cannot be taken back |
+| [Arrival receipts](arrival-receipts.md) | A restore keeps locked copies that were arriving |
+| [No automatic backups](no-automatic-backups.md) | Not built, and why |
+| [Foreign disks](foreign-disks.md) | QEMU is asked around each cut whether all writable disks are the flock's |
+| [Domain XML](domain-xml.md) | A parser places the edits |
+| [Revoking unplugs](revoking-unplugs.md) | Hosts confirm a revocation, and address ranges protect their owner |
+| [Segments name their log](segments-name-their-log.md) | A lost flush log is noticed, with no new sync |
+| [A survey after restarts](survey-after-restarts.md) | Nodes that restart together are not taken on trust |
+| [Maps before a hand-over](maps-before-a-hand-over.md) | Changed pages cross in one round trip, beside the launch |
+| [One instant of the named files](imports-are-one-instant.md) | An image is kept to its folder, and devices are read twice |
+| [Repeating a command](repeating-a-command.md) | Only what is given changes |
+| [A clock that is wrong from its start](clock-wrong-from-its-start.md) | One process's dates displace no other's, and the client is a witness |
+| [Leads](leads.md) | Suspected bugs with no case yet |
 | [One path for writes](one-path-for-writes.md) | Large writes are journalled whole. It undoes the entry on large writes |
 | [A summary of the flush log](flush-log-summary.md) | Damage to the log costs only the segments that it can hide |
 | [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
@@ -267,3 +298,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
 | [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
 | [Work that is not yet whole](unfinished/README.md) | Patches for private projects and volumes, and designs for node roles and a port filter |
+| [The time of a build](build-time.md) | A release build takes 0.84 of the time. A chain of front ends is left |
+| [One queue](one-queue.md) | All of CI is admitted by measured cost |
+| [Stored sites](stored-sites.md) | Cases start from data that 0.8.0 wrote |
+| [Unsteady tests](unsteady-tests.md) | Why three tests fail on a starved machine |

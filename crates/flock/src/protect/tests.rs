@@ -9,7 +9,7 @@ use super::*;
 use crate::handover::Standing;
 use crate::records::{Label, Rescue, SCHEDULED};
 use crate::samples::{West, cargo, flock, name, time};
-use crate::{CopyRequest, MoveRequest, PruneRequest};
+use crate::{CopyRequest, Keep, MoveRequest, PruneRequest};
 
 fn term(promotions: u64, home: &str) -> Term {
     Term { promotions, moves: 0, home: name(home) }
@@ -286,7 +286,8 @@ async fn a_schedule_that_is_set_only_after_a_restore_spares_the_earlier_snapshot
     west.flocks.catalog().put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
     west.promote().await;
     let take_turn = west.protect_hourly().await;
-    for hour in 0..=KEEP_DEFAULT.count() + 1 {
+    let schedule = west.flocks.catalog().get::<Schedule>("acme/shop").await.unwrap().unwrap();
+    for hour in 0..=schedule.plan.rule.unwrap().keep.count() + 1 {
         take_turn(hour as i64).await;
         west.put(&west.shop().await, &[], |shop| {
             shop.snapshots.iter_mut().for_each(|entry| entry.shared = [name("east")].into())

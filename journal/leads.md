@@ -1,0 +1,18 @@
+# Leads with no case yet
+
+Models found most of these by reading the code, and saw the last ones once. [An earlier list](known-in-0.8.0.md) has more. Bugs that a case shows are [known issues](../docs/known-issues.md).
+
+- **Trust.** The command line takes a machine that has rebuilt a site if no real one objects, and other clients always do. Whoever may define a libvirt domain is root on that host, and the hooks give the node that right.
+- **Guests.** QEMU reads a flock's kernel before it is fully confined.
+- **Hosts.** An agent that wakes from a long pause at its limit on tasks can abort. `launch --disks-only` can choose a host with no hook. An ordinary move can pass `--max-pause` by its guests' shutdown.
+- **Projects.** Only a host's log says that a project's writes are being slowed. If a destination's `--jobs` is lower than its source's, one busy schedule can keep another from a place there.
+- **Collection.** A deleted flock that had copies leaves one small record for good. Once a stalled transfer has been overtaken, nothing is freed with a rack down in a site of two racks, or with two owners full and one down.
+- **Clients.** A raw image that was cut short imports without a word, if it has neither a partition table nor an ext, XFS, Btrfs or NTFS file system.
+- **Storage.** Under sustained writes beside collection, a guest's write can wait [over a second with no fault](../docs/performance.md#guests-disks-beside-ceph).
+- **Nodes.** A voter that cannot dial the others shows as down.
+- **The catalog.** Two storage nodes can stop a site in which only three or four nodes can vote. So can a rack and one more node, in a site of under five racks.
+- **Restores.** A backup from before the site grew can fill its nodes, until the newer ones have joined again. Until the first `gc`, a schedule can pass its quota.
+- **At scale,** not run on this release. With 1,000 flocks, an evacuation that lost a rack took minutes longer, and protecting them all again took two of their periods. After another, a hundredth of guests' writes took 36 s. A move's largest node can take 40% more memory than in 0.7.0.
+- **Checks.** The system check's closing `demo` fails on its two emulated cores. On a loaded machine `bench estate` can fail to evacuate, and [cases with time limits](starved-cases.md), the checker and [the test of killed receivers](bugs/flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md) can fail.
+- **Seen once, under heavy load, and unexplained.** A libvirt guest booted one time too many in [the system check](runbooks.md). A bounded move gave up on a forecast of 1,208 s for one short burst. A live move over a link that delivered in steps fell to 120 kB/s. Boots stalled after a restart of 1,000 flocks on one machine. A cancelled job left 117 kB for three cycles, and 31 chunks crossed for 29. A live move took 117 s to fail after an agent's restart. On 0.6.0, reads stalled for 9 s in a storm of boots, and one export may have hung.
+- **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.
