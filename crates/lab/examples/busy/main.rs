@@ -142,8 +142,12 @@ async fn original(lab: &Lab, options: &Options) -> anyhow::Result<Flock> {
     else {
         bail!("the import was done before it began")
     };
-    let source =
-        image::open(lab.dir(), &format!("nbd+unix:///?socket={}", text(&socket)), None).await?;
+    let source = image::open(
+        lab.dir(),
+        &format!("nbd+unix:///?socket={}", text(&socket)),
+        &image::ImageOptions::default(),
+    )
+    .await?;
     let uploaded = import.upload(Upload { source, disk: None }).await?;
     let vm = |number| {
         let disk = DiskSpec { name: "root".parse()?, size: options.size.0 };
