@@ -173,7 +173,9 @@ async fn serve(
     loop {
         let wanted = tokio::select! {
             Some(ended) = node.vital.join_next() => return ended?,
-            wanted = link_role_is_due(&folder, &catalog, &node.settings) => wanted,
+            // It tries real sockets.
+            wanted = link_role_is_due(&folder, &catalog, &node.settings), if node.simulator.is_none() => wanted,
+            else => std::future::pending().await,
         };
         let before = std::mem::replace(&mut node.settings, wanted);
         match node.start_link(&folder, link.clone(), presented.clone()).await {

@@ -4,8 +4,11 @@
 //! `SEEDS=7..8 RUST_LOG=info cargo test -p flockshift-simulation journal -- --nocapture` replays a
 //! seed. Each run has a process of its own, since libraries count in global variables.
 
+mod datacenter;
+mod disasters;
 mod faults;
 mod guest;
+mod machine;
 mod news;
 mod node;
 mod plans;
@@ -16,17 +19,21 @@ mod transfers;
 mod world;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
-use crate::world::{Side, Stage};
+use crate::world::{Counts, Side, Stage};
 
 /// Set in the process that runs one seed.
 const CHILD_SEED: &str = "SIMULATION_CHILD_SEED";
 const OUTCOME: &str = "outcome: ";
+
+/// Any change to the product deals each seed new races. If the usual seeds miss one, the next ones run too.
+const EXTRA_SEEDS_MAX: u64 = 5;
 
 type Tally = BTreeMap<String, u64>;
 
@@ -86,24 +93,42 @@ fn power() {
     simulate("power", &["east"], power::power, &races);
 }
 
-/// Runs each seed, and the first of them again to see that it leaves the same trace.
+#[test]
+fn disasters() {
+    run_seeds("disasters", "0..12", disasters::run, &disasters::COMBINATIONS);
+}
+
 fn simulate(
     test: &str,
     sites: &'static [&str],
     scenario: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + Send + 'static,
     races: &[&str],
 ) {
+    run_seeds(test, "0..2", move |seed, root| world::run(seed, sites, root, scenario), races);
+}
+
+/// Runs each seed, and the first of them again to see that it leaves the same trace.
+fn run_seeds(
+    test: &str,
+    seeds: &str,
+    world: impl FnOnce(u64, &Path) -> Result<Counts> + Send + 'static,
+    races: &[&str],
+) {
     if let Ok(seed) = std::env::var(CHILD_SEED) {
-        return run_here(seed.parse().unwrap(), sites, scenario);
+        return run_here(seed.parse().unwrap(), world);
     }
     let chosen = std::env::var("SEEDS").ok();
-    let (first, end) = chosen.as_deref().unwrap_or("0..2").split_once("..").expect("FIRST..END");
+    let (first, end) = chosen.as_deref().unwrap_or(seeds).split_once("..").expect("FIRST..END");
     let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
-    let tallies: Vec<_> = (first..end).map(|seed| run_apart(test, seed)).collect();
+    let mut tallies: Vec<_> = (first..end).map(|seed| run_apart(test, seed)).collect();
     assert_eq!(run_apart(test, first), tallies[0], "seed {first} did not replay");
     assert!(tallies[1..].iter().all(|other| other["trace"] != tallies[0]["trace"]));
     for race in races.iter().filter(|_| chosen.is_none()) {
-        assert!(tallies.iter().any(|tally| tally.contains_key(*race)), "no run had any {race}");
+        while !tallies.iter().any(|tally| tally.contains_key(*race)) {
+            let seed = first + tallies.len() as u64;
+            assert!(seed < end + EXTRA_SEEDS_MAX, "no run had any {race}");
+            tallies.push(run_apart(test, seed));
+        }
     }
 }
 
@@ -114,7 +139,7 @@ fn run_apart(test: &str, seed: u64) -> Tally {
         String::from_utf8(child.stderr(Stdio::inherit()).output().unwrap().stdout).unwrap();
     let Some(outcome) = printed.lines().find_map(|line| Some(line.split_once(OUTCOME)?.1)) else {
         panic!(
-            "replay: SEEDS={seed}..{} RUST_LOG=info cargo test -p flockshift-simulation {test} -- --nocapture",
+            "{printed}\nreplay: SEEDS={seed}..{} RUST_LOG=info cargo test -p flockshift-simulation {test} -- --nocapture",
             seed + 1
         );
     };
@@ -124,11 +149,7 @@ fn run_apart(test: &str, seed: u64) -> Tally {
     outcome.split(", ").filter_map(count).collect()
 }
 
-fn run_here(
-    seed: u64,
-    sites: &'static [&str],
-    scenario: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + Send + 'static,
-) {
+fn run_here(seed: u64, world: impl FnOnce(u64, &Path) -> Result<Counts> + Send + 'static) {
     let time: fn(&mut Writer) -> std::fmt::Result = |out| write!(out, "{:8.3?}", system::elapsed());
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(time);
@@ -137,7 +158,7 @@ fn run_here(
     let root = dir.path().to_owned();
     let thread = std::thread::Builder::new().stack_size(64 << 20).spawn(move || {
         system::take_over(seed);
-        world::run(seed, sites, &root, scenario)
+        world(seed, &root)
     });
     let tally = thread.unwrap().join().unwrap().unwrap();
     let counts: Vec<_> = tally.iter().map(|(what, count)| format!("{what}={count}")).collect();

@@ -88,15 +88,24 @@ pub async fn import_vms(
     contents: &Contents,
     vms: &[(&str, &[&str])],
 ) -> Result<()> {
+    import_bytes((&side.site, &side.flocks), flock, &contents.bytes(), vms).await
+}
+
+pub async fn import_bytes(
+    (site, flocks): (&site::Site, &flock::Flocks),
+    flock: &str,
+    bytes: &bytes::Bytes,
+    vms: &[(&str, &[&str])],
+) -> Result<()> {
     let request = ImportRequest { request_id: request_id(), ..Default::default() };
     let attempt = async || {
-        let begun = side.flocks.import_begin(&name("p"), &name(flock), request.clone()).await?;
+        let begun = flocks.import_begin(&name("p"), &name(flock), request.clone()).await?;
         let Begun::Open(import) = begun else { return Ok(()) };
-        let tally = flock::Tally::open(&side.flocks, import.clone()).await?;
+        let tally = flock::Tally::open(flocks, import.clone()).await?;
         let store = |floor| {
-            let writer = side.site.writer(&site::Hold { floor, ..import.hold.clone() });
+            let writer = site.writer(&site::Hold { floor, ..import.hold.clone() });
             async move {
-                let root = tree::write_blob(&writer, contents.bytes()).await?;
+                let root = tree::write_blob(&writer, bytes.clone()).await?;
                 Ok::<_, flock::Error>((
                     root,
                     Vec::from_iter(root.top.map(|top| (root.level(), top))),
@@ -111,7 +120,7 @@ pub async fn import_vms(
             Vm { spec, disks: vec![Image { root, profile: None }] }
         };
         let vms = vms.iter().map(describe).collect();
-        side.flocks.import_commit(&name("p"), &import.id, Description { vms }, None).await?;
+        flocks.import_commit(&name("p"), &import.id, Description { vms }, None).await?;
         Ok(())
     };
     persist("importing", attempt).await

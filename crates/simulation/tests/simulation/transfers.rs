@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::faults::{self, pause};
 use crate::guest::{Contents, Guest};
 use crate::scenarios::{check_stored, import, name, persist, request_id, uri};
-use crate::world::{Event, Side, Stage};
+use crate::world::{Side, Stage};
 
 const BLOCKS: u64 = 600;
 /// About how long a move takes that meets no fault.
@@ -174,10 +174,10 @@ impl Trial<'_> {
     }
 
     async fn upset(&self, id: &str) -> Result<()> {
-        let (side, partner, what) = match self.upset {
+        let (side, what) = match self.upset {
             Upset::Cancels => return Ok(()),
-            Upset::RestoredSource => (self.from, self.to, "restored sources"),
-            Upset::RestoredDestination => (self.to, self.from, "restored destinations"),
+            Upset::RestoredSource => (self.from, "restored sources"),
+            Upset::RestoredDestination => (self.to, "restored destinations"),
             Upset::Promotion => {
                 pause(MOVE_MILLIS).await;
                 self.is_forced.set(true);
@@ -189,13 +189,10 @@ impl Trial<'_> {
             }
         };
         pause(MOVE_MILLIS).await;
-        let (backup, node) = (side.site.catalog().backup().await?, &side.plan.nodes[0].name);
+        let backup = side.site.catalog().backup().await?;
         let was_open = side.flocks.job(None, id).await.is_ok_and(|job| !job.has_ended());
         some_time_into_the_move().await;
-        self.stage.cause(Event::Crash(node.clone()));
-        sleep(Duration::from_millis(20)).await;
-        side.plan.restore(backup, &partner.plan.name).await?;
-        self.stage.cause(Event::Start(node.clone()));
+        side.plan.restore(self.stage, &backup).await?;
         self.stage.note(what, ());
         if was_open && self.upset == Upset::RestoredSource {
             self.settle().await?;

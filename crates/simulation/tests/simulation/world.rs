@@ -14,13 +14,17 @@ use site::Site;
 use turmoil::Sim;
 use xxhash_rust::xxh3::Xxh3;
 
+use crate::datacenter::Datacenter;
 use crate::node::Plan;
+use crate::scenarios::persist;
 use crate::system;
 
 const TICK: Duration = Duration::from_millis(4);
 const LINK_DELAY: Duration = Duration::from_millis(40);
 /// Every scenario ends well within this, unless something is stuck.
 const TIME_MAX: Duration = Duration::from_secs(900);
+
+pub type Counts = BTreeMap<&'static str, u64>;
 
 #[derive(Debug)]
 pub enum Event {
@@ -39,7 +43,7 @@ pub enum Event {
 
 /// One site, as its client sees it.
 pub struct Side {
-    pub plan: Rc<Plan>,
+    pub plan: Plan,
     pub site: Site,
     pub flocks: Flocks,
 }
@@ -47,7 +51,7 @@ pub struct Side {
 #[derive(Default)]
 pub struct Stage {
     events: RefCell<Vec<Event>>,
-    tally: RefCell<BTreeMap<&'static str, u64>>,
+    tally: RefCell<Counts>,
     trace: RefCell<Xxh3>,
 }
 
@@ -70,46 +74,77 @@ impl Stage {
 /// packet was between which two ports.
 pub fn run(
     seed: u64,
-    sites: &[&str],
+    sites: &[&'static str],
     root: &Path,
     client: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + 'static,
-) -> Result<BTreeMap<&'static str, u64>> {
-    let mut builder = turmoil::Builder::new();
-    builder.rng_seed(seed).tick_duration(TICK).simulation_duration(TIME_MAX).enable_tokio_io();
-    builder.enable_random_order().tcp_capacity(1 << 16).max_message_latency(3 * TICK);
-    let mut sim = builder.build();
-    let plans: Vec<_> =
-        sites.iter().map(|site| Plan::new(site, root).map(Rc::new)).collect::<Result<_>>()?;
-    for plan in &plans {
-        plan.found(plans.iter().map(Rc::as_ref).filter(|other| other.name != plan.name))?;
-        for node in plan.nodes.clone() {
-            let plan = plan.clone();
-            sim.host(node.name.to_string(), move || {
-                let (plan, node) = (plan.clone(), node.clone());
-                async move { Ok(plan.run(&node).await?) }
-            });
-        }
-    }
-    let pairs =
-        plans.iter().enumerate().flat_map(|(at, a)| plans[at + 1..].iter().map(move |b| (a, b)));
-    for (east, west) in pairs {
-        for (a, b) in east.nodes.iter().flat_map(|a| west.nodes.iter().map(move |b| (a, b))) {
-            sim.set_link_latency(a.name.as_str(), b.name.as_str(), LINK_DELAY);
-        }
-    }
-    let nodes = Vec::from_iter(plans.iter().flat_map(|it| &it.nodes).map(|it| it.name.clone()));
+) -> Result<Counts> {
+    let mut sim = builder(seed, TICK).build();
+    let plans = Vec::from_iter(sites.iter().map(|site| Plan::new(site, root)));
+    let nodes = add_machines(&mut sim, plans.iter().map(|plan| &plan.datacenter));
     let stage = Rc::new(Stage::default());
     let shared = stage.clone();
     sim.client("client", async move {
-        let side = |plan: Rc<Plan>| plan.client().map(|(site, flocks)| Side { plan, site, flocks });
-        let sides = plans.into_iter().map(side).collect::<Result<Vec<_>>>()?;
-        Ok(client(&shared, &sides).await.map_err(|error| format!("{error:#}"))?)
+        let play = async { client(&shared, &found(&shared, plans).await?).await };
+        Ok(Box::pin(play).await.map_err(|error| format!("{error:#}"))?)
     });
+    drive(sim, &stage, root, &nodes)
+}
 
+/// Founds the sites, and pairs each with every other.
+async fn found(stage: &Stage, plans: Vec<Plan>) -> Result<Vec<Side>> {
+    let sites = Vec::from_iter(plans.iter().map(|plan| &plan.datacenter));
+    futures::future::try_join_all(sites.iter().map(|site| site.found(stage))).await?;
+    for (number, site) in sites.iter().enumerate() {
+        for earlier in &sites[..number] {
+            persist("pairing", async || Ok(earlier.pair(site).await?)).await?;
+        }
+    }
+    let side = |plan: Plan| plan.client().map(|(site, flocks)| Side { plan, site, flocks });
+    plans.into_iter().map(side).collect()
+}
+
+/// Puts the sites' machines on the network, and returns their names.
+pub fn add_machines<'a>(
+    sim: &mut Sim,
+    sites: impl IntoIterator<Item = &'a Datacenter>,
+) -> Vec<Name> {
+    let mut names: Vec<Name> = Vec::new();
+    for site in sites {
+        for machine in site.machines.iter().cloned() {
+            let name = machine.name.clone();
+            sim.host(name.to_string(), move || {
+                let machine = machine.clone();
+                async move { Ok(machine.boot().await.map_err(|error| format!("{error:#}"))?) }
+            });
+            names
+                .iter()
+                .for_each(|far| sim.set_link_latency(name.as_str(), far.as_str(), LINK_DELAY));
+        }
+        names.extend(site.machine_names());
+    }
+    names
+}
+
+pub fn builder(seed: u64, tick: Duration) -> turmoil::Builder {
+    let mut builder = turmoil::Builder::new();
+    builder.rng_seed(seed).tick_duration(tick).simulation_duration(TIME_MAX).enable_tokio_io();
+    builder.enable_random_order().tcp_capacity(1 << 16).max_message_latency(3 * TICK);
+    builder
+}
+
+/// Steps the simulation until its client has ended.
+pub fn drive(mut sim: Sim, stage: &Stage, root: &Path, nodes: &[Name]) -> Result<Counts> {
+    let counts = step_to_end(&mut sim, stage, root);
+    // A request that is dropped sends a reply, and outside a crash there is no network to take it.
+    nodes.iter().for_each(|node| sim.crash(node.as_str()));
+    counts
+}
+
+fn step_to_end(sim: &mut Sim, stage: &Stage, root: &Path) -> Result<Counts> {
     while !sim.step().map_err(|error| anyhow!("at {:?}: {error}", system::elapsed()))? {
         system::set_elapsed(sim.elapsed());
         for event in stage.events.take() {
-            apply(&mut sim, root, event)?;
+            apply(sim, root, event)?;
         }
         let trace = &mut *stage.trace.borrow_mut();
         sim.links(|links| {
@@ -119,8 +154,6 @@ pub fn run(
     let mut tally = stage.tally.take();
     tally.insert("seconds", sim.elapsed().as_secs());
     tally.insert("trace", stage.trace.borrow().finish() >> 8);
-    // A request that is dropped sends a reply, and outside a crash there is no network to take it.
-    nodes.iter().for_each(|node| sim.crash(node.as_str()));
     Ok(tally)
 }
 

@@ -1,0 +1,98 @@
+//! Cut links, machines that are down or lost, and restores.
+
+use std::time::Duration;
+
+use format::Name;
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::Instant;
+
+use super::{Operator, Outcome, done};
+use crate::datacenter::Datacenter;
+use crate::disasters::FLOCKS;
+use crate::machine::Machine;
+use crate::world::Event;
+
+/// A failover takes this much silence for a loss. `--even-if-up` and `promote --force` do not wait, so
+/// their word is false of a site that is back sooner.
+const OUTAGE_MIN: Duration = Duration::from_secs(8);
+
+impl Operator<'_> {
+    /// Restores on one machine. If it is to be `alone`, the site's others are lost first.
+    pub(super) async fn restore(&mut self, on: &str, alone: bool, complete: bool) -> Outcome {
+        let (site, machine) = (self.site(on), *self.machines(on).first().ok_or("it is lost")?);
+        if alone {
+            self.lose(site, Some(machine)).await;
+        }
+        let lost = Vec::from_iter(
+            site.machines.iter().map(|it| &it.name).filter(|it| self.lost.contains(*it)),
+        );
+        let mut options = Vec::from_iter(lost.iter().map(|name| format!("--lost {name}")));
+        options.extend(["--force".into()].into_iter().chain(complete.then(|| "--complete".into())));
+        machine.stop(self.stage, Event::Unplug).await;
+        let restored = site.restore(machine, &options.join(" ")).await;
+        machine.stop(self.stage, Event::Crash).await;
+        self.up(machine.name.as_str()).await;
+        if restored.is_ok() {
+            self.stage
+                .note(if lost.is_empty() { "restores" } else { "restores without lost nodes" }, on);
+            for name in lost {
+                let removal = json!({"action": "force_remove"});
+                let _unless_earlier = site.post(&format!("/v1/nodes/{name}"), removal).await;
+            }
+            self.restored.insert(site.name);
+            self.forfeit(&FLOCKS, site.name);
+        }
+        done(restored)
+    }
+
+    pub(super) fn cut(&mut self, a: &Datacenter, b: &Datacenter) {
+        if self.cuts.insert([a.name.min(b.name), a.name.max(b.name)]) {
+            self.stage.cause(Event::Part(a.machine_names(), b.machine_names()));
+        }
+    }
+
+    pub(super) fn heal(&mut self) {
+        for ends in std::mem::take(&mut self.cuts) {
+            let [a, b] = ends.map(|it| self.site(it).machine_names());
+            self.stage.cause(Event::Rejoin(a, b));
+        }
+    }
+
+    pub(super) async fn down(&mut self, what: &str, how: fn(Name) -> Event) {
+        join_all(self.machines(what).iter().map(|it| it.stop(self.stage, how))).await;
+        let site = self.site(what);
+        if !site.is_up() {
+            self.outages.entry(site.name).or_insert((Instant::now(), Vec::new()));
+        }
+    }
+
+    pub(super) async fn up(&mut self, what: &str) {
+        let (site, machines) = (self.site(what), self.machines(what));
+        if machines.iter().all(|it| it.is_up()) {
+            return;
+        }
+        if self.open_failovers.iter().any(|(_, lost)| *lost == site.name) {
+            self.belie(&FLOCKS, site.name);
+        }
+        let brief = self.outages.remove(site.name).filter(|it| it.0.elapsed() < OUTAGE_MIN);
+        for flock in brief.into_iter().flat_map(|(_, taken)| taken) {
+            self.belie(&[flock], site.name);
+        }
+        if self.failed_over.remove(site.name) {
+            let is_cut = self.cuts.iter().any(|ends| ends.contains(&site.name));
+            self.stage.note(if is_cut { "returns behind a cut" } else { "returns" }, site.name);
+        }
+        join_all(machines.iter().map(|it| it.start(self.stage))).await;
+        site.await_service().await;
+    }
+
+    /// Switches a site's machines off for good, but for the one that is `spared`.
+    pub(super) async fn lose(&mut self, site: &Datacenter, spared: Option<&Machine>) {
+        let mut machines = self.machines(site.name);
+        machines.retain(|it| spared.is_none_or(|spared| spared.name != it.name));
+        join_all(machines.iter().map(|it| it.stop(self.stage, Event::Unplug))).await;
+        self.lost.extend(machines.iter().map(|it| it.name.clone()));
+        self.forfeit(&FLOCKS, site.name);
+    }
+}
