@@ -32,7 +32,7 @@ def trial(s, control):
         pair_past_strangers(s, "east", "west")
         if until(lambda: s.run("launch", "east:shop", "--disks-only"), 15, 1):
             return write_at_both(s, "east", "north")
-        s.run("site", "pair", "east", "north")
+        pair_past_strangers(s, "east", "north")
     jobs_end(s, "east")
     state = s.run("show", "east:shop")["state"]
     return state == "copy", f"east does not launch it, and its state there is {state}"

@@ -26,7 +26,7 @@ def trial(s, control):
     if not control:
         if "site west, which was given up" not in str(said := s.run("job", "ls", "east")):
             return False, f"east does not say what it waits for: {said}"
-        s.run("site", "pair", "east", "north")
+        pair_past_strangers(s, "east", "north")
     jobs_end(s, "east")
     state = s.run("show", "east:shop")["state"]
     return state == "copy", f"east does not launch it, and its state there is {state}"
