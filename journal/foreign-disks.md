@@ -34,6 +34,9 @@ The agent's own QEMUs are not asked, since nobody else has their monitors.
 The new case moved a guest with its overlay. The check now also runs beside the move's question of which guests have powered off, and so adds no round trip.
 Reading showed a second hole: a launch that fails leaves an idle flock stopped, which threw the finding away, so that a repeated `launch` went through. Such a flock now stays launched.
 
+The case of the guest that ends under an overlay passed once and then failed: the finding had been erased. A QEMU that is ending closes its disks and still answers `query-block`, with no medium in any drive.
+A bare QEMU 7.2 did so in 7 of 12 terminations. Such an answer, or any that the status `shutdown` follows, now clears nothing.
+
 ## A busy or absent monitor
 
 Going by the last finding would have been free, but a QEMU is busiest just when an overlay is being made. So silence proves nothing: a cut waits 10 s, with no write held, and then fails.

@@ -19,10 +19,15 @@ pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
 impl Guest {
     /// As of now. Nobody but the agent has the monitor of a guest that is not hooked.
     pub async fn foreign_disk(&self) -> io::Result<Option<ForeignDisk>> {
-        match self.is_hooked {
-            true => Ok(find(&self.execute("query-block", json!({})).await?, &self.dir)),
-            false => Ok(None),
+        if !self.is_hooked {
+            return Ok(None);
         }
+        let drives = self.execute("query-block", json!({})).await?;
+        let (found, last) = (find(&drives, &self.dir), last_foreign_disk(&self.dir));
+        let is_stale = found.is_none()
+            && last.is_some()
+            && is_closing(&drives, &self.execute("query-status", json!({})).await?);
+        Ok(if is_stale { last } else { found })
     }
 }
 
@@ -33,11 +38,22 @@ pub(super) async fn note(qmp: &mut Qmp, dir: &LaunchDir) -> io::Result<()> {
     if found != last_foreign_disk(dir) {
         let noted = match found {
             Some(disk) => std::fs::write(file, json!(disk).to_string()),
-            None => std::fs::remove_file(file),
+            None => {
+                if is_closing(&drives, &qmp.execute("query-status").await?) {
+                    return Ok(());
+                }
+                std::fs::remove_file(file)
+            }
         };
         _ = noted.inspect_err(|error| tracing::warn!(%error, "cannot note where a guest writes"));
     }
     Ok(())
+}
+
+/// A QEMU that is ending closes its disks, and still answers. That an overlay is gone then proves nothing.
+fn is_closing(drives: &Value, later_status: &Value) -> bool {
+    let mut drives = drives.as_array().into_iter().flatten();
+    later_status["status"] == "shutdown" || drives.all(|drive| drive.get("inserted").is_none())
 }
 
 pub fn last_foreign_disk(dir: &LaunchDir) -> Option<ForeignDisk> {
