@@ -30,6 +30,7 @@ finish() {
   fi >&3
 }
 trap finish EXIT
+trap 'exit 143' TERM
 exec 3>&1 >commands.log
 
 await() {
