@@ -66,7 +66,7 @@ It found two second writers that the fixes had left. In seed 1 of an earlier mix
 Asking at every start would stop launches after each quick restart during a link cut. So the limits now name it, and the simulation counts it as a false word: the option skips the 8 s that would have shown the site to be lost.
 
 In seed 68 the flock moves from east to west, and the two are unpaired. West goes down, and east takes the flock with `--even-if-up` or `promote --force`. West returns, has no partner to ask, and runs it too.
-A plain failover refuses this, and the two options override that refusal. The simulation does not excuse it.
+A plain failover refused this, and [now every failover does](bugs/loss-hasty-failover-takes-flock-of-unpaired-site.md). `promote --force` does not, and the simulation does not excuse that.
 
 ## Cost
 

@@ -1,4 +1,4 @@
-"""Without `--even-if-up`, a failover does not take a site for down that it cannot ask, after a plain `site unpair`.
+"""A failover does not take a site for down that it cannot ask, after a plain `site unpair`.
 
 In the control they stay paired."""
 

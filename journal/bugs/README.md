@@ -74,6 +74,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A fence trusted a copy that the new home had lost](loss-fence-saves-nothing-if-new-home-had-lost-the-copy.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A forced promotion could lose to a claim that had just asked](loss-forced-promotion-loses-to-claim-that-had-asked.md)
+- [`--even-if-up` took the flock of an unpaired site, which then ran it again](loss-hasty-failover-takes-flock-of-unpaired-site.md)
 - [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [Two sites that were paired again both wrote one flock](loss-paired-again-after-failover-both-sites-write.md)
 - [Pairing again freed what a stranded flock was fetching](loss-pairing-again-frees-what-stranded-flock-needs.md)

@@ -61,6 +61,8 @@ pub async fn may_take(
     lost: &Name,
     attempt: Attempt,
 ) -> Result<Decision> {
+    // One that is neither paired nor given up would not ask this site when it came back.
+    Vigil::require_possible(flocks, lost).await?;
     let mut permit = Permit {
         lost: lost.clone(),
         vigil: None,
