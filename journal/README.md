@@ -302,3 +302,4 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One queue](one-queue.md) | All of CI is admitted by measured cost |
 | [Stored sites](stored-sites.md) | Cases start from data that 0.8.0 wrote |
 | [Unsteady tests](unsteady-tests.md) | Why three tests fail on a starved machine |
+| [Random disasters](random-disasters.md) | Four sites of whole nodes under a random operator, and what the seeds found |
