@@ -1,6 +1,6 @@
 """A failover's dry run must not call a flock plainly ready if its copy is old and nothing will renew it.
 
-The manual says that it checks the copies' ages. Here `protect` was repeated without the standby's name.
+The manual says that it checks the copies' ages. Here the schedule has dropped its standby.
 In the control the schedule keeps its standby and the home is down, so the copy is just as old."""
 
 import os
@@ -22,7 +22,7 @@ def trial(sites: Sites, control: bool) -> tuple[bool, str]:
     if control:
         sites.stop("e1")
     else:
-        sites.run("protect", "east:shop", *EVERY)
+        sites.run("protect", "east:shop", "--no-standby")
     time.sleep(30)
 
     age_s = sites.run("ls", "west")["flocks"][0]["copy_age_s"]
