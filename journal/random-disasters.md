@@ -48,7 +48,7 @@ The first fault ends most runs that fail over at all, and so hides the others. T
 
 ## With a fix taken out
 
-Each is a patch in `crates/simulation/mutants`. The seeds pass without it.
+Each is a patch in `crates/simulation/mutants`. The seeds that fail with it pass without it.
 
 | Mutant | First seed that fails |
 |---|---|
@@ -57,10 +57,32 @@ Each is a patch in `crates/simulation/mutants`. The seeds pass without it.
 | `fence-drops-writes` | 1, for lost writes |
 | `restored-home` | 5 |
 | `forgotten-pairing` | 5 |
+| `unpaired-site` | 58 |
+| `silent-site` | None of the first 20 or more, when the search was stopped |
+
+These ran on the fixes before their last merge. `run.sh` itself has not been run: the same patches were applied and searched by hand.
 
 ## With the fixes
 
-Seeds 0 to 11 pass.
+Seeds 0 to 249 ran, and 248 passed. Seeds 68 and 249 show the last fault below, and have not been run since its fix. The aim was 500, which a busy machine had no time for.
+
+| In seeds 12 to 99 | Times | Seeds |
+|---|--:|--:|
+| A flock was failed over | 147 | 60 |
+| A restore | 163 | 55 |
+| A restore without lost nodes | 10 | 6 |
+| A failover was tried with a third site down | 118 | 33 |
+| … at a restored site | 48 | 19 |
+| … of a flock that three sites hold, after a restore | 62 | 21 |
+| … of a flock that had moved on | 13 | 11 |
+| … of a flock at a site that the standby is not paired with | 5 | 5 |
+| A site that was failed over returned behind a cut | 22 | 17 |
+| Writes were found only in a `fenced-…` snapshot | 51 | 26 |
+| A false word excused a second writer | 146 writes | 9 |
+| A site could not be read at the end, which excuses its writes | 2 | 1 |
+| A plain `promote` succeeded | 1 | 1 |
+
+So plain promotions and flocks that have moved on are the thinnest parts, and the first to weight more.
 
 It found two second writers that the fixes had left. In seed 1 of an earlier mix, north goes down, west fails it over with `--even-if-up`, and north is back behind a cut within 7 s. So short a gap does not count as an outage, and north does not ask.
 Asking at every start would stop launches after each quick restart during a link cut. So the limits now name it, and the simulation counts it as a false word: the option skips the 8 s that would have shown the site to be lost.
