@@ -56,6 +56,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A site that was failed over ran its flock again when it came back before its link](loss-failed-over-site-runs-flock-again-after-restart-behind-cut.md)
 - [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
+- [A failover overrules a returned site that it has just answered](loss-failover-overrules-returned-site-that-it-has-just-answered.md) (open)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
@@ -146,6 +147,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
 - [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
 - [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
+- [An evacuation's dry run is ready at a site that holds its flocks back](wrong-evacuation-dry-run-is-ready-at-site-that-holds-its-flocks-back.md) (open)
 - [An evacuation's dry run was ready while a source host was down](wrong-evacuation-dry-run-is-ready-with-source-host-down.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
@@ -154,16 +156,19 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
 - [A failback left flocks behind, and said `done`](wrong-failback-leaves-flocks-behind.md)
 - [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
+- [A failover back is done over a flock that runs nowhere](wrong-failover-back-is-done-over-flock-that-runs-nowhere.md) (open)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
 - [A failover's dry run called an ageing copy ready](wrong-failover-dry-run-is-ready-with-old-copy.md)
 - [A failover's dry run was ready without flocks that had no copy](wrong-failover-dry-run-is-ready-without-flocks.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
+- [A failover passes over a flock whose standby was given up](wrong-failover-is-done-over-flock-whose-standby-was-given-up.md) (open)
 - [A failover left out a flock that was handed to the lost site meanwhile](wrong-failover-leaves-out-flock-handed-to-lost-site-meanwhile.md)
 - [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
+- [A failover takes a stale copy once the lost site is given up](wrong-failover-takes-stale-copy-once-lost-site-is-given-up.md) (open)
 - [A flock that was deleted after a failover ran again at its old home](wrong-flock-deleted-after-failover-runs-again.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
@@ -205,6 +210,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` was `ok` beside a flock with no copy](wrong-status-is-ok-beside-flock-without-copy.md)
+- [`status` is ok while a flock has no home](wrong-status-is-ok-while-flock-has-no-home.md) (open)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
@@ -461,9 +467,12 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
+- [A move prunes a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md) (open)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
+- [`protect` prunes the standby unasked if the home has no history](loss-protect-prunes-standby-unasked-if-home-has-no-history.md) (open)
+- [`protect` behind a cut link prunes the standby unasked](loss-protect-with-link-cut-prunes-standby-unasked.md) (open)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
 - [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
@@ -480,6 +489,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
 - [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
+- [A salvage makes holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md) (open)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)
@@ -597,6 +607,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
+- [`{"off": false}` ends a schedule](wrong-protect-with-off-false-ends-the-schedule.md) (open)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A schedule forgot its failure while it tried again](wrong-schedule-forgets-its-failure-while-it-tries-again.md)
@@ -913,6 +924,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
+- [An import checks another file than QEMU reads](leak-import-checks-another-file-than-qemu-reads.md) (open)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A customer's image could pull in a file of the operator's](leak-imported-image-pulls-in-a-file-from-outside-its-folder.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
@@ -991,7 +1003,9 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A whole disk with a leftover GPT was called cut short](wrong-import-calls-whole-disk-with-stale-gpt-cut-short.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An import from an NBD server mixed two instants](wrong-import-from-nbd-server-mixes-two-instants.md)
+- [An import misses the rewrite of a packed image](wrong-import-misses-rewrite-of-packed-image.md) (open)
 - [An import of a device in use mixed two instants](wrong-import-of-block-device-in-use-mixes-two-instants.md)
+- [An import of a mapped file mixes two instants](wrong-import-of-mapped-file-mixes-two-instants.md) (open)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [A cut disk with large sectors was imported](wrong-import-takes-cut-disk-with-large-sectors.md)
 - [A cut disk whose GPT had moved its entries was imported](wrong-import-takes-cut-disk-with-moved-gpt.md)
@@ -1178,6 +1192,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
 - [`status` counted copies that a full node lacked](wrong-status-counts-copies-that-full-node-lacks.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
+- [A running node whose packs were deleted stays healthy](wrong-status-healthy-while-running-nodes-packs-are-deleted.md) (open)
 - [`status` was healthy after every copy of a snapshot had gone back](wrong-status-is-healthy-after-every-copy-went-back.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)
