@@ -15,7 +15,7 @@ The seam is about 70 lines. `Endpoint::new` takes the simulated network inside a
 I expected more trouble, but the first run passed, and replayed. One thing was missed: a node with no link role calls `block_in_place` when every link node is down, which one thread cannot do.
 
 The nine scripted scenarios then moved onto the same nodes, and the hand-wired ones were deleted. `rival_commands` then failed, though no promise was broken: neither of its two seeds had a move that ended `done`.
-Of seven runs, on two builds, four had one. So any change to the product could have failed it. A test now adds seeds until each listed race has been met. The usual seeds still run, and must pass.
+Of seven runs, on two builds, four had one. So any change to the product could have failed it. I first had every test add up to five seeds until it met its races. The model that checked the change pointed out that a race could then become rare unnoticed. So this test alone runs eight seeds, and needs each race in three.
 
 ## What counts as two writers
 

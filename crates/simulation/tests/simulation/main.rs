@@ -32,9 +32,6 @@ use crate::world::{Counts, Side, Stage};
 const CHILD_SEED: &str = "SIMULATION_CHILD_SEED";
 const OUTCOME: &str = "outcome: ";
 
-/// Any change to the product deals each seed new races. If the usual seeds miss one, the next ones run too.
-const EXTRA_SEEDS_MAX: u64 = 5;
-
 type Tally = BTreeMap<String, u64>;
 
 #[test]
@@ -58,7 +55,10 @@ fn hand_over() {
 #[test]
 fn rival_commands() {
     let races = ["crashes", "cancels", "promotions", "done", "cancelled", "failed"];
-    simulate("rival_commands", &["east", "west"], transfers::rival_commands, &races);
+    let world =
+        |seed, root: &Path| world::run(seed, &["east", "west"], root, transfers::rival_commands);
+    // In about half of the runs, every move is cancelled or overtaken.
+    run_seeds("rival_commands", ("0..8", 3), world, &races);
 }
 
 #[test]
@@ -95,7 +95,7 @@ fn power() {
 
 #[test]
 fn disasters() {
-    run_seeds("disasters", "0..12", disasters::run, &disasters::COMBINATIONS);
+    run_seeds("disasters", ("0..12", 1), disasters::run, &disasters::COMBINATIONS);
 }
 
 fn simulate(
@@ -104,13 +104,14 @@ fn simulate(
     scenario: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + Send + 'static,
     races: &[&str],
 ) {
-    run_seeds(test, "0..2", move |seed, root| world::run(seed, sites, root, scenario), races);
+    run_seeds(test, ("0..2", 1), move |seed, root| world::run(seed, sites, root, scenario), races);
 }
 
-/// Runs each seed, and the first of them again to see that it leaves the same trace.
+/// Runs each seed, and the first of them again to see that it leaves the same trace. Each of the
+/// `races` must come up in `runs_min` of the usual `seeds`.
 fn run_seeds(
     test: &str,
-    seeds: &str,
+    (seeds, runs_min): (&str, usize),
     world: impl FnOnce(u64, &Path) -> Result<Counts> + Send + 'static,
     races: &[&str],
 ) {
@@ -120,15 +121,12 @@ fn run_seeds(
     let chosen = std::env::var("SEEDS").ok();
     let (first, end) = chosen.as_deref().unwrap_or(seeds).split_once("..").expect("FIRST..END");
     let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
-    let mut tallies: Vec<_> = (first..end).map(|seed| run_apart(test, seed)).collect();
+    let tallies: Vec<_> = (first..end).map(|seed| run_apart(test, seed)).collect();
     assert_eq!(run_apart(test, first), tallies[0], "seed {first} did not replay");
     assert!(tallies[1..].iter().all(|other| other["trace"] != tallies[0]["trace"]));
     for race in races.iter().filter(|_| chosen.is_none()) {
-        while !tallies.iter().any(|tally| tally.contains_key(*race)) {
-            let seed = first + tallies.len() as u64;
-            assert!(seed < end + EXTRA_SEEDS_MAX, "no run had any {race}");
-            tallies.push(run_apart(test, seed));
-        }
+        let runs = tallies.iter().filter(|tally| tally.contains_key(*race)).count();
+        assert!(runs >= runs_min, "only {runs} runs had any {race}");
     }
 }
 
