@@ -71,7 +71,7 @@ impl West {
     /// Protects the flock, and returns how to take its schedule's turn some hours from now.
     async fn protect_hourly(&self) -> impl AsyncFn(i64) {
         let (to, every_s) = (Some("east".into()), Some(3600.));
-        let request = ProtectRequest { to, every_s, ..Default::default() };
+        let request = ProtectRequest { to, every_s, may_delete: true, ..Default::default() };
         self.flocks.protect(&name("acme"), &name("shop"), request).await.unwrap();
         async move |hours| {
             let now = time() + SignedDuration::from_hours(hours);
