@@ -11,6 +11,7 @@
 | **Only a snapshot of the same process displaces another** | Chosen |
 
 It costs one snapshot for each restart of the link node that dates snapshots, for as long as the longest rule keeps that period. A move to another site counts as a restart. The quota already admits snapshots that pruning held back.
+**Missed at first:** an import was dated by whichever link node took it, so with no restart at all its snapshot stayed beside the day's newest. A cluster test showed that, and imports now ask the site's clock. The snapshots of copies and moves are still dated by their runner, so a period can keep one of those for each link node.
 A property test runs 1,500 histories with clocks that come up behind. No rightly dated snapshot that is owed may go.
 
 ## `restore --before`
