@@ -32,7 +32,7 @@ if printf '%s\n' 9.2 "$libvirt" | sort -CV; then old=; else old=--no-reconnect; 
 filter=--filter-cards=$work/networks
 case $LIBVIRT_DEFAULT_URI in *:///session*) filter= ;; esac
 mkdir "$work/networks"
-if [ -n "$filter" ] && grep -q network "$template"; then
+if [ -n "$filter" ] && grep -qs network "$template"; then
   for network in $(virsh net-list --uuid || true); do
     virsh net-dumpxml "$network" >"$work/networks/$network" || rm "$work/networks/$network"
   done
