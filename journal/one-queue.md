@@ -17,3 +17,22 @@ Only the cases had a gate, which looked at the load before a guest had begun to 
 None of the losing options was built, so they have no figures.
 
 **What changes for a test.** No limit, workload or seed. But a node now sees its pool's cores, 12 or 20 of 32, and sizes its thread pools by that.
+
+## The first whole run
+
+It took 2,683 s and 49,738 processor seconds, **so the aim of 25 minutes is missed.** Other work ran beside it, the machine's host stole up to half of its time, and it had `--ignore-load`. Even on 32 free cores those seconds are 26 minutes.
+
+| What held it | Measured |
+|---|---|
+| No case starts before the release build | 806 s |
+| Once cases run, all builds together have one session's share of the processors | The tests' build ended after 1,893 s, and only once its share was raised by hand. Five checker runs and all Rust tests wait for it |
+
+Giving the builds their own weight, or starting no case before both have ended, is the next thing to try. The run's costs were not adopted: stolen time makes jobs look smaller, and the queue would then admit more at once. So every job still has a guess.
+
+Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdated, two were faults of the product, and two came from replacing the simulation's program while it ran. These three were left as they are, and can fail again:
+
+| Job | What happened |
+|---|---|
+| `hang-snapshot-of-busy-wide-flock-cannot-be-used` | `verify` passed its 30 s. On a calmer machine it took 0.6 s. The cause of so wide a gap was not found |
+| `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. Whether 0.10.0 sends more there than 0.9.0 was not measured |
+| Checker seed 2 | No promise was broken. Its one roll-back lasted 4.6 s and met no write, and the run ended before a second |
