@@ -34,5 +34,5 @@ Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdate
 | Job | What happened |
 |---|---|
 | `hang-snapshot-of-busy-wide-flock-cannot-be-used` | `verify` passed its 30 s. On a calmer machine it took 0.6 s. The cause of so wide a gap was not found |
-| `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. Whether 0.10.0 sends more there than 0.9.0 was not measured |
+| `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. On a calm machine it failed once in 16 runs, at 1.1501. Whether 0.10.0 sends more there than 0.9.0 was not measured |
 | Checker seed 2 | No promise was broken. Its one roll-back lasted 4.6 s and met no write, and the run ended before a second |
