@@ -45,5 +45,5 @@ Two things would shorten it: `model` need not depend on `host` and `link`, and `
 
 ## The developers' profile
 
-`--profile quick` is incremental, and leaves the five upper crates unoptimised. Its nodes need `RUST_MIN_STACK=16777216`, since an unoptimised future can overflow a thread's stack. It is no use for timing.
+`--profile quick` is incremental, and optimises the five upper crates at level 1. At level 0 their futures overflowed a thread's stack, and cases with time limits failed. It unwinds, so that tests share its libraries.
 Nine developers building on one machine, with up to half its time stolen, waited 10 minutes and more after any change in `catalog` or `rpc`. The profile does nothing for that.
