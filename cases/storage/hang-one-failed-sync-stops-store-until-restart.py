@@ -1,4 +1,3 @@
-# Expected to fail: After one failed fsync, a store confirms nothing until its node is restarted.
 """A store whose disk failed its syncs for a moment takes an import once that has passed, with no restart.
 
 Needs cc. In the control no sync fails."""

@@ -1,4 +1,3 @@
-# Expected to fail: A running node whose pack files were deleted stays healthy and passes `verify`, and its restart then loses the data.
 """A folder that has lost files is never called healthy.
 
 The packs of a site's only storage node are deleted while it runs. It still has them open, so all could yet be saved.

@@ -1087,7 +1087,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A mended pack was never read on a full node](hang-mended-pack-is-never-read-on-full-node.md)
 - [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
 - [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
-- [One failed sync stops a store until its node restarts](hang-one-failed-sync-stops-store-until-restart.md) (open)
+- [One failed sync stopped a store until its node restarted](hang-one-failed-sync-stops-store-until-restart.md)
 - [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
@@ -1192,7 +1192,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
 - [`status` counted copies that a full node lacked](wrong-status-counts-copies-that-full-node-lacks.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
-- [A running node whose packs were deleted stays healthy](wrong-status-healthy-while-running-nodes-packs-are-deleted.md) (open)
+- [A running node whose packs were deleted stayed healthy](wrong-status-healthy-while-running-nodes-packs-are-deleted.md)
 - [`status` was healthy after every copy of a snapshot had gone back](wrong-status-is-healthy-after-every-copy-went-back.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)

@@ -17,6 +17,7 @@ mod index;
 mod ledger;
 mod log;
 mod marks;
+mod mend;
 mod node;
 mod pack;
 mod recent;
@@ -283,12 +284,14 @@ impl Store {
         self.disks.all[0].losses.subscribe()
     }
 
-    /// Fails if the store has met a fault that lasts until it is opened again.
+    /// Mends what a failed sync or a deleted pack has done, and fails if a fault is left. Call it
+    /// every few seconds: nothing else looks for either.
     pub fn check(&self) -> Result<()> {
         self.disks.all.iter().try_for_each(|node| {
             if index::Index::is_damaged(&node.dir.join("index")) {
                 return Err(Error::Failed("its index is damaged".into()));
             }
+            node.mend()?;
             node.log.sync_to(Position::default())
         })
     }

@@ -1,7 +1,8 @@
 //! Appending to the newest pack, with one fsync shared by everyone who is waiting.
 
 use std::fs::File;
-use std::io::IoSlice;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -23,7 +24,8 @@ struct State {
     written: Position,
     synced: Position,
     syncing: bool,
-    /// After a failed fsync the kernel may have dropped the pages, so nothing is confirmed again.
+    /// After a failed fsync the kernel may have dropped the pages, so nothing is confirmed until
+    /// [`Log::mend`] has written them again.
     broken: Option<Error>,
 }
 
@@ -74,6 +76,38 @@ impl Log {
         Ok(())
     }
 
+    pub fn is_open(&self, pack: u32) -> bool {
+        let state = self.state.lock();
+        state.active.is_some() && state.written.pack == pack
+    }
+
+    /// Whether the newest pack has failed a sync, or has left the folder.
+    pub fn is_unsound(&self, packs: &Packs) -> bool {
+        let state = self.state.lock();
+        let (is_broken, active, end) =
+            (state.broken.is_some(), state.active.clone(), state.written);
+        drop(state);
+        is_broken || active.is_some_and(|(file, _)| packs.has_lost(end.pack, &file))
+    }
+
+    /// Goes on in a copy of the newest pack, so that all that was ever appended is durable. The caller
+    /// holds the writers' lock.
+    pub fn mend(&self, packs: &Packs) -> Result<()> {
+        let mut state = self.state.lock();
+        let cause = state.broken.get_or_insert(Error::Failed("a pack was deleted".into())).clone();
+        self.synced.wait_while(&mut state, |state| state.syncing);
+        let (file, salt) = state.active.clone().expect("only an open pack is unsound");
+        let State { written, synced, .. } = *state;
+        drop(state);
+
+        let unsynced = if synced.pack == written.pack { synced.offset } else { 0 };
+        let copy = packs.copy_back(written.pack, &file, Some(unsynced))?.ok_or(cause.clone())?;
+        tracing::error!(pack = written.pack, %cause, "wrote the newest pack again, and can go on");
+        let mut state = self.state.lock();
+        (state.active, state.synced, state.broken) = (Some((Arc::new(copy), salt)), written, None);
+        Ok(())
+    }
+
     /// Returns once everything appended before the call is durable.
     pub fn sync(&self) -> Result<()> {
         self.sync_to(self.end())
@@ -94,7 +128,7 @@ impl Log {
             let (file, _) = state.active.clone().expect("only an open pack has unsynced records");
             let covered = state.written;
             state.syncing = true;
-            match MutexGuard::unlocked(&mut state, || file.sync_data()) {
+            match MutexGuard::unlocked(&mut state, || sync_named(&file)) {
                 Ok(()) => state.synced = covered,
                 Err(error) => {
                     state.broken = Some(Error::Failed(format!("syncing a pack: {error}")))
@@ -103,6 +137,15 @@ impl Log {
             state.syncing = false;
             self.synced.notify_all();
         }
+    }
+}
+
+/// A file that has been deleted syncs well, and is gone with the process.
+fn sync_named(file: &File) -> io::Result<()> {
+    file.sync_data()?;
+    match file.metadata()?.nlink() {
+        0 => Err(io::Error::other("its file was deleted")),
+        _ => Ok(()),
     }
 }
 
@@ -118,7 +161,7 @@ fn write(file: &File, salt: u64, offset: u32, records: &[Record]) -> Result<u32>
     let mut parts = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
     let (mut left, mut at) = (&mut parts[..], u64::from(offset));
     while !left.is_empty() {
-        let written = retry_on_intr(|| pwritev(file, left, at)).map_err(std::io::Error::from)?;
+        let written = retry_on_intr(|| pwritev(file, left, at)).map_err(io::Error::from)?;
         IoSlice::advance_slices(&mut left, written);
         at += written as u64;
     }

@@ -84,6 +84,7 @@ pub struct Node {
     pub ledger: Mutex<Ledger>,
     pub checkpointing: Mutex<()>,
     pub compacting: Mutex<()>,
+    pub mending: Mutex<()>,
     pub lost: Mutex<Lost>,
     /// Copies whose last read failed. They count as absent, but stay until they are replaced.
     pub unreadable: Mutex<HashMap<Fingerprint, Place>>,
@@ -91,7 +92,7 @@ pub struct Node {
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.
-    pub _folder_lock: FolderLock,
+    pub folder_lock: FolderLock,
 }
 
 impl Node {

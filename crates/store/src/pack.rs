@@ -1,10 +1,10 @@
 //! The folder of packs. Each is named `NUMBER-SALT.pack`, so damage inside one never hides its salt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSliceMut, Write};
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -138,6 +138,84 @@ impl Packs {
         }
     }
 
+    /// Whether `file` is no longer the one that a restart would find for this pack.
+    pub fn has_lost(&self, number: u32, file: &File) -> bool {
+        let salt = self.known.read().get(&number).map(|pack| pack.salt);
+        salt.is_some_and(|salt| has_left(file, &self.path(number, salt)))
+    }
+
+    /// The packs that the folder has lost, with the descriptors of those that are still open.
+    pub fn astray(&self) -> Result<Vec<(u32, Option<Arc<File>>)>> {
+        let known = self.known.read().clone();
+        let name =
+            |file: io::Result<fs::DirEntry>| Ok(file?.file_name().to_str().and_then(parse_name));
+        let listed: HashSet<_> =
+            match fs::read_dir(&self.dir).and_then(|all| all.map(name).collect()) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(error.into()),
+                // Such as too many open files, which says nothing about the packs.
+                Err(_) => return Ok(Vec::new()),
+                Ok(listed) => listed,
+            };
+        let astray = |(number, pack): (u32, Known)| {
+            let file = self.files.peek(&number);
+            let is_lost = match &file {
+                Some(file) => self.has_lost(number, file),
+                None => pack.has_length && !listed.contains(&Some((number, pack.salt))),
+            };
+            is_lost.then_some((number, file))
+        };
+        Ok(known.into_iter().filter_map(astray).collect())
+    }
+
+    pub fn draft_path(&self) -> PathBuf {
+        self.dir.with_file_name("pack.new")
+    }
+
+    /// Gives a pack a new, durable file with the bytes of `from`. Nothing may be appended meanwhile.
+    ///
+    /// Returns `None` if those cannot all be read, or any record from `unsynced` on is damaged.
+    pub fn copy_back(
+        &self,
+        number: u32,
+        from: &File,
+        unsynced: Option<u32>,
+    ) -> Result<Option<File>> {
+        let Some(pack) = self.known.read().get(&number).copied() else { return Ok(None) };
+        let read = |start: u32, end: u32| -> Result<_> {
+            let mut bytes = vec![0; (end - start) as usize];
+            let read = unless_unreadable(unless_gone(from.read_exact_at(&mut bytes, start.into())));
+            Ok(read?.flatten().map(|()| bytes))
+        };
+        // Read once, since the kernel may drop those pages at any moment.
+        let at = Position { pack: number, offset: unsynced.unwrap_or(pack.bytes) };
+        let Some(tail) = read(at.offset, pack.bytes)? else { return Ok(None) };
+        let (records, _) = parse(&tail, tail.len(), pack.salt, at);
+        if records.iter().map(|(_, place)| place.bytes as usize).sum::<usize>() != tail.len() {
+            return Ok(None);
+        }
+        let mut options = File::options();
+        let mut file =
+            options.read(true).write(true).create(true).truncate(true).open(self.draft_path())?;
+        let draft = tempfile::TempPath::try_from_path(self.draft_path())?;
+        for start in (0..at.offset).step_by(WINDOW_BYTES) {
+            let end = at.offset.min(start + WINDOW_BYTES as u32);
+            let Some(bytes) = read(start, end)? else { return Ok(None) };
+            file.write_all(&bytes)?;
+        }
+        file.write_all(&tail)?;
+        // A crash before the rename leaves the folder as it was.
+        file.sync_data()?;
+        let known = self.known.write();
+        if !known.contains_key(&number) {
+            return Ok(None);
+        }
+        draft.persist(self.path(number, pack.salt)).map_err(io::Error::from)?;
+        self.files.remove(&number);
+        drop(known);
+        File::open(&self.dir)?.sync_all()?;
+        Ok(Some(file))
+    }
+
     fn file(&self, number: u32) -> io::Result<Option<(Arc<File>, Known)>> {
         // Held while opening, so that `remove` cannot leave a deleted file open in the cache.
         let known = self.known.read();
@@ -269,6 +347,14 @@ impl Packs {
             at.offset += used as u32;
         }
         Ok(sound)
+    }
+}
+
+/// Whether `path` is known to name another file than `file`, or none.
+pub fn has_left(file: &File, path: &Path) -> bool {
+    match (file.metadata(), unless_gone(path.metadata())) {
+        (Ok(own), Ok(Some(named))) => (own.dev(), own.ino()) != (named.dev(), named.ino()),
+        (_, named) => matches!(named, Ok(None)),
     }
 }
 

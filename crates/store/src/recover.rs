@@ -15,7 +15,7 @@ use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
-use crate::pack::{Gap, Packs, Place, Position};
+use crate::pack::{Gap, Packs, Place, Position, has_left};
 use crate::recent::Latest;
 use crate::record::{Kind, Record};
 use crate::space::Space;
@@ -27,6 +27,12 @@ const LOOK_UP_THREADS_MAX: usize = 16;
 
 /// Unlocks explicitly: a child that is being spawned shares the descriptor until it execs.
 pub struct FolderLock(File);
+
+impl FolderLock {
+    pub fn is_at(&self, dir: &Path) -> bool {
+        !has_left(&self.0, dir)
+    }
+}
 
 impl Drop for FolderLock {
     fn drop(&mut self) {
@@ -45,6 +51,7 @@ pub fn open(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node>
 fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node> {
     let folder_lock = claim(dir)?;
     let packs = Packs::open(&dir.join("packs"))?;
+    _ = fs::remove_file(packs.draft_path());
     let (index, ledger) = Index::open(&dir.join("index"))?;
     let gaps = Gaps::open(&dir.join("gaps"), ledger.iter().flat_map(|it| &it.gaps))?;
     let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs, &gaps), Ok)?;
@@ -63,12 +70,13 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         ledger: ledger.into(),
         checkpointing: Default::default(),
         compacting: Default::default(),
+        mending: Default::default(),
         lost: Default::default(),
         unreadable: Default::default(),
         listing_unreadable: Default::default(),
         losses: losses.clone(),
         wake: Default::default(),
-        _folder_lock: folder_lock,
+        folder_lock,
     };
     node.adjust_ballast();
     replay(&node)?;

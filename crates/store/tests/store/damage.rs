@@ -164,6 +164,59 @@ fn scrubbing_runs_by_itself_and_notices_a_deleted_pack() {
 }
 
 #[test]
+fn deleted_packs_are_put_back_if_they_are_open_and_reported_if_not() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options { upkeep_thread: false, ..Options::default() };
+    open(&dir).put(&chunks(0..10), 1).unwrap();
+    open(&dir).put(&chunks(10..20), 1).unwrap();
+    // This saves the index, so that a start opens no earlier pack.
+    let store = open(&dir);
+    store.put(&chunks(20..21), 1).and_then(|()| store.expire_seals(0)).unwrap();
+    drop(store);
+
+    let store = Store::open(&dir, options).unwrap();
+    assert_holds(&store, 10..21);
+    store.put(&chunks(21..30), 1).unwrap();
+    fs::remove_dir_all(dir.path().join("packs")).unwrap();
+    assert!(store.put(&chunks(30..35), 1).is_err(), "a deleted file took chunks");
+    store.check().unwrap();
+    let (mut lost, mut unopened) = (store.take_lost().ids, ids(0..10));
+    lost.sort();
+    unopened.sort();
+    assert_eq!(lost, unopened);
+
+    store.put(&chunks(30..40), 1).unwrap();
+    drop(store);
+    assert_holds(&open(&dir), 10..40);
+}
+
+#[test]
+fn a_pack_whose_unsynced_records_are_gone_is_not_mended() {
+    use std::os::unix::fs::FileExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    store.put(&chunks(0..1), 1).unwrap();
+    let path = &files(dir.path().join("packs"))[0];
+    let file = fs::File::options().write(true).open(path).unwrap();
+    let synced = file.metadata().unwrap().len();
+    fs::remove_file(path).unwrap();
+    store.put(&chunks(1..3), 1).unwrap_err();
+    file.write_all_at(&[0; 8], synced).unwrap();
+    assert!(store.check().is_err() && store.have(&ids(1..2), 1).is_err());
+}
+
+#[test]
+fn a_store_whose_folder_was_replaced_fails_its_check() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path().join("store"));
+    store.check().unwrap();
+    fs::rename(dir.path().join("store"), dir.path().join("away")).unwrap();
+    drop(open(dir.path().join("store")));
+    assert!(store.check().is_err());
+}
+
+#[test]
 fn a_pack_stored_inside_a_chunk_is_never_taken_for_records() {
     let (guest_dir, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     open(&guest_dir).put(&chunks(0..5), 1).unwrap();
