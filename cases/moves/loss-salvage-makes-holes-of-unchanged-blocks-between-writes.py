@@ -1,4 +1,3 @@
-# Expected to fail: A salvage after a repeat move makes holes of unchanged blocks that lie between two changed ones.
 """After `move` returns, only blocks that changed since the shared snapshot become holes (docs/salvage.md).
 
 The guest writes every second block of a stretch. In the control it writes as many blocks, 80 apart, so that no leaf is replaced."""

@@ -489,7 +489,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
 - [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
-- [A salvage makes holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md) (open)
+- [A salvage made holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md)
 - [A schedule cleared a move's snapshot that stood for saved writes](loss-schedule-clears-move-snapshot-that-stood-for-saved-writes.md)
 - [A schedule pruned just after a restore](loss-schedule-prunes-before-restored-flock-is-confirmed.md)
 - [A schedule pruned its last sound snapshot](loss-schedule-prunes-last-sound-snapshot.md)

@@ -10,7 +10,6 @@ use format::{Extent, Leaf};
 use tokio::time::timeout;
 
 use crate::cache::Reader;
-use crate::draft::join;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -26,6 +25,9 @@ impl Compaction {
 
     /// The runs of blocks to cut afresh, each with its span and its first block there. They are
     /// optional, so a chunk that is slow or unreadable must not hold up the new writes.
+    ///
+    /// No run joins slices of two chunks. A site that has only one of them could not
+    /// [make the copy again](tree::holes::copy_again), and would lose its blocks in a salvage.
     pub async fn read(
         &self,
         reader: &Reader,
@@ -47,16 +49,10 @@ impl Compaction {
         let Ok(Ok(chunks)) = timeout(READ_TIMEOUT, reader.chunks(&ids)).await else {
             return Vec::new();
         };
-        let mut chunks = chunks.into_iter();
-        let adjoin = |a: &(u64, Extent), b: &(u64, Extent)| {
-            a.0 == b.0 && a.1.block_range().end == b.1.block_range().start
+        let bytes_of = |((span, extent), chunk): ((u64, Extent), Bytes)| {
+            Some((span, usize::from(extent.block), extent.slice(&chunk)?))
         };
-        let bytes_of = |run: &[(u64, Extent)]| {
-            let slice = |((_, extent), chunk): (&(u64, Extent), Bytes)| extent.slice(&chunk);
-            let slices = run.iter().zip(&mut chunks).map(slice).collect::<Option<_>>()?;
-            Some((run[0].0, usize::from(run[0].1.block), join(slices)))
-        };
-        chosen.chunk_by(adjoin).map(bytes_of).collect::<Option<_>>().unwrap_or_default()
+        chosen.into_iter().zip(chunks).map(bytes_of).collect::<Option<_>>().unwrap_or_default()
     }
 }
 

@@ -1,9 +1,11 @@
 //! What a fold makes of a disk's map.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use disk::{DiskError, testing};
+use format::Page;
 use rand::RngExt;
+use tree::ChunkSource;
 
 use crate::{MIB, assert_same, noise, seeded};
 
@@ -52,6 +54,51 @@ async fn an_old_disk_names_few_dead_blocks() {
         extents.map(|at| (at.chunk, usize::from(at.chunk_blocks))).collect();
     let named: usize = chunks.values().sum();
     assert!(named <= BLOCKS * 5 / 4, "its chunks hold {named} blocks");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_earlier_map_and_the_pages_of_a_later_one_give_every_block_that_was_not_written() {
+    const BLOCKS: u64 = 2048;
+    let (cluster, mut rng) = (testing::cluster(3).await, seeded(1));
+    let site = cluster.site();
+    testing::create(&site, "d", noise(1, 8 * MIB)).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let hold = site.open_hold("snapshot", "snapshot").await.unwrap();
+    let mut cuts = Vec::new();
+    // Few writes stay in patches, and many replace leaves.
+    for writes in [8, 150, 8, 8, 150, 100, 8, 150] {
+        let mut written = HashSet::new();
+        for _ in 0..writes {
+            let (at, blocks) = (rng.random_range(0..BLOCKS - 6), rng.random_range(1..=6));
+            disk.write(at * 4096, noise(rng.random(), blocks as usize * 4096), false)
+                .await
+                .unwrap();
+            written.extend(at..at + blocks);
+        }
+        cuts.push((disk.hold_writes().release().root(&hold).await.unwrap().root, written));
+    }
+    let (last, mut made_again) = (cuts[cuts.len() - 1].0, 0);
+    for (index, (basis, _)) in cuts.iter().enumerate() {
+        let stock = tree::Memory::default();
+        let mut due = vec![(basis.top.unwrap().page, true), (last.top.unwrap().page, false)];
+        while let Some((id, with_data)) = due.pop() {
+            if id.is_page() || with_data {
+                let chunk = site.get(&[id]).await.unwrap().remove(0);
+                let page = id.is_page().then(|| Page::decode(&chunk).unwrap());
+                due.extend(page.iter().flat_map(Page::children).map(|id| (id, with_data)));
+                stock.chunks.lock().insert(id, chunk);
+            }
+        }
+        let before = stock.chunks.lock().len();
+        tree::holes::copy_again(&stock, last, *basis).await.unwrap();
+        made_again += stock.chunks.lock().len() - before;
+        let is_written = |block: &u64| cuts[index + 1..].iter().any(|it| it.1.contains(block));
+        for block in (0..BLOCKS).filter(|block| !is_written(block)) {
+            let read = tree::read(&stock, last, block * 4096..(block + 1) * 4096).await;
+            assert!(read.is_ok(), "block {block} has not been written since cut {index}");
+        }
+    }
+    assert!(made_again > 0, "no fold copied anything");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 //! A [`Salvage`] makes holes, a write [closes](close) them, and [`fill`] puts back what belongs there.
 
 mod blocks;
+mod copied;
 mod edit;
 mod fill;
 mod mask;
@@ -15,6 +16,7 @@ use std::collections::BTreeSet;
 use async_trait::async_trait;
 use format::Fingerprint;
 
+pub use self::copied::copy_again;
 pub use self::edit::{close, closing};
 pub use self::fill::{StandIns, blank, fill, fill_blank};
 pub use self::mask::{missing, require_arrived, spans};

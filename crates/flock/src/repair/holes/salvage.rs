@@ -10,6 +10,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::{Name, Root};
 use futures::{StreamExt, TryStreamExt, stream};
+use link::Wanted;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use utoipa::ToSchema;
@@ -126,7 +127,7 @@ impl Flocks {
                 job.save(&tx);
             }
             let names = dependents::with_own(&tx, &job).await?;
-            Ok(Some((job.cargo(&tx).await?.description, job, names)))
+            Ok(Some((job.cargo(&tx).await?, job, names)))
         };
         let end = |tx: Txn| async move {
             let cause = "the destination gave up the source, and salvaged what had arrived";
@@ -135,14 +136,17 @@ impl Flocks {
         let (stock, mut all) = (&Stock::open(self, IfAbsent::Prove).await?, BTreeSet::new());
         let mut deadline = None;
         // A clone or a hand-over may add to what waits at any time.
-        while let Some((sent, Job { flock, task, .. }, names)) = self.transact(read).await? {
+        while let Some((cargo, Job { flock, task, .. }, names)) = self.transact(read).await? {
             if deadline.is_some_and(|deadline| Instant::now() > deadline) {
                 return Err(Error::Conflict(format!(
                     "what had arrived is salvaged, but job {id} is still launching it; see `job show`"
                 )));
             }
+            if deadline.is_none() {
+                Box::pin(copy_unchanged(stock, &cargo.wanted)).await?;
+            }
             let maps = tree::holes::Salvage::new(stock).await.map_err(disk::DiskError::from)?;
-            let maps = Maps::Salvage(Box::new(maps));
+            let (maps, sent) = (Maps::Salvage(Box::new(maps)), cargo.description);
             let salvage = Salvage { flocks: self, job: id, from: task.from, sent, stock, maps };
             for name in &names {
                 Box::pin(salvage.flock(&flock.sibling(name))).await?;
@@ -155,6 +159,13 @@ impl Flocks {
         }
         Ok(all)
     }
+}
+
+/// So that no block which the source's folds have only copied becomes a hole.
+async fn copy_unchanged(stock: &Stock<'_>, wanted: &[Wanted]) -> Result<(), disk::DiskError> {
+    let copy = |it: &Wanted| Some(tree::holes::copy_again(stock, it.root, it.basis?));
+    let each = Vec::from_iter(wanted.iter().filter_map(copy));
+    Ok(stream::iter(each).buffer_unordered(ROOTS_AT_ONCE).try_collect().await?)
 }
 
 /// Gives whole roots to what waits for a transfer.
