@@ -1,4 +1,3 @@
-# Expected to fail: Rules that were narrowed while a schedule had no standby delete the former standby's history after a move there, unasked.
 """No snapshot goes unasked. The operator agreed to deletions at east alone, and then moves the flock to west.
 
 In the control the rules are not narrowed."""

@@ -1,4 +1,3 @@
-# Expected to fail: If the home has no scheduled snapshot left, new rules delete the standby's without asking.
 """A change that would delete snapshots at the standby asks.
 
 The schedule is ended, and its snapshots are deleted at the home, so that west has the only history. Then the flock

@@ -1,4 +1,3 @@
-# Expected to fail: Naming a standby again while the link is cut deletes its snapshots without asking.
 """A change that would delete snapshots at the standby asks, also if that does not answer.
 
 The copies are stopped, and the rules narrowed for east alone. Then west is named again. In the control the link is up."""

@@ -1,4 +1,3 @@
-# Expected to fail: The API ends a schedule when it is sent `{"off": false}`.
 """Only what is given changes, so a request that says not to end the schedule does not end it.
 
 In the control each request has a priority too."""

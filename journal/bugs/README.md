@@ -467,12 +467,13 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
-- [A move prunes a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md) (open)
+- [A move pruned a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
-- [`protect` prunes the standby unasked if the home has no history](loss-protect-prunes-standby-unasked-if-home-has-no-history.md) (open)
-- [`protect` behind a cut link prunes the standby unasked](loss-protect-with-link-cut-prunes-standby-unasked.md) (open)
+- [A promotion pruned what the old home's later rules had kept](loss-promotion-prunes-what-old-homes-later-rules-kept.md)
+- [`protect` pruned the standby unasked if the home had no history](loss-protect-prunes-standby-unasked-if-home-has-no-history.md)
+- [`protect` behind a cut link pruned the standby unasked](loss-protect-with-link-cut-prunes-standby-unasked.md)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
 - [`prune` deleted writes whose copy had never crossed](loss-prune-deletes-writes-of-copy-that-never-crossed.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
@@ -607,7 +608,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
-- [`{"off": false}` ends a schedule](wrong-protect-with-off-false-ends-the-schedule.md) (open)
+- [`{"off": false}` ended a schedule](wrong-protect-with-off-false-ends-the-schedule.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A refused move showed as running for good after its destination's restore](wrong-refused-move-shows-as-running-after-restore.md)
 - [A schedule forgot its failure while it tried again](wrong-schedule-forgets-its-failure-while-it-tries-again.md)

@@ -1,7 +1,9 @@
-# A move prunes a former standby's history unasked
+# A move pruned a former standby's history unasked
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+**Found by** a tester (a model).
 
-**Cause,** reasoned and not confirmed. Rules that were narrowed with no standby follow the flock to a site that was never counted.
+**Cause.** Rules that were narrowed with no standby followed the flock to a site that was never counted.
 
-**What to try.** Count at every site that holds the flock's snapshots, or let new rules spare what a site held before they were agreed for it.
+**Fix.** A plan says where its deletions were agreed, and every other site spares what it would lose. See [Narrower rules](../narrower-rules.md).
+
+**Test.** The case of this name.

@@ -1,7 +1,9 @@
-# `protect` prunes the standby unasked if the home has no history
+# `protect` pruned the standby unasked if the home had no history
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+**Found by** a tester (a model).
 
-**Cause,** reasoned and not confirmed. `narrowing::deletions` takes a home with no scheduled snapshot for a first schedule.
+**Cause.** `narrowing::deletions` took a home with no scheduled snapshot for a first schedule.
 
-**What to try.** Skip the question only if the flock has never had a plan.
+**Fix.** The standby is asked if the flock has ever had a schedule and was ever sent there. See [Narrower rules](../narrower-rules.md).
+
+**Test.** The case of this name.

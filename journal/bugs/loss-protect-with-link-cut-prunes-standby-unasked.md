@@ -1,7 +1,9 @@
-# `protect` behind a cut link prunes the standby unasked
+# `protect` behind a cut link pruned the standby unasked
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+**Found by** a tester (a model).
 
-**Cause,** reasoned and not confirmed. `narrowing::deletions` excuses a silent standby if the rules keep as much as the home's last, which a new standby never had.
+**Cause.** A silent standby was excused if the rules kept as much as the home's last, which a new standby never had.
 
-**What to try.** Excuse it only if it is the same standby.
+**Fix.** Only a site that was under those rules is excused. See [Narrower rules](../narrower-rules.md).
+
+**Test.** The case of this name.

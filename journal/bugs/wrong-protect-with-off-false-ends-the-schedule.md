@@ -1,7 +1,9 @@
-# `{"off": false}` ends a schedule
+# `{"off": false}` ended a schedule
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+**Found by** a tester (a model).
 
-**Cause,** reasoned and not confirmed. A request that gives nothing ends the schedule, and a false flag cannot be told from an absent one.
+**Cause.** A request that gives nothing ends the schedule, and a false flag could not be told from an absent one.
 
-**What to try.** Make the flags optional.
+**Fix.** The flags are optional. Only `off`, or a request with no field but its id, as 0.9.0's clients send, ends a schedule.
+
+**Test.** The case of this name.

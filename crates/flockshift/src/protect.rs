@@ -87,16 +87,16 @@ impl Protect {
             every_s: self.every.map(|every| every.as_secs_f64()),
             keep: self.rules.change(),
             priority: self.priority,
-            no_standby: self.no_standby,
-            off: self.off,
-            may_delete: self.yes,
+            no_standby: self.no_standby.then_some(true),
+            off: self.off.then_some(true),
+            may_delete: self.yes.then_some(true),
             ..ProtectRequest::default()
         };
         // Elsewhere the site's refusal says what would go.
         if !self.yes && std::io::stdin().is_terminal() {
-            let trial = ProtectRequest { dry_run: true, ..request.clone() };
+            let trial = ProtectRequest { dry_run: Some(true), ..request.clone() };
             let Protected { deletes, .. } = session.act(target, "protect", &trial).await?;
-            request.may_delete = deletes.as_deref().map(confirm).transpose()?.is_some();
+            request.may_delete = deletes.as_deref().map(confirm).transpose()?.map(|()| true);
         }
         let done: Protected = session.act(target, "protect", &request).await?;
         let off = format!("{target} is no longer protected.");

@@ -18,15 +18,15 @@ const KEEP_DEFAULT: Keep = Keep { last: 12, daily: 7, ..Keep::NONE };
 const KEEP_MAX: u64 = SNAPSHOTS_MAX as u64 * 3 / 4;
 
 /// Sets, changes or ends a flock's schedule of snapshots, copies and pruning. What is left out
-/// stays as it is, but a request that gives nothing at all ends the schedule.
+/// stays as it is. A request with no field but `request_id` ends the schedule, as `off` does.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ProtectRequest {
     /// The site that gets the copies. A new schedule without it only takes snapshots.
     pub to: Option<String>,
     /// Stops the copies, and goes on taking snapshots.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub no_standby: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub no_standby: Option<bool>,
     /// The time between snapshots. A new schedule needs it.
     pub every_s: Option<f64>,
     /// Which of the schedule's own snapshots each site keeps. A new schedule without it keeps the
@@ -35,14 +35,14 @@ pub struct ProtectRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub priority: Option<Priority>,
     /// Ends the schedule, and leaves its snapshots.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub off: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub off: Option<bool>,
     /// Allows rules that delete snapshots which are kept now. Otherwise those are refused.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub may_delete: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may_delete: Option<bool>,
     /// Changes nothing, and answers with `deletes`.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub dry_run: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dry_run: Option<bool>,
     pub request_id: Option<String>,
 }
 
@@ -72,15 +72,25 @@ impl KeepChange {
 }
 
 impl ProtectRequest {
+    pub fn may_delete(&self) -> bool {
+        self.may_delete == Some(true)
+    }
+
+    pub fn is_dry_run(&self) -> bool {
+        self.dry_run == Some(true)
+    }
+
     /// The rule that replaces `known` at the flock's home, `me`.
     pub fn rule(&self, known: Option<&Rule>, flock: &Flock, me: &Name) -> Result<Option<Rule>> {
         let invalid = |text: &str| Err(Error::Invalid(text.into()));
-        let Self { to, no_standby, every_s, keep, priority, off, .. } = self;
+        let Self { to, every_s, keep, .. } = self;
+        let (off, no_standby) = (self.off == Some(true), self.no_standby == Some(true));
         let is_bare = to.is_none() && !no_standby && every_s.is_none() && keep.is_none();
-        if is_bare && (*off || priority.is_none()) {
+        // Clients of 0.9.0 end a schedule with an empty request.
+        if (is_bare && off) || (Self { request_id: None, ..self.clone() }) == Self::default() {
             return Ok(None);
         }
-        if *off || (*no_standby && to.is_some()) {
+        if off || (no_standby && to.is_some()) {
             return invalid("`off` takes no settings, and `no_standby` takes no site");
         }
         let every = every_s.map(|seconds| Duration::try_from_secs_f64(seconds).unwrap_or_default());
@@ -125,6 +135,10 @@ mod tests {
         let (north, keep) = (name("north"), Keep { last: 60, monthly: 84, ..Keep::NONE });
         for (request, expected) in [
             (json!({ "priority": "high" }), (&north, 60, keep)),
+            (json!({ "off": false }), (&north, 60, keep)),
+            (json!({ "no_standby": false }), (&north, 60, keep)),
+            (json!({ "may_delete": false }), (&north, 60, keep)),
+            (json!({ "dry_run": false }), (&north, 60, keep)),
             (json!({ "every_s": 5 }), (&north, 5, keep)),
             (json!({ "to": "south" }), (&name("south"), 60, keep)),
             (json!({ "no_standby": true }), (home, 60, keep)),

@@ -69,7 +69,7 @@ impl Action for PruneRequest {
 
 impl Action for ProtectRequest {
     fn id(&self) -> Option<&String> {
-        self.request_id.as_ref().filter(|_| !self.dry_run)
+        self.request_id.as_ref().filter(|_| !self.is_dry_run())
     }
 }
 

@@ -1,84 +1,181 @@
-//! How many snapshots a change of a schedule would delete, at the flock's home and at its standby.
+//! No change of a schedule's rules deletes a snapshot, at any site, unless someone has agreed to that.
+//!
+//! The home [counts](deletions) what would go there and at the standby, and the [plan](Plan::agreed) says
+//! where that was accepted. Any other site that takes the plan in [spares](spare) what it would lose, however
+//! the plan came. See journal/narrower-rules.md.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use catalog::Txn;
 use format::Name;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{Entry, Flock, Key, Plan, Rule, Schedule};
+use crate::records::{Flock, Key, Plan, Rule, Schedule};
 use crate::retention::pruning::Pruning;
-use crate::{Flocks, Result};
+use crate::transfer::wire::{decode, encode};
+use crate::{Error, Flocks, Keep, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+const READ_AT_ONCE: usize = 32;
+const FLOCKS_PER_CALL: usize = 100;
 
-#[derive(Serialize, Deserialize)]
-struct CountDeleted {
-    key: Key,
-    lineage: String,
-    /// As JSON, since its optional fields have no positional form.
-    rule: String,
+/// A flock at its home, and the rule that it is to get.
+pub struct Change<'a> {
+    pub flock: &'a Flock,
+    pub known: Option<&'a Schedule>,
+    pub rule: &'a Rule,
 }
 
-rpc::method!(CountDeleted, "flock.count-deleted.v1" -> Result<usize>);
+#[derive(Serialize, Deserialize)]
+struct Asked {
+    key: Key,
+    lineage: String,
+    keep: Keep,
+}
+
+/// A list of [`Asked`], encoded as a letter is.
+#[derive(Serialize, Deserialize)]
+struct CountDeleted(Bytes);
+
+rpc::method!(CountDeleted, "flock.count-deleted.v2" -> Result<usize>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    wan.handle_with(flocks, |flocks, call: Call, asked: CountDeleted| async move {
-        let (caller, me) = (&flocks.caller(&call).await?, &flocks.name);
-        let CountDeleted { key, lineage, rule } = &asked;
-        let unreadable = |error| crate::Error::Invalid(format!("the rule cannot be read: {error}"));
-        let rule = &serde_json::from_str(rule).map_err(unreadable)?;
-        let count = |tx: Txn| async move {
-            let Some(mut flock) = Flock::find_of(&tx, key, lineage).await? else { return Ok(0) };
-            flock.standing.term.home = caller.clone();
-            count(&tx, &flock, rule, me).await
-        };
-        flocks.transact(count).await
+    wan.handle_with(flocks, |flocks, call: Call, CountDeleted(asked)| async move {
+        flocks.caller(&call).await?;
+        count(&flocks, &decode::<Vec<Asked>>(&asked)?).await
     });
 }
 
-/// The snapshots that site `me` keeps now, and would not under `rule`.
-async fn count(tx: &Txn, flock: &Flock, rule: &Rule, me: &Name) -> Result<usize> {
-    let now = Schedule::find(tx, flock).await?;
-    let now = now.unwrap_or_else(|| Schedule::new(Plan::after(None, flock, None)));
-    let mut then = now.clone();
-    (then.plan.rule, then.plan.is_homeless) = (Some(rule.clone()), false);
-    let anyway = Pruning::unkept(tx, flock, &now, me).await?;
-    Ok(Pruning::unkept(tx, flock, &then, me).await?.difference(&anyway).count())
+/// The ids of the snapshots that site `me` keeps under its `known` schedule, and would not by `keep`.
+async fn given_up(
+    tx: &Txn,
+    flock: &Flock,
+    known: Option<&Schedule>,
+    keep: Keep,
+    me: &Name,
+) -> Result<BTreeSet<String>> {
+    let in_force = known.and_then(|it| it.rule_at(flock, me)).map(|rule| rule.keep);
+    Pruning::given_up(tx, flock, in_force, keep).await
 }
 
-/// What would be deleted if `rule` replaced `known`, in words, or `None` for nothing.
-pub async fn deletions(
-    flocks: &Flocks,
-    flock: &Flock,
-    known: Option<&Rule>,
-    rule: &Rule,
-) -> Result<Option<String>> {
-    let (me, standby) = (&flocks.name, rule.standby(flock));
-    let keeps_as_much = known.is_some_and(|known| rule.keep.or(known.keep) == rule.keep);
-    if keeps_as_much && (rule.is_local() || known.is_some_and(|it| it.standby(flock) == standby)) {
-        return Ok(None);
-    }
-    let at = |count: usize, site: &Name| {
-        let plural = if count == 1 { "" } else { "s" };
-        (count > 0).then(|| format!("{count} snapshot{plural} of {} at {site}", flock.key))
+/// For a site that replaces its `known` schedule with `plan`. Unless that was agreed for this site, the snapshots
+/// that it would lose, now or sooner than by the old rules, stop being the schedule's.
+pub async fn spare(
+    tx: &Txn,
+    flock: &mut Flock,
+    known: Option<&Schedule>,
+    plan: &Plan,
+    me: &Name,
+) -> Result<()> {
+    let Some(rule) = plan.rule.as_ref().filter(|_| !plan.agreed.contains(me)) else {
+        return Ok(());
     };
-    let here = flocks.transact(|tx| async move { count(&tx, flock, rule, me).await }).await?;
-    // A first schedule has nothing to delete there, and must not wait for the link.
-    let there = if rule.is_local() || !flock.snapshots.iter().any(Entry::is_schedules) {
-        None
-    } else {
-        let (key, lineage) = (flock.key.clone(), flock.lineage.clone());
-        let ask = CountDeleted { key, lineage, rule: serde_json::json!(rule).to_string() };
-        match flocks.link.call(standby, &ask, TIMEOUT).await {
-            Ok(Ok(count)) => at(count, standby),
-            _ if keeps_as_much => None,
-            _ => Some(format!(
-                "an unknown number of {}'s snapshots at {standby}, which does not answer",
-                flock.key
-            )),
+    let spared = match known.and_then(|it| it.plan.rule.as_ref()) {
+        Some(old) if rule.keep.covers(old.keep) => {
+            given_up(tx, flock, known, rule.keep, me).await?
+        }
+        _ => {
+            flock.committed().filter(|it| it.is_schedules()).map(|it| it.label.id.clone()).collect()
         }
     };
-    Ok(at(here, me).into_iter().chain(there).reduce(|here, there| format!("{here} and {there}")))
+    if !spared.is_empty() {
+        flock.snapshots.iter_mut().for_each(|it| it.is_recalled |= spared.contains(&it.label.id));
+        flock.save(tx);
+    }
+    Ok(())
+}
+
+async fn count(flocks: &Flocks, all: &[Asked]) -> Result<usize> {
+    let counts = all.iter().map(|Asked { key, lineage, keep }| {
+        flocks.transact(move |tx| async move {
+            let Some(flock) = Flock::find_of(&tx, key, lineage).await? else { return Ok(0) };
+            let known = Schedule::find(&tx, &flock).await?;
+            Ok(given_up(&tx, &flock, known.as_ref(), *keep, &flocks.name).await?.len())
+        })
+    });
+    let counts = stream::iter(Vec::from_iter(counts)).buffer_unordered(READ_AT_ONCE);
+    Ok(counts.try_collect::<Vec<usize>>().await?.iter().sum())
+}
+
+/// `None` if the site does not answer.
+async fn count_at(flocks: &Flocks, site: &Name, all: &[Asked]) -> Option<usize> {
+    let mut sum = 0;
+    for some in all.chunks(FLOCKS_PER_CALL) {
+        sum += flocks.link.call(site, &CountDeleted(encode(&some)), TIMEOUT).await.ok()?.ok()?;
+    }
+    Some(sum)
+}
+
+impl Change<'_> {
+    /// For [`Plan::agreed`], given whether an operator has accepted its [`deletions`]. An earlier agreement stands
+    /// where the change is harmless, since the standby may not have heard of it yet.
+    pub fn agreed(&self, is_accepted: bool) -> BTreeSet<Name> {
+        let home = &self.flock.standing.term.home;
+        let is_agreed = |site: &&Name| match self.is_harmless_at(site) {
+            true => self.known.is_some_and(|it| it.plan.agreed.contains(*site)),
+            false => is_accepted || (*site != home && self.standby_at_risk().is_none()),
+        };
+        [home, self.rule.standby(self.flock)].into_iter().filter(is_agreed).cloned().collect()
+    }
+
+    fn asked(&self) -> Asked {
+        let Flock { key, lineage, .. } = self.flock;
+        Asked { key: key.clone(), lineage: lineage.clone(), keep: self.rule.keep }
+    }
+
+    /// Whether the site has kept the schedule's snapshots by rules that the new ones cover.
+    fn is_harmless_at(&self, site: &Name) -> bool {
+        let in_force = self.known.and_then(|it| it.rule_at(self.flock, site));
+        in_force.is_some_and(|known| self.rule.keep.covers(known.keep))
+    }
+
+    /// The standby, if it may lose snapshots. A first schedule, and one with a standby that has never held
+    /// the flock, do not wait for the link.
+    fn standby_at_risk(&self) -> Option<&Name> {
+        let Self { flock, known, rule } = self;
+        let standby = Some(rule.standby(flock)).filter(|_| !rule.is_local())?;
+        let has_had_one =
+            known.is_some() || flock.snapshots.iter().any(|it| it.label.is_scheduled());
+        let was_sent_some = flock.readers.contains(standby) || flock.offered_to.contains(standby);
+        (has_had_one && was_sent_some && !self.is_harmless_at(standby)).then_some(standby)
+    }
+}
+
+/// What the changes would delete, in words, or `None` for nothing. They are to the flocks of `owner`.
+pub async fn deletions(
+    flocks: &Flocks,
+    owner: &str,
+    changes: &[Change<'_>],
+) -> Result<Option<String>> {
+    let (me, mut by_standby) = (&flocks.name, BTreeMap::<_, Vec<_>>::new());
+    for change in changes {
+        if let Some(standby) = change.standby_at_risk() {
+            by_standby.entry(standby).or_default().push(change.asked());
+        }
+    }
+    let here =
+        Vec::from_iter(changes.iter().filter(|it| !it.is_harmless_at(me)).map(Change::asked));
+    let there = Vec::from_iter(by_standby.iter().map(|(site, all)| count_at(flocks, site, all)));
+    let (here, there) = tokio::join!(count(flocks, &here), join_all(there));
+    let counts = [(me, Some(here?))].into_iter().chain(by_standby.keys().copied().zip(there));
+    let words = counts.filter_map(|(site, count)| match count {
+        Some(0) => None,
+        Some(1) => Some(format!("1 snapshot of {owner} at {site}")),
+        Some(count) => Some(format!("{count} snapshots of {owner} at {site}")),
+        None => Some(format!(
+            "an unknown number of {owner}'s snapshots at {site}, which does not answer"
+        )),
+    });
+    Ok(words.reduce(|all, next| format!("{all} and {next}")))
+}
+
+pub fn refusal(deletions: &str) -> Error {
+    Error::Conflict(format!(
+        "these rules would delete {deletions}, for good; add --yes (in the API, may_delete) to do so"
+    ))
 }

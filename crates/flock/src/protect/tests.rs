@@ -30,6 +30,7 @@ fn plan(changes: u64, last: u32) -> Plan {
         is_waived: false,
         is_homeless: false,
         restored: Default::default(),
+        agreed: [name("west")].into(),
     }
 }
 
@@ -71,7 +72,7 @@ impl West {
     /// Protects the flock, and returns how to take its schedule's turn some hours from now.
     async fn protect_hourly(&self) -> impl AsyncFn(i64) {
         let (to, every_s) = (Some("east".into()), Some(3600.));
-        let request = ProtectRequest { to, every_s, may_delete: true, ..Default::default() };
+        let request = ProtectRequest { to, every_s, may_delete: Some(true), ..Default::default() };
         self.flocks.protect(&name("acme"), &name("shop"), request).await.unwrap();
         async move |hours| {
             let now = time() + SignedDuration::from_hours(hours);

@@ -62,16 +62,21 @@ impl Pruning {
         })
     }
 
-    /// Those that the schedule's rules do not keep. A lock or a restore only puts their deletion off.
-    pub async fn unkept(
+    /// The schedule's snapshots that `keep` would not keep, and that the rules `in_force` do. A lock or a
+    /// restore only puts their deletion off.
+    pub async fn given_up(
         tx: &Txn,
         flock: &Flock,
-        schedule: &Schedule,
-        me: &Name,
+        in_force: Option<Keep>,
+        keep: Keep,
     ) -> Result<BTreeSet<String>> {
-        let Some(rule) = schedule.rule_at(flock, me) else { return Ok(BTreeSet::new()) };
-        let damage = &flock.damage(tx).await?;
-        Ok(rule.keep.unkept(&among(&flock.graded(damage), Entry::is_schedules)))
+        if in_force.is_some_and(|it| keep.covers(it))
+            || !flock.snapshots.iter().any(Entry::is_schedules)
+        {
+            return Ok(BTreeSet::new());
+        }
+        let own = &among(&flock.graded(&flock.damage(tx).await?), Entry::is_schedules);
+        Ok(&keep.unkept(own) - &in_force.map(|it| it.unkept(own)).unwrap_or_default())
     }
 
     async fn guarded(

@@ -1,0 +1,25 @@
+# Narrower rules
+
+[`protect` asks](repeating-a-command.md) before new keep rules delete snapshots. Three cases got past the question, each by a site
+that the home had not counted: a former standby that the flock then moved to, a standby that had the only history, and one behind a cut link.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Mend the two excuses for not asking the standby | It leaves the move |
+| Count at every site that has ever held the flock | It closes all three. But a lost third site makes every narrowing ask, and rules also change with no command: a promotion overrules the old home's later rules, and a flock takes its project's |
+| Each site checks whenever it becomes the home or the standby | That needs a step in every transaction that can change a term |
+| **A plan names the sites where its deletions were agreed. Any other site spares what it would lose, as it takes the plan in** | Chosen. A plan is stored in two places, by the home and by a site that hears of it, and no site prunes by a plan that it has not stored |
+
+The second option's gap was reasoned first and then shown: `loss-promotion-prunes-what-old-homes-later-rules-kept` fails on the code from before.
+
+A spared snapshot stops being the schedule's, like those that `--off` leaves, and `prune` or `rm` deletes it. So a miscount now costs room, and no history.
+
+**A first try spared too few.** It took only those that the new rules did not keep at that moment. Of seven snapshots under `--keep-last 2`, five were spared,
+and the move's case still lost one, which the next snapshot displaced. The old rules would have kept it for 28 more. Now a site that nobody counted spares all that it has.
+
+An agreement is dropped by default: only a command writes it, for the sites that it counted, and carries it on while the rules keep no less and the site is still the home or the standby.
+Without that, a change of priority behind a cut link would have undone a `--yes`.
+
+**Not covered.** Rules that 0.9.0 narrowed were never agreed anywhere, and a former standby that has already stored them prunes by them if the flock moves there.
