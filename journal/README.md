@@ -148,6 +148,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Where a guest's writes wait](disk-journal.md) | A write is answered once all of its journal's storage nodes have it, so a host keeps nothing |
 | [One sync for a flush](flush-log.md) | Small flushes share a ring of checksummed sectors on each node |
 | [Large writes](large-writes.md) | A stream goes straight to chunks, under a hold that anyone can move forward |
+| [A node's threads](threads.md) | Blocking work gets one more thread at a time, so a busy processor does not multiply them |
+| [A paused leader](paused-leader.md) | A host whose guest waits tells the voters, which check for themselves |
 | [Guests' disks beside Ceph](guest-io.md) | Pauses, wake-ups and failed nodes, and the targets that are not shown to be met |
 | [Damaged journals](journal-damage.md) | Recovery takes each entry from any sound copy, and a mark of the last sync tells damage from a torn tail |
 | [One cut across hosts](cut.md) | All hosts hold writes before any releases them. No clock is used |

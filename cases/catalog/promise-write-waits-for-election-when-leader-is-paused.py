@@ -1,4 +1,3 @@
-# Expected to fail: A guest's write can wait 1.7 s for a paused node.
 """A guest's write waits less than 0.5 s for a paused node of three, also for the one that leads the catalog.
 
 Each node is paused in turn, so one of them is the leader. In the control none is."""

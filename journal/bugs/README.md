@@ -347,7 +347,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
-- [A write waits for an election when the catalog's leader is paused](promise-write-waits-for-election-when-leader-is-paused.md) (open)
+- [A write waited for an election when the catalog's leader was paused](promise-write-waits-for-election-when-leader-is-paused.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md) (open)
 - [A restore must need no `--force` once every log is lost](restore-needs-no-force-once-every-log-is-lost.md)
 - [`site backup` replaced a link or a pipe](wrong-backup-replaces-link-or-pipe.md)

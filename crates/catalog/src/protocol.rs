@@ -221,6 +221,12 @@ pub struct IsVouchedFor;
 
 rpc::method!(IsVouchedFor, "catalog.is-vouched-for.v1" -> Result<bool, NotLeader>);
 
+/// Tells a voter that the leader with this ballot keeps a guest waiting, and is late with a ping.
+#[derive(Serialize, Deserialize)]
+pub struct Suspect(pub Ballot);
+
+rpc::method!(Suspect, "catalog.suspect.v1" -> ());
+
 /// A long poll for changes under a prefix.
 #[derive(Serialize, Deserialize)]
 pub struct Watch {

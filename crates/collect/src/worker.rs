@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use format::{Chunk, Fingerprint, Page};
 use parking_lot::Mutex;
-use rpc::Router;
+use rpc::{Crew, Router};
 use site::{Lookup, Site, Standing, Storage};
 use store::{Freed, Marked, Marking};
 
@@ -57,7 +57,11 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
     let worker = &Arc::new(Worker { site, storage, current, first_generation });
     router.handle(|_, Ping| async {});
     router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
-    router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
+    // Every other node sends these at once, and they take turns at one lock.
+    let accepting = Crew::new(1);
+    router.handle_with(worker, move |worker, _, request| {
+        accepting.run(move || worker.accept(request))
+    });
     router.handle_with(worker, |worker, _, request| async move { worker.walk(request).await });
     router.handle_with(worker, |worker, _, request| blocking(move || worker.has_marks(request)));
     router.handle_with(worker, |worker, _, request| async move { worker.mark_all(request).await });

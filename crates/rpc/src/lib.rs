@@ -10,6 +10,7 @@
 mod backoff;
 mod certificate;
 mod connection;
+mod crew;
 mod endpoint;
 mod frame;
 #[cfg(feature = "fuzzing")]
@@ -36,6 +37,7 @@ pub use async_recursion::async_recursion as boxed;
 pub use backoff::Backoff;
 pub use certificate::{Authority, CertificateError, Identity, KeyId, NodeKey};
 pub use connection::Connection;
+pub use crew::Crew;
 pub use endpoint::Endpoint;
 use format::Name;
 pub use frame::{PAYLOAD_BYTES_MAX, in_place};

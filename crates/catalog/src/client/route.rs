@@ -53,6 +53,8 @@ pub struct Route {
     pub session: parking_lot::Mutex<Session>,
     /// See [`super::Catalog::table`].
     pub tables: parking_lot::Mutex<HashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
+    /// Held while the leader is suspected of being late.
+    pub suspicion: Arc<Mutex<()>>,
     searching: Mutex<()>,
     rounds: AtomicU64,
     /// The highest revision that this client has heard of.
@@ -78,6 +80,7 @@ impl Route {
             windows: Default::default(),
             session: parking_lot::Mutex::default(),
             tables: parking_lot::Mutex::default(),
+            suspicion: Arc::default(),
             searching: Mutex::new(()),
             rounds: AtomicU64::new(0),
             revision: AtomicU64::new(0),

@@ -193,6 +193,7 @@ struct Voter {
     restore: watch::Receiver<u64>,
     /// See [`returning`].
     has_asked: watch::Sender<bool>,
+    checking_leader: tokio::sync::Mutex<()>,
     vouching: vouching::Vouching,
     commits: commits::Commits,
     reads: reads::Reads,
@@ -256,6 +257,7 @@ async fn run(
         me,
         restore: options.client.as_ref().map_or(watch::channel(0).1, Catalog::latest_restore),
         has_asked: watch::Sender::new(false),
+        checking_leader: Default::default(),
         options,
         endpoint,
         log,

@@ -17,7 +17,7 @@ use crate::client::turns::{Place, Turns};
 use crate::protocol::{
     Ballot, Busy, CATCH_UP_WAIT, CaughtUp, Delta, Expired, FIND_WAIT, Find, Heartbeat,
     IsVouchedFor, LONG_POLL, NotLeader, Presence, PresenceDelta, Read, Refresh, Relay, Sighting,
-    Submit, Turn, Voters, Watch,
+    Submit, Suspect, Turn, Voters, Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -56,6 +56,9 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         |voter, call, request| async move { voter.refresh(&call, request).await },
     );
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
+    router.handle_with(voter, |voter, _, Suspect(ballot)| async move {
+        voter.check_leader(ballot).await
+    });
     router.handle_with(voter, |voter, _, IsVouchedFor| async move {
         let ballot = voter.leading()?;
         match voter.ask_vouchers(ballot).await {

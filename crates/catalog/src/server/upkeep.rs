@@ -12,7 +12,8 @@ use super::Voter;
 use super::metrics::METRICS;
 use super::peers::{CONTROL_LANE, ENTRIES_LANE};
 use super::types::{Vote, ballot_of, position_of, voters_of};
-use crate::protocol::Leader;
+use crate::protocol::{Ballot, Leader};
+use crate::reach;
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// Longer than the others wait before they elect another leader.
@@ -24,6 +25,9 @@ const CHECKPOINT_PAUSE: Duration = Duration::from_millis(50);
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// A refused connection takes one round trip. Anything slower is left to the election timeout.
 const REFUSAL_TIME_MAX: Duration = Duration::from_millis(200);
+/// As long as a journal's writer waits for a silent node, so that the election is over when it needs the catalog.
+const PING_TIME_MAX: Duration = Duration::from_millis(180);
+const PING_STEPS: u32 = 6;
 /// The gap between followers' campaigns after the leader's death, so that they do not collide.
 const STAGGER: Duration = Duration::from_millis(100);
 
@@ -170,6 +174,27 @@ impl Voter {
                 biased;
                 _ = leaders.changed() => {}
                 () = succeed => {}
+            }
+        }
+    }
+
+    /// Takes the leader for dead if it misses a ping. It is replaced only if most voters find the same.
+    pub(super) async fn check_leader(&self, suspected: Ballot) {
+        let leader = self.leader.borrow().clone();
+        let leader = leader.filter(|it| it.ballot == suspected && it.peer.name != self.me.name);
+        let (Some(leader), Ok(_alone)) = (leader, self.checking_leader.try_lock()) else { return };
+        // In steps, so that a pause of this process or its machine does not pass for the leader's.
+        let patience = async {
+            for _ in 0..PING_STEPS {
+                sleep(PING_TIME_MAX / PING_STEPS).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = reach::answers(&self.endpoint, &leader.peer) => {}
+            () = patience => {
+                tracing::info!(leader = %leader.peer.name, "the leader keeps a guest waiting, and answers no ping");
+                self.succeed(&leader).await;
             }
         }
     }

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use rpc::Crew;
 use rustix::fs::{OFlags, fcntl_setfl};
 
 use super::file::{SegmentFile, sync_parent};
@@ -32,6 +33,8 @@ const FLUSHES_BEFORE_RETRY: u32 = 4096;
 /// Each log counts its sectors from a random multiple of this, which tells it from any other.
 const SECTORS_PER_LOG: u64 = 1 << 42;
 const LOGS: u64 = 1 << 21;
+/// The segments' own files that are synced at once.
+const SYNC_THREADS: usize = 64;
 
 /// Is told, on any thread, when what had been appended is durable.
 pub(super) type Done = Box<dyn FnOnce(Result<(), Refusal>) + Send>;
@@ -39,6 +42,7 @@ pub(super) type Done = Box<dyn FnOnce(Result<(), Refusal>) + Send>;
 pub(super) struct FlushLog {
     path: PathBuf,
     state: Mutex<State>,
+    syncs: Crew,
 }
 
 struct State {
@@ -75,8 +79,8 @@ impl Flush {
         self.waiters.into_iter().for_each(|done| done(outcome.clone()));
     }
 
-    fn sync_file(self) {
-        rpc::spawn_blocking(move || {
+    fn sync_file(self, syncs: &Crew) {
+        syncs.spawn(move || {
             let outcome = self.file.sync();
             self.answer(&outcome);
         });
@@ -94,7 +98,7 @@ impl FlushLog {
             owed: BTreeMap::new(),
             is_checkpointing: false,
         };
-        Arc::new(Self { path, state: Mutex::new(state) })
+        Arc::new(Self { path, state: Mutex::new(state), syncs: Crew::new(SYNC_THREADS) })
     }
 
     /// Takes in that no segment needs the log of an earlier process, and deletes that.
@@ -129,7 +133,7 @@ impl FlushLog {
             _ => {}
         }
         drop(state);
-        Flush { file, waiters: vec![done] }.sync_file();
+        Flush { file, waiters: vec![done] }.sync_file(&self.syncs);
     }
 
     fn make_ring(&self) {
@@ -163,11 +167,12 @@ impl FlushLog {
             let flushes = std::mem::take(&mut state.waiting);
             state.owed.extend(flushes.iter().map(|(id, it)| (*id, Arc::downgrade(&it.file))));
             drop(state);
-            if let Err(error) = ring.commit(flushes) {
+            if let Err(error) = ring.commit(flushes, &self.syncs) {
                 tracing::error!(path = ?self.path, %error, "the flush log is unused until a restart");
                 let mut state = self.state.lock();
                 state.ring = Slot::Unusable;
-                return std::mem::take(&mut state.waiting).into_values().for_each(Flush::sync_file);
+                let waiting = std::mem::take(&mut state.waiting).into_values();
+                return waiting.for_each(|flush| flush.sync_file(&self.syncs));
             }
         }
     }
@@ -247,7 +252,7 @@ impl Ring {
     }
 
     /// Every flush is answered, whether or not this succeeds.
-    fn commit(&mut self, flushes: BTreeMap<u64, Flush>) -> io::Result<()> {
+    fn commit(&mut self, flushes: BTreeMap<u64, Flush>, syncs: &Crew) -> io::Result<()> {
         let (mut records, mut sectors) = (Vec::new(), 0);
         for (id, flush) in flushes {
             match flush.file.read_unsynced(FLUSH_BYTES_MAX) {
@@ -261,7 +266,7 @@ impl Ring {
                     sectors += sectors_for(bytes.len());
                     records.push((id, position, bytes, flush));
                 }
-                _ => flush.sync_file(),
+                _ => flush.sync_file(syncs),
             }
         }
         if records.is_empty() {
@@ -281,7 +286,7 @@ impl Ring {
                 flush.file.note_durable(position + bytes.len() as u64);
                 flush.answer(&Ok(()));
             } else {
-                flush.sync_file();
+                flush.sync_file(syncs);
             }
         }
         synced

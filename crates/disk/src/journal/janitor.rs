@@ -163,8 +163,7 @@ async fn tend(
         if is_reprieved {
             return Ok(None);
         }
-        let shelf = shelf.clone();
-        if let Ok(Err(error)) = rpc::spawn_blocking(move || shelf.delete(id)).await {
+        if let Err(error) = shelf.clone().on_disk(move |shelf| Ok(shelf.delete(id)?)).await {
             tracing::warn!(disk, %error, "cannot delete an orphaned journal segment");
         }
         return Ok(None);

@@ -261,7 +261,13 @@ impl Nodes {
     /// Waits until a node that lags need be waited for no longer. True if that is because it is frozen.
     async fn patience(&self, node: &Peer, until: Instant) -> bool {
         sleep(PING_AFTER).await;
-        let ping = || timeout(PING_TIMEOUT, catalog::reach::answers(self.site.endpoint(), node));
+        let ping = || {
+            // Leaving the node takes a commit, so an election should not wait until then.
+            if self.catalog().leader().is_some_and(|leader| leader.name == node.name) {
+                self.catalog().suspect_leader();
+            }
+            timeout(PING_TIMEOUT, catalog::reach::answers(self.site.endpoint(), node))
+        };
         let frozen = Box::pin(async {
             while ping().await.is_ok() {
                 sleep(PING_AFTER).await;

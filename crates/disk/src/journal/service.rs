@@ -13,10 +13,9 @@ use std::{fs, io};
 use catalog::Catalog;
 use format::Name;
 use parking_lot::{Mutex, RwLock};
-use rpc::{Method, Reply, Router};
+use rpc::{Crew, Method, Reply, Router};
 use rustix::process::{Resource, getrlimit};
 use site::{Site, is_unreadable};
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, read_raw, sync_parent};
@@ -30,11 +29,9 @@ use super::wire::{
     Salvage, Sync, SyncedTo,
 };
 
-/// The requests that may wait for the disk at once. A stalled disk must leave some of the process's
-/// 512 blocking threads to its guests, and slow syncs must not hold appends up.
-const APPENDS_MAX: usize = 64;
-const SYNCS_MAX: usize = 192;
-const OTHERS_MAX: usize = 64;
+/// The threads that may wait for the disk at once. Syncs have their own, which hold no append up.
+const APPEND_THREADS: usize = 8;
+const OTHER_THREADS: usize = 16;
 /// Segments keep no more than one in this many of the files that the process may open.
 const OPEN_FILES_SHARE: u64 = 4;
 /// A node whose disk has stalled must still stop.
@@ -58,9 +55,8 @@ pub(super) struct Shelf {
     is_closed: RwLock<bool>,
     /// The room that the segments take. A deletion may be counted before the last append to its file.
     bytes: AtomicI64,
-    appends: Arc<Semaphore>,
-    syncs: Arc<Semaphore>,
-    others: Arc<Semaphore>,
+    appends: Crew,
+    others: Crew,
 }
 
 /// A node's journal service.
@@ -104,17 +100,8 @@ pub fn serve(
                 .await
         },
     );
-    router.handle_with(
-        &state,
-        |(shelf, catalog), _, Append { segment, position, bytes, term }| async move {
-            let (file, turns) = (shelf.opened(segment)?, shelf.appends.clone());
-            file.await_turn(position).await;
-            blocking(turns, move || {
-                in_term(&file, &catalog, term, || shelf.append(&file, position, &bytes))
-            })
-            .await
-        },
-    );
+    let appending = state.clone();
+    router.handle_with_reply(move |_, request, reply| append(appending.clone(), request, reply));
     router.handle_with_reply(move |_, request: Sync, reply| sync(state.clone(), request, reply));
     route(router, &shelf, |shelf, Fence { segment, position }| {
         shelf.replay_again(segment);
@@ -145,6 +132,22 @@ pub fn serve(
     Ok(Service(shelf))
 }
 
+/// The reply leaves from the thread that has written.
+async fn append(
+    (shelf, catalog): (Arc<Shelf>, Catalog),
+    Append { segment, position, bytes, term }: Append,
+    reply: Reply<Result<(), Refusal>>,
+) {
+    let file = match shelf.opened(segment) {
+        Ok(file) => file,
+        Err(refusal) => return reply.send(Err(refusal)),
+    };
+    file.await_turn(position).await;
+    shelf.appends.clone().spawn(move || {
+        reply.send(in_term(&file, &catalog, term, || shelf.append(&file, position, &bytes)));
+    });
+}
+
 /// The reply leaves from the thread that has synced.
 async fn sync(
     (shelf, catalog): (Arc<Shelf>, Catalog),
@@ -158,11 +161,7 @@ async fn sync(
     };
     match file.await {
         Ok(file) => {
-            let turn = shelf.syncs.clone().acquire_owned().await;
-            let done = move |synced: Result<_, _>| {
-                drop(turn);
-                reply.send(synced.and(admit(&catalog, term)));
-            };
+            let done = move |synced: Result<_, _>| reply.send(synced.and(admit(&catalog, term)));
             shelf.log.flush(segment, file, Box::new(done));
         }
         Err(refusal) => reply.send(Err(refusal)),
@@ -196,19 +195,6 @@ where
     });
 }
 
-async fn blocking<T: Send + 'static>(
-    turns: Arc<Semaphore>,
-    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
-) -> Result<T, Refusal> {
-    let turn = turns.acquire_owned().await;
-    let done = rpc::spawn_blocking(move || {
-        let _turn = turn;
-        work()
-    })
-    .await;
-    done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
-}
-
 impl Shelf {
     fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
@@ -216,8 +202,7 @@ impl Shelf {
         sync_parent(dir)?;
         let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
         let (segments, unread, headless, doubts, is_closed, bytes) = Default::default();
-        let [appends, syncs, others] =
-            [APPENDS_MAX, SYNCS_MAX, OTHERS_MAX].map(|count| Arc::new(Semaphore::new(count)));
+        let [appends, others] = [APPEND_THREADS, OTHER_THREADS].map(Crew::new);
         let shelf = Self {
             dir: dir.to_owned(),
             log,
@@ -229,7 +214,6 @@ impl Shelf {
             is_closed,
             bytes,
             appends,
-            syncs,
             others,
         };
         _ = fs::remove_file(draft_path(&log_path(dir)));
@@ -316,7 +300,7 @@ impl Shelf {
         self: Arc<Self>,
         work: impl FnOnce(&Self) -> Result<T, Refusal> + Send + 'static,
     ) -> Result<T, Refusal> {
-        blocking(self.others.clone(), move || work(&self)).await
+        self.others.clone().run(move || work(&self)).await
     }
 
     fn shelve(&self, id: u64, file: SegmentFile) {

@@ -289,8 +289,8 @@ impl Writer {
             record.save(&tx, &self.lease.disk);
             Ok::<_, DiskError>((before, record.journal))
         };
-        let (before, after) =
-            self.nodes.catalog().with_priority(Priority::Guest).grouped().transact(change).await?;
+        let catalog = self.nodes.catalog().with_priority(Priority::Guest).grouped();
+        let (before, after) = catalog.hurried(catalog.transact(change)).await?;
         self.nodes.discard(before.dropped_from(&after));
         Ok(after)
     }

@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use format::{Fingerprint, Name, Packed};
-use rpc::Call;
+use rpc::{Call, Crew};
 use store::Entry;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Service;
 use crate::layout::Partition;
@@ -21,36 +20,33 @@ use crate::wire::{
 /// queue. Writes get many, since all that wait together share one sync.
 const BULK_READ_THREADS: usize = 4;
 const OTHER_THREADS: usize = 32;
+const UPKEEP_THREADS: usize = 16;
 /// How long a report waits for live peers to acknowledge recent writes.
 const FLUSH_WAIT: Duration = Duration::from_secs(2);
 
 pub(super) type Answers = (Version, Vec<Answer>);
 
-pub(super) struct Turns {
-    bulk_reads: Arc<Semaphore>,
-    guest_reads: Arc<Semaphore>,
-    bulk_changes: Arc<Semaphore>,
-    guest_changes: Arc<Semaphore>,
+/// Each kind has its own threads, so that none waits behind another.
+pub(super) struct Crews {
+    /// For guests, for bulk, and for bulk that makes way for guests.
+    reads: [Crew; 3],
+    changes: [Crew; 3],
+    /// For repair, and for the other nodes' questions.
+    pub upkeep: Crew,
 }
 
-impl Default for Turns {
+impl Default for Crews {
     fn default() -> Self {
-        let threads = [BULK_READ_THREADS, OTHER_THREADS, OTHER_THREADS, OTHER_THREADS];
-        let [bulk_reads, guest_reads, bulk_changes, guest_changes] =
-            threads.map(Semaphore::new).map(Arc::new);
-        Self { bulk_reads, guest_reads, bulk_changes, guest_changes }
+        let kinds = |bulk| [Crew::new(OTHER_THREADS), Crew::new(bulk), Crew::background(bulk)];
+        let upkeep = Crew::new(UPKEEP_THREADS);
+        Self { reads: kinds(BULK_READ_THREADS), changes: kinds(OTHER_THREADS), upkeep }
     }
 }
 
-impl Turns {
-    pub async fn take(&self, urgent: bool, is_reading: bool) -> OwnedSemaphorePermit {
-        let turns = match (urgent, is_reading) {
-            (false, true) => &self.bulk_reads,
-            (true, true) => &self.guest_reads,
-            (false, false) => &self.bulk_changes,
-            (true, false) => &self.guest_changes,
-        };
-        Arc::clone(turns).acquire_owned().await.expect("never closed")
+impl Crews {
+    pub fn of(&self, is_reading: bool, urgent: bool, makes_way: bool) -> &Crew {
+        let crews = if is_reading { &self.reads } else { &self.changes };
+        &crews[usize::from(!urgent) + usize::from(makes_way)]
     }
 }
 
@@ -141,16 +137,13 @@ impl Service {
         work: impl FnOnce(&Self) -> Vec<Answer> + Send + 'static,
         finish: impl FnOnce(&Self, Vec<Answer>) + Send + 'static,
     ) {
-        let turn = self.turns.take(urgent, is_reading).await;
-        let work = move |service: &Self| {
-            let _turn = turn;
-            service.pulse.during(|| work(service))
-        };
-        if self.makes_way(urgent) {
+        let (service, makes_way) = (Arc::clone(&self), self.makes_way(urgent));
+        let crew = self.crews.of(is_reading, urgent, makes_way);
+        if makes_way {
             // A thread of low priority must not hold the connection's lock.
-            finish(&self, self.on_disk_for(urgent, work).await);
+            finish(&self, crew.run(move || service.pulse.during(|| work(&service))).await);
         } else {
-            rpc::spawn_blocking(move || finish(&self, work(&self)));
+            crew.spawn(move || finish(&service, service.pulse.during(|| work(&service))));
         }
     }
 
@@ -206,16 +199,13 @@ impl Service {
         !urgent && self.copier.has_guests()
     }
 
-    pub(super) async fn on_disk_for<T: Send + 'static>(
+    pub(super) async fn read_on_disk<T: Send + 'static>(
         self: &Arc<Self>,
         urgent: bool,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        if !self.makes_way(urgent) {
-            return self.on_disk(work).await;
-        }
         let service = Arc::clone(self);
-        rpc::joined(rpc::spawn_background(move || work(&service))).await
+        self.crews.of(true, urgent, self.makes_way(urgent)).run(move || work(&service)).await
     }
 
     /// Applies a batch with one sync for each kind of question in it, however many callers and floors it came from.

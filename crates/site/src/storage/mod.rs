@@ -24,7 +24,7 @@ use store::Store;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use self::answer::Turns;
+use self::answer::Crews;
 use self::chores::{Chores, Lag};
 use self::copy::Copier;
 use crate::Site;
@@ -75,7 +75,7 @@ struct Service {
     claims: Mutex<claims::Table>,
     copier: Copier,
     offered: Mutex<hand_over::Offered>,
-    turns: Turns,
+    crews: Crews,
     pulse: read::Pulse,
     last_error: Mutex<Option<String>>,
 }
@@ -126,7 +126,7 @@ pub fn serve_with(
         claims: Mutex::default(),
         copier: Copier::default(),
         offered: Mutex::default(),
-        turns: Turns::default(),
+        crews: Crews::default(),
         pulse: read::Pulse::default(),
         last_error: Mutex::new(None),
     });
@@ -225,14 +225,14 @@ impl Service {
         *self.version.lock()
     }
 
-    /// Runs `work` on a blocking thread. It starts at once.
+    /// Runs `work` on a blocking thread. It is queued at once.
     fn on_disk<T, W>(self: &Arc<Self>, work: W) -> impl Future<Output = T> + use<T, W>
     where
         T: Send + 'static,
         W: FnOnce(&Self) -> T + Send + 'static,
     {
         let service = Arc::clone(self);
-        crate::blocking(move || work(&service))
+        self.crews.upkeep.run(move || work(&service))
     }
 
     async fn call<M: Method>(&self, peer: &Name, request: &M) -> Result<M::Reply, String> {

@@ -66,14 +66,13 @@ impl Service {
             return self.on_one_thread(urgent, true, work, finish).await;
         }
         let read = async |part: Vec<_>| {
-            let _turn = self.turns.take(urgent, true).await;
-            self.on_disk_for(urgent, move |it| it.pulse.during(|| it.read(&part))).await
+            self.read_on_disk(urgent, move |it| it.pulse.during(|| it.read(&part))).await
         };
         let parts = questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec).map(read);
         let parts = futures::future::join_all(Vec::from_iter(parts)).await;
         let answers = Vec::from_iter(parts.into_iter().flatten());
         if self.must_sync_before(&answers) {
-            self.on_disk_for(urgent, |service| service.store.sync_read_errors()).await;
+            self.read_on_disk(urgent, |service| service.store.sync_read_errors()).await;
         }
         finish(&self, answers)
     }

@@ -1,0 +1,48 @@
+# A node's threads
+
+## The problem
+
+Two sites of 300 storage nodes used up one machine's 32,768 thread ids. Tokio gives a blocking job a new thread unless one is idle. On a busy processor
+the threads that it has woken have yet to run, so each job of a burst gets its own, up to 512. It wakes idle ones in turn, so a trickle of work keeps them all.
+Semaphores allowed a storage node 420, and repair and collection had no bound: every other node delivers its marks at once.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A lower limit for the whole pool | Not built. A stalled disk would take the threads of the node's other work |
+| Limits that follow the number of cores | Not built. These threads wait for disks, and a small machine needs as deep a queue as a large one |
+| **Call one thread at a time** (`rpc::Crew`) | Below |
+
+A crew calls the next thread only once the last has begun and jobs are still waiting. While cores are short, the first thread has emptied the queue by then.
+While the disk is slow, the crew grows to its bound, about one wake-up at a time.
+
+| Work on a storage node | Bound before | Now |
+|---|--:|--:|
+| Journal appends | 64 | 8 |
+| Syncs of segments' files | 192 | 64 |
+| Other journal requests | 64 | 16 |
+| Guests' reads, guests' changes, bulk changes | 32 each | 32 each |
+| Bulk reads | 4 | 4 |
+| Repair and comparisons | none | 16 |
+| Taking in marks | none | 1 |
+
+Bulk work that makes way for guests has as many again, at a low priority.
+
+## Gain
+
+Two sites of 30 storage nodes and 4 hosts, with 100 disks written for 12 s, and then a snapshot, a copy and `gc`. The two builds ran at the same time.
+
+| Load on 32 cores | Most threads in all, before | After | Seconds for the copy, before | After |
+|--:|--:|--:|--:|--:|
+| 330 | 1,831 | 1,425 | 71 | 78 |
+| 224 | 2,093 | 1,440 | 44 | 43 |
+| 200 | 2,085 | 1,548 | 17 | 19 |
+
+In runs that were made in turn, the median node that only stores had 23 to 29 threads before, and 15 to 19 after.
+
+## A wrong turn
+
+Run in turn, the copy took two to three times as long with crews, three times running. The guess was that a few threads of low priority get less of a busy
+machine than many. The next pair was the other way round, and the pairs above show that it was the machine's load. Those threads do starve, with or without crews:
+they waited 120 to 190 s in all, to run for one.
