@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::flocks::heir;
+use crate::guests::restart;
 use crate::partner_deletion::{self, PartnerDeletion};
 use crate::project::turnover::{self, Turnover};
 use crate::protect::deletion::LastPlan;
@@ -63,6 +64,7 @@ impl Flocks {
         self.delete_all::<Receipt>(receipts.into_iter().map(|(key, _)| key).collect()).await?;
         self.delete_all::<PartnerDeletion>(partner_deletion::surplus(self, now, KEEP).await?)
             .await?;
+        self.delete_all::<crate::Restart>(restart::report::surplus(self, now, KEEP).await?).await?;
         self.delete_all::<Turnover>(turnover::spent(self).await?).await?;
         let leases = catalog.list::<Lease>("").await?;
         let sighted = Instant::now();

@@ -18,6 +18,7 @@ mod plans;
 mod projects;
 mod protect;
 mod remove;
+mod restarts;
 mod send;
 mod session;
 mod show;

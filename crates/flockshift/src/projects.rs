@@ -7,9 +7,9 @@ use flock::{Project, ProjectList, ProjectRequest, Quota, SettingsChange};
 use format::Name;
 use serde_json::{Map, Value, json};
 
-use crate::args;
 use crate::session::Session;
 use crate::text::{self, or_dash, table};
+use crate::{args, restarts};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -60,6 +60,9 @@ pub struct Options {
     /// Lock each snapshot for this long, such as 14d. A shorter lock takes effect only after the old period
     #[arg(long, value_name = "T", value_parser = seconds)]
     lock: Option<Limit>,
+    /// Start its VMs on other hosts once theirs has been silent this long. `site` follows `site set` again
+    #[arg(long, value_name = "T|off|site", value_parser = restart_after)]
+    restart_after: Option<Limit>,
 }
 
 fn count(text: &str) -> Result<Limit, &'static str> {
@@ -73,6 +76,10 @@ fn size(text: &str) -> Result<Limit, &'static str> {
 fn seconds(text: &str) -> Result<Limit, &'static str> {
     let rounded_up = args::duration(text).ok().map(|length| length.as_secs_f64().ceil() as u64);
     limit(text, rounded_up).ok_or("give a time such as 12h or 14d, or `none`")
+}
+
+fn restart_after(text: &str) -> Result<Limit, &'static str> {
+    (text != "site").then(|| restarts::seconds(text)).transpose().map(Limit)
 }
 
 fn limit(text: &str, number: Option<u64>) -> Option<Limit> {
@@ -99,8 +106,10 @@ impl Command {
 impl Options {
     fn request(self) -> ProjectRequest {
         let quota = self.quota();
-        let settings =
-            SettingsChange { lock_s: self.lock.map(|Limit(length)| length.unwrap_or(0)) };
+        let settings = SettingsChange {
+            lock_s: self.lock.map(|Limit(length)| length.unwrap_or(0)),
+            restart_after_s: self.restart_after.map(|Limit(seconds)| seconds),
+        };
         ProjectRequest { quota, settings, request_id: None }
     }
 
@@ -146,6 +155,9 @@ fn describe(projects: &[Project]) -> String {
     text.extend(projects.iter().filter_map(|Project { name, settings, .. }| {
         let length = humantime::format_duration(Duration::from_secs(settings.lock_s?));
         Some(format!("Each snapshot of {name} is locked for {length}.\n"))
+    }));
+    text.extend(projects.iter().filter_map(|Project { name, settings, .. }| {
+        Some(format!("VMs of {name} {}.\n", restarts::describe(settings.restart_after_s?)))
     }));
     text
 }

@@ -46,6 +46,8 @@ pub enum SiteCommand {
     },
     #[command(flatten)]
     Plan(crate::plans::SiteCommand),
+    #[command(flatten)]
+    Restart(crate::restarts::SiteCommand),
     /// Save the site's catalog to a file, with its secrets, encrypted to the configuration's backup_key
     ///
     /// It replaces a file only if that is empty, or a backup of the same site.
@@ -98,6 +100,7 @@ impl SiteCommand {
             Self::BrowserCa(command) => command.run(session.json()).await,
             Self::Recover(command) => command.run(session.json(), session.config_path()).await,
             Self::Plan(command) => command.run(session).await,
+            Self::Restart(command) => command.run(session).await,
             Self::Restore(command) => command.run(session.json(), session.config_path()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);

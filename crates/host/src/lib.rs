@@ -52,7 +52,7 @@ pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
 pub use status::{
     Awaited, CutDisk, DiskStatus, ForeignDisk, HostError, MEMORY_LOST, Unsaved, VmState, VmStatus,
 };
-pub use survey::{lost_hosts, stalled_disks};
+pub use survey::{lost_hosts, shows_life, stalled_disks};
 pub use transit::{Landing, Transit, give_up_transits, transits};
 pub use want::{Author, Change, Power, Waiting, Want, Wants, change_wants};
 

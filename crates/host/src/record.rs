@@ -59,6 +59,9 @@ pub struct Assignment {
     /// Written by its host, whose run folder may be full, and may not outlive a reboot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub power_off: Option<PowerOff>,
+    /// The VM has run elsewhere before, so its host runs the arrival hook once it has booted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub is_arrival: bool,
 }
 
 /// Says that a guest has powered itself off.
@@ -161,6 +164,12 @@ impl Record for Speed {
 impl Assignment {
     pub(crate) fn id(&self) -> VmId {
         VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }
+    }
+
+    /// Whether its guest would stay off if its host rebooted.
+    pub fn stays_off(&self) -> bool {
+        let holds = |it: &PowerOff| it.boot == self.want.boot && it.only_in.is_none();
+        self.power_off.as_ref().is_some_and(holds)
     }
 
     /// Those that the agent connects.

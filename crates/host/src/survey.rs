@@ -9,6 +9,7 @@ use format::Name;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
+use crate::client::SHORT_PATIENCE;
 use crate::record::{HostFacts, Load};
 use crate::wire::LANE;
 
@@ -28,6 +29,19 @@ pub async fn stalled_disks(catalog: &Catalog) -> Vec<(Name, Option<Vec<DiskId>>)
         (host.name.clone(), stalled.ok())
     };
     join_all(Vec::from_iter(members.up_with_role(Role::Host).map(ask))).await
+}
+
+/// Whether a host that shows as down is running another release, or answers this node and has no stalled
+/// disk. Its guests are then only waiting for an upgrade, or are well.
+#[rpc::boxed]
+pub async fn shows_life(catalog: &Catalog, host: &Name) -> bool {
+    let Some(peer) = catalog.members().borrow().get(host).map(Node::peer) else { return false };
+    let endpoint = catalog.endpoint();
+    let (stalled, other_release) = tokio::join!(
+        endpoint.call_on(LANE, &peer, &ListStalled, SHORT_PATIENCE),
+        endpoint.other_protocol(&peer, SHORT_PATIENCE)
+    );
+    stalled.is_ok_and(|disks| disks.is_empty()) || other_release.is_some()
 }
 
 /// Each host that is down or has been removed and still has VMs, with their flocks.

@@ -20,7 +20,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use catalog::Record;
-use flock::{PartnerDeletion, PlanIntake};
+use flock::{PartnerDeletion, PlanIntake, Restart};
 use format::Name;
 use jiff::Timestamp;
 use serde_json::Value;
@@ -194,6 +194,7 @@ async fn project(
         ["", "v1", "flocks" | "imports" | "exports", ..] => {
             named.or_else(|| Some(flock::DEFAULT_PROJECT.into()))
         }
+        ["", "v1", "site", "settings"] => None,
         ["", "v1", "credentials" | "plans" | "site", ..] => named,
         ["", "v1", "projects", name] => valid(name),
         ["", "v1", "networks", _] => {
@@ -251,6 +252,11 @@ async fn search(
         };
         tx.scan("", |key, deletion: PartnerDeletion| {
             _ = keep(dated(deletion.at, key), deletion.into());
+            ControlFlow::Continue(())
+        })
+        .await?;
+        tx.scan("", |key, restart: Restart| {
+            _ = keep(dated(restart.at, key), restart.into());
             ControlFlow::Continue(())
         })
         .await?;

@@ -25,6 +25,7 @@ mod plans;
 mod projects;
 mod rebase;
 mod recent;
+mod restarts;
 mod signer;
 mod spans;
 mod stale;
@@ -220,6 +221,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(credentials::routes())
         .merge(networks::routes())
         .merge(projects::routes())
+        .merge(restarts::routes())
         .merge(audit::routes())
         .merge(metrics::routes())
         .merge(night::routes())

@@ -195,6 +195,7 @@ async fn reassign(
             want: Want::default(),
             late_for: None,
             power_off: None,
+            is_arrival: !flock.isolated,
             ..vm
         };
         vm.want_boot(host::Author::of(&job.id));

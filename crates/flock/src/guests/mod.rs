@@ -4,6 +4,7 @@ pub mod evacuate;
 pub mod launch;
 pub mod memory;
 pub mod relief;
+pub mod restart;
 pub mod stop;
 pub mod vms;
 
@@ -11,4 +12,5 @@ use crate::flocks::Wiring;
 
 pub(crate) fn start(wiring: &Wiring) {
     wiring.spawn(vms::give_turns);
+    restart::start(wiring);
 }

@@ -31,7 +31,7 @@ use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, network
 /// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a launch waits for a host before it boots that host's running guests elsewhere.
-const RESTART_PATIENCE: Duration = Duration::from_secs(10);
+pub const RESTART_PATIENCE: Duration = Duration::from_secs(10);
 const HOST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// How long paused guests wait for folds that they can do without.
 const PASSING_PATIENCE: Duration = Duration::from_secs(2);
@@ -349,6 +349,7 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             Task::Receive(_) => hosts.choose(&homeless, earlier).await,
             _ => hosts.prefer_able(&homeless, earlier, mode).await,
         };
+        let last_hosts = flock.hosts.clone();
         flock.hosts.extend(match transits.is_empty() {
             true => match choose(&flock.hosts).await {
                 Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
@@ -365,6 +366,7 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
                 flock: flock.key.path(),
                 launch: launch.clone(),
                 host: flock.hosts[&spec.name].clone(),
+                is_arrival: is_arrival(&flock, last_hosts.get(&spec.name), &spec.name),
                 disks: disks.ids(&spec),
                 wave: waves[&spec.name],
                 leaders: host::leaders(&Vec::from_iter(&disks.vms), &spec),
@@ -392,6 +394,12 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
         Ok(read(&tx, &job).await?.2)
     };
     runner.update(body).await
+}
+
+/// Whether routes may still lead to where the VM ran before. None lead to a clone that is isolated.
+fn is_arrival(flock: &Flock, last_host: Option<&Name>, vm: &Name) -> bool {
+    let has_changed_site = flock.standing.term.moves + flock.standing.term.promotions > 0;
+    !flock.isolated && (has_changed_site || last_host.is_some_and(|it| *it != flock.hosts[vm]))
 }
 
 /// Whether a move that has come to nothing can put these VMs back on the hosts that they have just

@@ -254,6 +254,7 @@ impl Agent {
             () = vm.keep_served() => false,
             () = vm.freezer.tend() => false,
             () = vm.record_power_off() => false,
+            () = vm.announce_boot() => false,
             () = vm.follow_grants() => false,
             () = console::keep_small(&console), if vm.assignment.mode != Mode::DisksOnly => false,
         };

@@ -1,5 +1,6 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
+mod arrival;
 mod machine;
 mod network;
 mod report;

@@ -13,6 +13,7 @@ mod news;
 mod node;
 mod plans;
 mod power;
+mod restarts;
 mod scenarios;
 mod system;
 mod transfers;
@@ -91,6 +92,12 @@ fn power() {
     scenarios::HYPERVISOR.get_or_init(Default::default);
     let races = ["host crashes", "reboots", "failed stops", "forced stops", "stops of one VM"];
     simulate("power", &["east"], power::power, &races);
+}
+
+#[test]
+fn lost_hosts() {
+    let races = ["crashes", "restarts", "restores"];
+    simulate("lost_hosts", &["east", "west"], restarts::restarts, &races);
 }
 
 #[test]

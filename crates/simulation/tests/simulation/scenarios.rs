@@ -341,7 +341,7 @@ async fn move_once(stage: &Stage, guest: &mut Guest<'_>, from: &Side, to: &Side)
     Ok(job.launched)
 }
 
-async fn wait(side: &Side, id: &str, until: Until) -> Result<JobView> {
+pub async fn wait(side: &Side, id: &str, until: Until) -> Result<JobView> {
     let attempt = async || {
         let job = side.flocks.job_wait(None, id, until, Duration::from_secs(10)).await?;
         ensure!(job.has_ended() || until == Until::Launched && job.launched, "{job:?}");

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use flock::PartnerDeletion;
+use flock::{PartnerDeletion, Restart, RestartDeed};
 use format::Name;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
@@ -98,6 +98,7 @@ fn words(request: &Value) -> Vec<String> {
             Value::Array(steps) if key == "steps" => all.extend(steps.iter().flat_map(words)),
             Value::Array(_) | Value::String(_) if is_name => all.extend(names(key, value)),
             Value::Number(number) => all.push(format!("{key}={number}")),
+            Value::Null if key == "restart_after_s" => all.push(format!("{key}=site")),
             Value::Bool(true) => all.push(key.clone()),
             _ => {}
         }
@@ -128,6 +129,30 @@ impl From<PartnerDeletion> for AuditEntry {
             path: format!("/v1/flocks/{flock}/prune"),
             details: format!("deleted={count} first={first} last={last}{rules}{began}"),
             outcome: Some("ok".into()),
+        }
+    }
+}
+
+impl From<Restart> for AuditEntry {
+    fn from(Restart { at, flock, job, deed, vms, silence_s, .. }: Restart) -> Self {
+        let hosts = BTreeSet::from_iter(vms.values()).into_iter().map(|it| format!("host={it}"));
+        let words = vms.keys().map(|vm| format!("vm={vm}")).chain(hosts);
+        let cause = silence_s.map_or("relaunch".into(), |seconds| format!("silence_s={seconds}"));
+        let outcome = match deed {
+            RestartDeed::Restarted => "ok",
+            RestartDeed::LeftOff => "left_off",
+            RestartDeed::GivenUp => "given_up",
+        };
+        Self {
+            at,
+            credential: "(restart)".into(),
+            role: Role::Operator,
+            credential_project: None,
+            address: "local".into(),
+            project: Some(flock.project.to_string()),
+            path: format!("/v1/flocks/{flock}/restart"),
+            details: format!("{} {cause} job={job}", fitted(words.collect())),
+            outcome: Some(outcome.into()),
         }
     }
 }

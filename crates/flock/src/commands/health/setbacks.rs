@@ -76,6 +76,7 @@ impl Flocks {
                 ),
             )
         }));
+        problems.extend(crate::guests::restart::report::problems(self, &lost).await?);
         if !stalled_flocks.is_empty() {
             problems.push(Trouble::new("stalled disks", format!(
                 "{}: reads or writes have waited for over {} s; check the storage nodes, and the \

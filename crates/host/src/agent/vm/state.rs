@@ -89,7 +89,7 @@ impl State {
             life: if vm.guest.is_some() { Life::Paused } else { Life::Unbegun },
             boot: vm.want.boot,
             obeys_until: vm.late_for.map(|left| now + left),
-            is_unannounced: vm.guest.is_some(),
+            is_unannounced: vm.guest.is_some() || vm.is_arrival,
             ..Self::default()
         };
         let Some(saved) = file.ok().and_then(|saved| serde_json::from_slice::<Self>(&saved).ok())

@@ -15,11 +15,10 @@ use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::flash::Flash;
 use crate::agent::{ability, clock, console};
-use crate::hook::{Hook, Kind};
 use crate::paths::{self, Mark};
 use crate::process::Process;
 use crate::qemu::{Guest, Machine, Phase, cell, lost, note_origin};
-use crate::{HostError, Mode, bind_for_group, hook};
+use crate::{HostError, Mode, bind_for_group};
 
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const REDIALS_MAX: usize = 50;
@@ -210,14 +209,7 @@ impl Vm {
             return;
         }
         _ = guest.announce().await;
-        if let Some(program) = &self.host.config.arrive_hook {
-            let hook = Hook::for_launch(program, &self.revised(), &self.dir.run_dir());
-            if let Err(cause) = hook.run(Kind::Start, hook::START_TIME_MAX, &self.dir).await {
-                tracing::warn!(vm = %self.name(), %cause, "the arrive hook failed");
-                *self.warning.lock() = Some(format!("its arrive hook failed: {cause}"));
-            }
-        }
-        self.announced.notify_one();
+        self.run_arrive_hook(true).await;
     }
 
     fn first_disk(&self) -> &str {
