@@ -320,17 +320,23 @@ fn read_receipts(file: &Path) -> anyhow::Result<Receipts> {
 }
 
 async fn commit(import: &Import, flock: &Flock, receipts: Receipts) -> anyhow::Result<Value> {
-    let (mut vms, mut uploaded) = (Vec::new(), Vec::new());
-    for vm in 0..flock.images.len() {
+    let disks = (0..flock.images.len()).map(|vm| {
         let found = receipts.iter().find(|(number, _)| *number == vm);
-        let (_, disk) = found.with_context(|| format!("no part has uploaded vm{vm}"))?;
+        found.map(|(_, disk)| *disk).with_context(|| format!("no part has uploaded vm{vm}"))
+    });
+    commit_vms(import, &disks.collect::<anyhow::Result<Vec<_>>>()?).await
+}
+
+/// Commits the VMs `vm0`, `vm1` and so on, each with one of these as its disk `root`.
+pub(crate) async fn commit_vms(import: &Import, uploaded: &[Uploaded]) -> anyhow::Result<Value> {
+    let mut vms = Vec::new();
+    for (vm, disk) in uploaded.iter().enumerate() {
         let root = host::DiskSpec { name: "root".parse()?, size: disk.size };
         let spec = host::VmSpec::new(format!("vm{vm}").parse()?, vec![root]);
         let disks = vec![flock::Image { root: disk.root(), profile: None }];
         vms.push(flock::Vm { spec, disks });
-        uploaded.push(*disk);
     }
-    Ok(json!(import.commit(flock::Description { vms }, &uploaded).await?))
+    Ok(json!(import.commit(flock::Description { vms }, uploaded).await?))
 }
 
 /// An image with holes outside `data`, whose edges are those of spans or of the image's data.

@@ -69,14 +69,14 @@ pub struct Bench {
 #[derive(Debug, clap::Subcommand)]
 enum Other {
     Estate(super::estate::Options),
-    Relay(super::estate::Relay),
+    Guests(super::estate::Guests),
 }
 
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         match &self.other {
             Some(Other::Estate(estate)) => super::until_interrupted(estate.measure(json)).await,
-            Some(Other::Relay(relay)) => relay.run().await,
+            Some(Other::Guests(guests)) => guests.run().await,
             None => super::until_interrupted(self.measure(json)).await,
         }
     }

@@ -35,10 +35,16 @@ pub async fn page(metrics: SocketAddr) -> anyhow::Result<String> {
     Ok(http.get(format!("http://{metrics}/metrics")).send().await?.text().await?)
 }
 
+/// Each series of a page, without the prefix that all have.
+pub fn series(page: &str) -> impl Iterator<Item = (&str, f64)> {
+    page.lines().filter_map(|line| {
+        let (name, value) = line.strip_prefix("flockshift_")?.rsplit_once(' ')?;
+        Some((name, value.parse().ok()?))
+    })
+}
+
 pub fn sum(page: &str, prefix: &str) -> f64 {
-    let prefix = format!("flockshift_{prefix}");
-    let series = page.lines().filter(|line| line.starts_with(&prefix));
-    series.filter_map(|line| line.rsplit(' ').next()?.parse::<f64>().ok()).sum()
+    series(page).filter(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value).sum()
 }
 
 /// The node on which [`read`] is largest.

@@ -24,13 +24,18 @@ static BOILERPLATE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 /// The block is `repeats` copies of its first part.
 pub fn fill(block: &mut [u8], file: u64, index: u64, version: u64, repeats: usize) {
     let (first, rest) = block.split_at_mut(block.len() / repeats);
-    records(first, file, index, version);
+    let noise_words = NOISE_WORDS[mix(&[file]) as usize % NOISE_WORDS.len()];
+    records(first, [file, index, version], noise_words);
     rest.chunks_exact_mut(first.len()).for_each(|copy| copy.copy_from_slice(first));
 }
 
-fn records(block: &mut [u8], file: u64, index: u64, version: u64) {
+/// Writes bytes that no other key gives. They compress about 2.5 times, or not at all.
+pub fn fill_anew(bytes: &mut [u8], key: u64, compresses: bool) {
+    records(bytes, [key, 0, 0], if compresses { 2 } else { RECORD_BYTES / 8 });
+}
+
+fn records(block: &mut [u8], [file, index, version]: [u64; 3], noise_words: usize) {
     let kind = mix(&[file]) as usize;
-    let noise_words = NOISE_WORDS[kind % NOISE_WORDS.len()];
     let templates = &BOILERPLATE.as_chunks::<RECORD_BYTES>().0
         [(kind >> 8) % (TEMPLATES - TEMPLATES_PER_FILE)..][..TEMPLATES_PER_FILE];
     let write = |bytes: &mut [u8], version: u64| {

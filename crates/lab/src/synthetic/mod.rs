@@ -9,6 +9,7 @@ mod content;
 mod image;
 
 pub use boot::Read;
+pub use content::fill_anew;
 pub use image::Image;
 use rand::{RngExt, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -62,7 +63,8 @@ impl World {
     }
 }
 
-fn mix(words: &[u64]) -> u64 {
+/// A hash of up to four words.
+pub fn mix(words: &[u64]) -> u64 {
     let mut bytes = [[0; 8]; 4];
     bytes.iter_mut().zip(words).for_each(|(bytes, word)| *bytes = word.to_le_bytes());
     xxh3_64(bytes[..words.len()].as_flattened())

@@ -1,77 +1,149 @@
 //! The two sites under an estate: a local cluster, or sites whose operator kills and starts them.
 
+use std::collections::{BTreeMap, HashMap};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+use std::process::Stdio;
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use api::Client;
 use catalog::Role;
 use futures::future::try_join_all;
 use tokio::net::TcpStream;
+use tokio::process::Child;
 
+use super::guests::Crew;
 use super::{Options, PATIENCE};
 use crate::client::Cli;
 use crate::emulator::Side;
 use crate::harness::Lab;
 use crate::wait::until;
 
+/// Keeps a local process within its descriptors, and its threads from being the limit.
+const HOSTS_PER_CREW: usize = 4;
+
 pub struct Ground {
+    pub machines: Vec<Machine>,
+    /// The processor seconds of one boot through a bare socket, where that is quickest.
+    pub bare_boot_s: f64,
     /// `None` if the sites were given.
     pub lab: Option<Lab>,
     pub cli: Cli,
     pub nodes: Vec<Node>,
     sites: [Client; 2],
+    /// By host.
+    crews: HashMap<String, Arc<Crew>>,
+    _processes: Vec<Child>,
 }
 
 pub struct Node {
     pub name: String,
     pub site: Side,
-    pub is_host: bool,
+    pub roles: Vec<String>,
     pub metrics: SocketAddr,
+}
+
+pub struct Machine {
+    /// Its nodes' site and roles.
+    pub kind: String,
+    /// The sites whose guests may run on it.
+    pub hosts_for: Vec<Side>,
+    pub crews: Vec<Arc<Crew>>,
+}
+
+impl Node {
+    pub fn is_host(&self) -> bool {
+        self.roles.iter().any(|role| role == "host")
+    }
+
+    pub fn kind(&self) -> String {
+        format!("{} {}", self.site.name(), self.roles.join("+"))
+    }
 }
 
 impl Ground {
     pub async fn new(options: &Options) -> anyhow::Result<Ground> {
         let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        if let Some(dir) = &options.sites {
-            let nodes = read_nodes(&dir.join("nodes"))?;
-            return Self::of(None, binary, dir.join("config.toml"), nodes);
+        let (lab, path, nodes) = match &options.sites {
+            Some(dir) => (None, dir.join("config.toml"), read_nodes(&dir.join("nodes"))?),
+            None => {
+                let lab = local_sites(&binary, options).await?;
+                let name = |role: &Role| format!("{role:?}").to_lowercase();
+                let nodes = lab.plan().nodes().into_iter().map(|it| Node {
+                    roles: it.roles.iter().map(name).collect(),
+                    name: it.name,
+                    site: it.site,
+                    metrics: it.metrics,
+                });
+                let config = lab.plan().config();
+                (Some(lab), config, nodes.collect())
+            }
+        };
+        let config = api::Config::load(Some(&path))?;
+        let mut ground = Ground {
+            machines: Vec::new(),
+            bare_boot_s: 0.0,
+            sites: [config.client("east")?, config.client("west")?],
+            cli: Cli::new(binary, path),
+            crews: HashMap::new(),
+            _processes: Vec::new(),
+            lab,
+            nodes,
+        };
+        match ground.lab {
+            Some(_) => ground.start_crews()?,
+            None => ground.reach_crews(options.guests_port).await?,
         }
-        let (nodes, hosts) = (options.nodes.to_string(), options.hosts.to_string());
-        let size = ["--nodes", &nodes, "--hosts", &hosts, "--cache", "64MiB"];
-        let lab = Lab::up(&binary, &size).await?;
-        let nodes = lab.plan().nodes().into_iter().map(|it| Node {
-            is_host: it.roles.contains(&Role::Host),
-            name: it.name,
-            site: it.site,
-            metrics: it.metrics,
-        });
-        let config = lab.plan().config();
-        Self::of(Some(lab), binary, config, nodes.collect())
+        let crews = ground.machines.iter().flat_map(|machine| &machine.crews);
+        let bare = try_join_all(crews.map(|crew| crew.begin(options.load()))).await?;
+        ground.bare_boot_s = bare.into_iter().reduce(f64::min).context("there are no nodes")?;
+        Ok(ground)
     }
 
-    fn of(
-        lab: Option<Lab>,
-        binary: PathBuf,
-        path: PathBuf,
-        nodes: Vec<Node>,
-    ) -> anyhow::Result<Ground> {
-        let config = api::Config::load(Some(&path))?;
-        let sites = [config.client("east")?, config.client("west")?];
-        Ok(Ground { lab, cli: Cli::new(binary, path), nodes, sites })
+    fn start_crews(&mut self) -> anyhow::Result<()> {
+        let hosts = Vec::from_iter(self.nodes.iter().filter(|node| node.is_host()));
+        let (count, mut crews) = ((hosts.len() / 2).div_ceil(HOSTS_PER_CREW), Vec::new());
+        for _ in 0..count {
+            let mut command = tokio::process::Command::new(std::env::current_exe()?);
+            command.args(["bench", "guests", "/"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut child = command.kill_on_drop(true).spawn()?;
+            let (from, to) = child.stdout.take().zip(child.stdin.take()).context("no pipes")?;
+            crews.push(Arc::new(Crew::over(from, to)));
+            self._processes.push(child);
+        }
+        let names = hosts.iter().map(|host| host.name.clone());
+        self.crews.extend(names.zip(crews.iter().cloned().cycle()));
+        self.machines.push(Machine { kind: "all".into(), hosts_for: Side::BOTH.into(), crews });
+        Ok(())
+    }
+
+    async fn reach_crews(&mut self, port: u16) -> anyhow::Result<()> {
+        let mut machines = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            machines.entry(SocketAddr::new(node.metrics.ip(), port)).or_default().push(node);
+        }
+        for (address, nodes) in machines {
+            let stream = TcpStream::connect(address).await;
+            let stream = stream.with_context(|| format!("no `bench guests` at {address}"))?;
+            stream.set_nodelay(true)?;
+            let (from, to) = stream.into_split();
+            let crew = Arc::new(Crew::over(from, to));
+            self.crews.extend(nodes.iter().map(|node| (node.name.clone(), crew.clone())));
+            let mut kinds = Vec::from_iter(nodes.iter().map(|node| node.kind()));
+            kinds.dedup();
+            let hosts_for = nodes.iter().filter(|it| it.is_host()).map(|it| it.site).collect();
+            self.machines.push(Machine { kind: kinds.join(", "), hosts_for, crews: vec![crew] });
+        }
+        Ok(())
     }
 
     pub fn site(&self, side: Side) -> &Client {
         &self.sites[side as usize]
     }
 
-    pub fn relay(&self, host: &str) -> anyhow::Result<Option<SocketAddr>> {
-        if self.lab.is_some() {
-            return Ok(None);
-        }
-        let node = self.nodes.iter().find(|node| node.name == host);
-        let metrics = node.with_context(|| format!("the file `nodes` lacks {host}"))?.metrics;
-        Ok(Some(SocketAddr::new(metrics.ip(), metrics.port().wrapping_add(1))))
+    pub fn crew(&self, host: &str) -> anyhow::Result<&Arc<Crew>> {
+        self.crews.get(host).with_context(|| format!("the file `nodes` lacks {host}"))
     }
 
     /// Kills a site, or waits until its operator has.
@@ -115,6 +187,12 @@ impl Ground {
     }
 }
 
+async fn local_sites(binary: &Path, options: &Options) -> anyhow::Result<Lab> {
+    let (nodes, hosts) = (options.nodes.to_string(), options.hosts().to_string());
+    let link = format!("{:.0}bit", options.link_bits_per_s());
+    Lab::up(binary, &["--nodes", &nodes, "--hosts", &hosts, "--link", &link]).await
+}
+
 fn read_nodes(file: &Path) -> anyhow::Result<Vec<Node>> {
     let text = std::fs::read_to_string(file);
     let text = text.with_context(|| format!("cannot read {}", file.display()))?;
@@ -123,7 +201,7 @@ fn read_nodes(file: &Path) -> anyhow::Result<Vec<Node>> {
         Some(Node {
             name: name.into(),
             site: Side::BOTH.into_iter().find(|side| name.starts_with(side.name()))?,
-            is_host: roles.split('+').any(|role| role == "host"),
+            roles: roles.split('+').map(String::from).collect(),
             metrics: metrics.to_socket_addrs().ok()?.next()?,
         })
     };
