@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::value_parser;
 
+use super::faults::Victim;
 use super::guests::{Load, WRITE_BYTES};
-use super::steps::{Step, Victim};
+use super::steps::Step;
 use crate::emulator::Rate;
 
 /// The whole estate that the targets are for.
@@ -91,17 +92,18 @@ fn mebibytes(text: &str) -> Result<u64, &'static str> {
 impl Options {
     pub(super) fn steps(&self) -> anyhow::Result<Vec<Step>> {
         use Step::*;
-        let is_possible = |step: &Step| self.sites.is_none() || !matches!(step, Cut | Kill | Pause);
+        let is_possible =
+            |step: &Step| self.sites.is_none() || !matches!(step, Cut | Kill | Pause | Host);
         if self.steps.is_empty() {
-            let steady = [Wait, Protect, Wait, Kill, Pause, History];
-            let planned = [Evacuate, Copied, Failback, Copied];
-            let disasters = [Wait, Failover, Return, Copied, Cut, Failover, Check];
-            let all = [&steady[..], &planned, &disasters].concat();
+            let steady = [Wait, Protect, Wait, Kill, Pause];
+            let planned = [Evacuate, Copied, Failback, Copied, Wait, History];
+            let disasters = [Failover, Return, Copied, Cut, Failover, Return, Copied];
+            let all = [&steady[..], &planned, &disasters, &[Outrun, Failover, Check]].concat();
             return Ok(all.into_iter().filter(is_possible).collect());
         }
         ensure!(
             self.steps.iter().all(is_possible),
-            "cut, kill and pause need local sites; make such faults yourself, in a wait or a hold"
+            "cut, kill, pause and host need local sites; make such faults yourself, in a wait or a hold"
         );
         Ok(self.steps.clone())
     }

@@ -34,6 +34,8 @@ pub struct Ledger {
     pub id: u64,
     pub base: u64,
     pub writes_per_s: f64,
+    /// Replaces that rate.
+    pub surge_per_s: Option<f64>,
     /// The last write that was sent, that was acknowledged, and that was flushed.
     pub sent: u64,
     pub acknowledged: u64,

@@ -171,7 +171,10 @@ impl Process {
     async fn keep_writing(&self, seat: &Seat) {
         let (gap_s, mut rng) = {
             let Guest { ledger, .. } = &*seat.guest.lock().await;
-            (1.0 / ledger.writes_per_s, rng(&[ledger.id, ledger.sent]))
+            (
+                1.0 / ledger.surge_per_s.unwrap_or(ledger.writes_per_s),
+                rng(&[ledger.id, ledger.sent]),
+            )
         };
         let Some(disk) = seat.disk.lock().clone() else { return };
         let mut due = Instant::now() + Duration::from_secs_f64(gap_s * rng.random::<f64>());

@@ -80,8 +80,8 @@ impl Readings {
             ("idle", all.idle),
         ];
         // A tunnel's bytes also cross the device under it, so the devices are not summed.
-        let sent = procfs::net::dev_status()?.into_values().map(|device| device.sent_bytes);
-        let busy_ms = procfs::diskstats()?.into_iter().map(|disk| disk.time_in_progress);
+        let sent = procfs::net::dev_status().into_iter().flatten().map(|(_, it)| it.sent_bytes);
+        let busy_ms = procfs::diskstats().into_iter().flatten().map(|disk| disk.time_in_progress);
         Ok(Self {
             processor_s: seconds(own.utime + own.stime),
             cores: kernel.cpu_time.len(),

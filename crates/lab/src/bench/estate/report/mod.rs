@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use self::targets::Row;
+pub use self::time::TimeSpent;
 use super::guests::WRITE_BYTES;
 use super::options::{FLOCKS, WRITTEN_BYTES_PER_S};
 use super::steps::Estate;
@@ -42,7 +43,7 @@ impl Report {
     }
 }
 
-fn scale(estate: &Estate) -> String {
+pub fn scale(estate: &Estate) -> String {
     let Estate { flocks, options, ground, .. } = estate;
     let vms: usize = flocks.iter().map(|flock| flock.guests.clone().count()).sum();
     let projects = BTreeSet::from_iter(flocks.iter().map(|flock| &flock.project)).len();
@@ -55,7 +56,7 @@ fn scale(estate: &Estate) -> String {
         "{} flocks ({:.1}% of the targets') with {vms} VMs, in {projects} projects. They are asked \
          to write {:.1} MB/s ({:.1}%), the urgent ones {:.0}% of that, and the quietest flock \
          {slowest:.2} times a second. Boots are {}. The link has {:.0} Mbit/s. The two sites have \
-         {hosts} hosts and {} other nodes, on {} machines. A minute lasts {:?}.",
+         {hosts} hosts and {} other nodes, on {} machine(s). A minute lasts {:?}.",
         flocks.len(),
         100.0 * flocks.len() as f64 / FLOCKS,
         bytes / 1e6,
@@ -92,12 +93,9 @@ fn limited_by_guests((nth, step): (usize, &Value)) -> Option<String> {
     (!causes.is_empty()).then(|| format!("{}: {}", title(nth, step), causes.join(", and ")))
 }
 
+/// Leaves out the scale and the steps, which are printed as they become known.
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(out, "{}", self.scale)?;
-        for (nth, step) in (1..).zip(&self.steps).filter(|(_, it)| it["phases"].is_object()) {
-            time::write(out, &title(nth, step), step)?;
-        }
         writeln!(out, "\n## The targets\n\n| | Measured | Target | |\n|---|--:|--:|---|")?;
         self.targets.iter().try_for_each(|row| writeln!(out, "{row}"))?;
         if self.limited_by_guests.is_empty() {

@@ -19,11 +19,14 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
     let named = |names: &[&str]| {
         Vec::from_iter(steps.iter().filter(|it| names.iter().any(|name| it["step"] == *name)))
     };
-    let follows_cut = |pair: &&[Value]| pair[0]["step"] == "cut" && pair[1]["step"] == "failover";
-    let after_cut = Vec::from_iter(steps.windows(2).filter(follows_cut).map(|pair| &pair[1]));
+    let failovers_after = |names: &[&str], is_meant: bool| {
+        let follows = |pair: &&[Value]| names.iter().any(|it| pair[0]["step"] == *it) == is_meant;
+        let next = steps.windows(2).filter(follows).map(|pair| &pair[1]);
+        Vec::from_iter(next.filter(|it| it["step"] == "failover"))
+    };
+    let (after_cut, outrun) = (failovers_after(&["cut"], true), failovers_after(&["outrun"], true));
+    let plain = failovers_after(&["cut", "outrun"], false);
     let (failovers, moves) = (named(&["failover"]), named(&["evacuate", "failback"]));
-    let mut plain = failovers.clone();
-    plain.retain(|it| !after_cut.iter().any(|other| std::ptr::eq(*it, *other)));
     let faults = named(&["kill", "pause"]);
     let (steady, bare): (Vec<_>, Vec<_>) =
         named(&["wait", "hold"]).into_iter().partition(|it| it["protected"] == true);
@@ -57,7 +60,11 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
             10.0,
         ),
         ("All flocks", worst(&after_cut, "work_lost_s"), 30.0),
-        ("History: the longest gap, s", worst(&named(&["history"]), "longest_gap_s"), 60.0),
+        (
+            "History: minutes without a snapshot",
+            worst(&named(&["history"]), "minutes_missing"),
+            0.0,
+        ),
         ("Failover: until the tenth runs, s", worst(&failovers, "urgent_running_s"), 30.0),
         ("Until all run", worst(&failovers, "last_running_s"), 120.0),
         ("Rehearsal: flocks that fail to boot", None, 0.0),
@@ -69,7 +76,11 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
             10.0,
         ),
         ("Work lost if a site dies meanwhile, s", None, 30.0),
-        ("A dead host: until its VMs run elsewhere, s", None, 45.0),
+        (
+            "A dead host: until its VMs run elsewhere, s",
+            worst(&named(&["host"]), "last_running_s"),
+            45.0,
+        ),
         (
             "Another node's death or pause: the slowest write, s",
             worst(&faults, "slowest_write_s"),
@@ -79,7 +90,17 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
         ("What a lost rack adds, s", None, 30.0),
         ("Processor seconds for each GB written", cost, 150.0),
         ("Writes' p99 with protection, over that without", slowing, 2.0),
-        ("Other flocks that one delays by outrunning the link", None, 0.0),
+        (
+            "Work lost beside a flock that outruns the link: the tenth, s",
+            worst(&outrun, "urgent_work_lost_s"),
+            10.0,
+        ),
+        ("All others", worst(&outrun, "work_lost_s"), 30.0),
+        (
+            "Flocks that `status` is wrong to name so, or not to",
+            worst(&named(&["outrun"]), "misnamed"),
+            0.0,
+        ),
         ("An unprotected flock of 3 TB: until it runs, s", None, 10.0),
     ];
     rows.map(|(what, measured, at_most)| Row { what, measured, at_most }).into()
@@ -106,7 +127,7 @@ mod tests {
     #[test]
     fn a_row_has_the_worst_of_its_own_steps() {
         let failover = |lost: u8| json!({ "step": "failover", "urgent_work_lost_s": lost });
-        let steps = [failover(4), failover(7), json!({ "step": "cut" }), failover(12)];
+        let steps = [failover(4), failover(7), failover(5), json!({ "step": "cut" }), failover(12)];
         let rows = Vec::from_iter(rows(&steps, 1.0).iter().map(Row::to_string));
         assert!(rows[1].ends_with("| 7.00 | 10 | met |"), "{}", rows[1]);
         assert!(rows[2].ends_with("| | 30 | not run |"), "{}", rows[2]);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde_json::Value;
 
-use super::number;
+use super::{number, title};
 
 const PHASES: [(&str, &str); 4] = [
     ("began", "Out of the queue"),
@@ -24,7 +24,17 @@ const SHARES: [(&str, &str); 9] = [
     ("disk_busy", "Disk busy"),
 ];
 
-pub fn write(out: &mut fmt::Formatter<'_>, title: &str, step: &Value) -> fmt::Result {
+/// A step's number and figures.
+pub struct TimeSpent<'a>(pub usize, pub &'a Value);
+
+impl fmt::Display for TimeSpent<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &Self(nth, step) = self;
+        if step["phases"].is_object() { write(out, &title(nth, step), step) } else { Ok(()) }
+    }
+}
+
+fn write(out: &mut fmt::Formatter<'_>, title: &str, step: &Value) -> fmt::Result {
     let (phases, usage) = (&step["phases"], &step["until_most_ran"]);
     let [took, limit] = ["last_running_s", "limit_s"].map(|it| number(&step[it]));
     let [boots, link] = ["boots_s", "link_s"].map(|it| number(&step["limits"][it]));
@@ -49,7 +59,10 @@ pub fn write(out: &mut fmt::Formatter<'_>, title: &str, step: &Value) -> fmt::Re
         writeln!(out, "| {name} | {vms:.0} | {queued:.1} | {moving:.1} | {booting:.1} |")?;
     }
     let [typical, slow] = ["write_p50_s", "write_p99_s"].map(|it| number(&step[it]) * 1e3);
-    let (host, share) = (&phases["slowest_host"][0], 100.0 * number(&phases["slowest_host"][1]));
+    let (host, share) = (
+        phases["slowest_host"][0].as_str().unwrap_or(""),
+        100.0 * number(&phases["slowest_host"][1]),
+    );
     writeln!(
         out,
         "\nFor {share:.0}% of the last, the slowest host was {host}. A typical write took \
