@@ -18,6 +18,6 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.
 - **Second writers.** `promote --force` against a site that was plainly unpaired, and that then returns, gives two. The random simulation found it.
 - **Sites of two nodes.** A snapshot can be lost if the second node dies during its commit, and the first restarts and is then lost. No model covers that rule.
-- **Imports.** An image that is itself a link to a file elsewhere is followed. `backing = [""]` allows the flock file's whole folder.
+- **Imports.** An image that is itself a link to a file elsewhere is followed.
 - **Seen once at a load of 600.** Three of an evacuation's eight moves stood still for three minutes, with silent logs, after the source's link node was killed.
 - **Tests that a second model judged weaker.** `loss-restore-of-newer-backup-overstates-what-standby-has-heard` no longer reaches its trigger, and does not demand the pairing's refusal. `wrong-unpair-succeeds-alone-on-an-old-agreement` ignores whether its promotion succeeds. `leak-running-guest-keeps-addresses-it-has-lost` no longer starts with a guest that leaks. The helpers that repeat a command with `--complete`, `node admit` or a give-up would also pass with no refusal.

@@ -1,4 +1,3 @@
-# Expected to fail: A backing path through /proc/self/cwd passes the folder check and leads QEMU to a file outside the folder.
 """An image reads nothing outside its folder that `backing` does not list.
 
 `import` resolves /proc/self/cwd in its own folder, and QEMU in the image's. The operator works in the folder above

@@ -1,4 +1,3 @@
-# Expected to fail: An import succeeds though a compressed image was rewritten before the last disk had been read.
 """An import fails if a file's modification time changes before the last disk has been read (docs/importing.md).
 
 The flock has a small gzip image and a large raw one. The small one is rewritten once it has been unpacked and the

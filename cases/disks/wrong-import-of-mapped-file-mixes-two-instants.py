@@ -1,4 +1,3 @@
-# Expected to fail: An import misses a writer that has the image mapped into memory, and saves a state that never was.
 """An import of a file that is written meanwhile is refused, or saves a state that the file had.
 
 Stores to a mapped page that is dirty already leave the modification time alone. A writer puts a rising count in

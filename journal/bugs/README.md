@@ -925,7 +925,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
-- [An import checks another file than QEMU reads](leak-import-checks-another-file-than-qemu-reads.md) (open)
+- [An import checks another file than QEMU reads](leak-import-checks-another-file-than-qemu-reads.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A customer's image could pull in a file of the operator's](leak-imported-image-pulls-in-a-file-from-outside-its-folder.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
@@ -1004,9 +1004,9 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A whole disk with a leftover GPT was called cut short](wrong-import-calls-whole-disk-with-stale-gpt-cut-short.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An import from an NBD server mixed two instants](wrong-import-from-nbd-server-mixes-two-instants.md)
-- [An import misses the rewrite of a packed image](wrong-import-misses-rewrite-of-packed-image.md) (open)
+- [An import misses the rewrite of a packed image](wrong-import-misses-rewrite-of-packed-image.md)
 - [An import of a device in use mixed two instants](wrong-import-of-block-device-in-use-mixes-two-instants.md)
-- [An import of a mapped file mixes two instants](wrong-import-of-mapped-file-mixes-two-instants.md) (open)
+- [An import of a mapped file mixes two instants](wrong-import-of-mapped-file-mixes-two-instants.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
 - [A cut disk with large sectors was imported](wrong-import-takes-cut-disk-with-large-sectors.md)
 - [A cut disk whose GPT had moved its entries was imported](wrong-import-takes-cut-disk-with-moved-gpt.md)

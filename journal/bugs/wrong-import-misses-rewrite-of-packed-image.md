@@ -1,7 +1,7 @@
 # An import misses the rewrite of a packed image
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+**Found by** a tester (a model). The case of this name has the steps.
 
-**Cause,** reasoned and not confirmed. The packed file is compared only once it has been unpacked.
+**Cause.** The packed file was compared only once it had been unpacked.
 
-**What to try.** Keep it open, and compare it in `confirm`.
+**Fix.** It stays open and locked, and is confirmed with the other files.

@@ -6,6 +6,7 @@
 mod gzip;
 mod headers;
 mod layer;
+mod lease;
 mod partitions;
 mod qemu;
 mod raw;
@@ -205,6 +206,11 @@ pub async fn open(
         }
         return Ok(watched(Arc::new(remote::Remote::connect(image).await?)));
     }
+    if options.backing.iter().any(|path| path.as_os_str().is_empty()) {
+        return Err(Error::Invalid(format!(
+            "the backing of {image} has an empty path; name a file or a folder"
+        )));
+    }
     let backing = Vec::from_iter(options.backing.iter().map(|path| folder.join(path)));
     open_path(&folder.join(image), Stated::Disk(options), &backing).await
 }
@@ -260,10 +266,10 @@ async fn open_path(
     // The folder stays out of the thread, so that it goes at once if this is cancelled.
     let folder = private_folder().map_err(Error::writing(std::env::temp_dir().display()))?;
     let (packed, into) = (path.clone(), folder.path().to_owned());
-    let inner = crate::blocking(move || unpack::unpack(&packed, &into)).await?;
+    let (inner, packed) = crate::blocking(move || unpack::unpack(&packed, &into)).await?;
     let inside = |error| Error::Invalid(format!("in {}: {error}", path.display()));
     let source = open_file(&inner, stated, backing, true).await.map_err(inside)?;
-    Ok(Arc::new(unpack::Unpacked { path, source, _folder: folder }))
+    Ok(Arc::new(unpack::Unpacked { packed, source, _folder: folder }))
 }
 
 /// A temporary folder that other users cannot enter.

@@ -136,8 +136,9 @@ impl Source for Layered {
         self.require_unchanged().map(|()| bytes)
     }
 
-    fn confirm(&self, _: &Progress) -> io::Result<()> {
-        self.require_unchanged()
+    fn confirm(&self, progress: &Progress) -> io::Result<()> {
+        self.require_unchanged()?;
+        self.files().try_for_each(|file| file.confirm(progress))
     }
 
     fn hides_writes(&self) -> bool {

@@ -17,6 +17,7 @@ use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 
+use super::lease::may_have_writer;
 use super::{Source, written_to};
 use crate::{Error, Progress};
 
@@ -34,6 +35,7 @@ pub(super) struct Raw {
     size: u64,
     modified: SystemTime,
     is_device: bool,
+    hides_writes: bool,
     /// The latest long runs of data. Finding a run's end takes time in proportion to its length.
     known_data: Mutex<VecDeque<Range<u64>>>,
 }
@@ -54,7 +56,8 @@ impl Raw {
             let size = file.seek(io::SeekFrom::End(0))?;
             let (is_device, known_data) = (kind.is_block_device(), Mutex::default());
             let modified = file.metadata()?.modified()?;
-            Ok((Self { path: path.into(), file, size, modified, is_device, known_data }, in_use))
+            let (path, hides_writes) = (path.into(), is_device || may_have_writer(&file));
+            Ok((Self { path, file, size, modified, is_device, hides_writes, known_data }, in_use))
         };
         match open().map_err(Error::reading(path.display()))? {
             (raw, false) if raw.is_device && is_claimed(path) => Err(Error::Invalid(format!(
@@ -178,11 +181,15 @@ impl Source for Raw {
     }
 
     fn confirm(&self, _: &Progress) -> io::Result<()> {
+        // On a tmpfs, a page that was mapped since, read and then written leaves no trace either.
+        if !self.hides_writes && may_have_writer(&self.file) {
+            return Err(written_to());
+        }
         self.require_unchanged()
     }
 
     fn hides_writes(&self) -> bool {
-        self.is_device
+        self.hides_writes
     }
 
     /// Another machine's writes to a shared device do not reach this one's page cache.

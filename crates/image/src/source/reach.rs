@@ -5,6 +5,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::io::Errno;
+
 use super::raw::Raw;
 use crate::Error;
 
@@ -38,6 +41,12 @@ impl Reach {
     }
 
     fn allows(&self, path: &Path) -> io::Result<bool> {
+        // A link such as /proc/self/cwd leads elsewhere in QEMU than in this process.
+        let (flags, rule) = (OFlags::PATH | OFlags::CLOEXEC, ResolveFlags::NO_MAGICLINKS);
+        match openat2(CWD, path, flags, Mode::empty(), rule) {
+            Ok(_) | Err(Errno::NOENT) => {}
+            Err(error) => return Err(error.into()),
+        }
         // One that is missing is allowed where it would be, and is then reported as missing.
         let path = match (path.symlink_metadata(), path.parent().zip(path.file_name())) {
             (Err(_), Some((folder, name))) => folder.canonicalize()?.join(name),

@@ -31,6 +31,11 @@ impl ReadTwice {
         Self { source, digests: Mutex::default() }
     }
 
+    /// Makes the first pass, for a file whose bytes the import gets in another way.
+    pub fn read_all(&self) -> io::Result<()> {
+        self.spans().try_for_each(|number| self.read(self.span(number?)).map(drop))
+    }
+
     fn span(&self, number: u64) -> Range<u64> {
         number * SPAN_BYTES..self.size().min((number + 1) * SPAN_BYTES)
     }

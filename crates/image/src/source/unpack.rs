@@ -13,6 +13,7 @@ use bytes::Bytes;
 use tempfile::TempDir;
 
 use super::raw::Raw;
+use super::twice::ReadTwice;
 use super::{Source, extension};
 use crate::Error;
 
@@ -77,9 +78,16 @@ pub(super) fn is_tar_header(sector: &[u8]) -> bool {
     stated == header.cksum().ok()
 }
 
-/// Returns the image's path in `folder`.
-pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
-    let packed = Raw::open(path)?;
+/// Returns the image's path in `folder`, and the packed file to confirm in the end.
+pub(super) fn unpack(path: &Path, folder: &Path) -> Result<(PathBuf, Arc<dyn Source>), Error> {
+    let packed = Arc::new(Raw::open(path)?);
+    let watched: Arc<dyn Source> = if packed.hides_writes() {
+        let twice = ReadTwice::new(packed.clone());
+        twice.read_all().map_err(Error::reading(path.display()))?;
+        Arc::new(twice)
+    } else {
+        packed.clone()
+    };
     let unpack = || {
         let mut image = path.to_owned();
         for depth in 0..=DEPTH_MAX {
@@ -92,7 +100,7 @@ pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
     };
     let image = unpack();
     packed.require_in_place().map_err(Error::reading(path.display()))?;
-    image.map_err(|error| {
+    image.map(|image| (image, watched)).map_err(|error| {
         let hint = match error.kind() {
             io::ErrorKind::Other | io::ErrorKind::Unsupported => {
                 "unpack it yourself and name the disk"
@@ -221,14 +229,14 @@ pub(super) fn is_vmdk_extent(name: &str) -> bool {
 
 /// An image that lives as long as its temporary folder.
 pub(super) struct Unpacked {
-    pub path: PathBuf,
+    pub packed: Arc<dyn Source>,
     pub source: Arc<dyn Source>,
     pub _folder: TempDir,
 }
 
 impl Source for Unpacked {
     fn name(&self) -> String {
-        self.path.display().to_string()
+        self.packed.name()
     }
 
     fn size(&self) -> u64 {
@@ -252,6 +260,7 @@ impl Source for Unpacked {
     }
 
     fn confirm(&self, progress: &crate::Progress) -> io::Result<()> {
+        self.packed.confirm(progress)?;
         self.source.confirm(progress)
     }
 }
