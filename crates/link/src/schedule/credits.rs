@@ -105,7 +105,7 @@ impl Credits {
         }
         if lease.part > 0.0 {
             if !std::mem::replace(&mut self.is_leased, true) {
-                self.rate.resume(lease);
+                self.rate.resume(now, lease);
                 self.probe_at = now;
             }
             self.rate.on_lease(now, lease);

@@ -47,6 +47,9 @@ const BUNCH_S: f64 = 0.002;
 const REACTION_S: f64 = 0.05;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
 const BASE_MEMORY_S: f64 = 35.0;
+/// A new partner's least delay is doubted for at most this long, since the queue that a round trip
+/// shows may be in the other direction.
+const DOUBT_S_MAX: f64 = 4.0;
 pub const PEAK_HALF_LIFE_S: f64 = 10.0;
 /// For each round, a node that could send more closes this much of its gap to the site's mean.
 const CATCH_UP: f64 = 0.1;
@@ -69,14 +72,22 @@ pub struct Reading {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     pub share: f64,
-    peak: f64,
+    pub peak: f64,
     pub starting: bool,
     has_filled: bool,
+    least_round_trip: f64,
 }
 
 impl Default for Estimate {
     fn default() -> Self {
-        Estimate { share: RATE_START, peak: 0.0, starting: true, has_filled: false }
+        let least_round_trip = f64::INFINITY;
+        Estimate {
+            share: RATE_START,
+            peak: 0.0,
+            starting: true,
+            has_filled: false,
+            least_round_trip,
+        }
     }
 }
 
@@ -88,6 +99,10 @@ impl Estimate {
             peak: mean(|one| one.peak),
             starting: all.iter().all(|one| one.starting),
             has_filled: all.iter().any(|one| one.has_filled),
+            least_round_trip: all
+                .iter()
+                .map(|one| one.least_round_trip)
+                .fold(f64::INFINITY, f64::min),
         })
     }
 
@@ -125,6 +140,10 @@ impl Least {
             self.turned = now;
         }
         self.buckets[0] = self.buckets[0].min(value);
+        self.get()
+    }
+
+    fn get(&self) -> f64 {
         self.buckets[0].min(self.buckets[1])
     }
 }
@@ -150,7 +169,10 @@ pub struct Rate {
     queues: [f64; PROBES_REMEMBERED],
     remote_clock: Option<u16>,
     least_delay: Least,
+    /// For how much longer that may include a queue, since no probe of this clock has met an empty link.
+    doubt_s: f64,
     least_round_trip: Least,
+    site_round_trip: f64,
     round_trip: f64,
     queue: f64,
     /// How late this process has been woken of late.
@@ -175,7 +197,8 @@ pub struct Rate {
     peak_bound: Option<(f64, f64)>,
     has_filled: bool,
     demand_bytes: Option<u32>,
-    /// Since the last probe.
+    /// The time of the last probe, and what has come since.
+    sampled_at: f64,
     delivered_bytes: f64,
     window_was_full: bool,
 }
@@ -196,7 +219,9 @@ impl Default for Rate {
             queues: [0.0; PROBES_REMEMBERED],
             remote_clock: None,
             least_delay: Least::NONE,
+            doubt_s: 0.0,
             least_round_trip: Least::NONE,
+            site_round_trip: f64::INFINITY,
             round_trip: 0.08,
             queue: 0.0,
             lateness: 0.0,
@@ -213,6 +238,7 @@ impl Default for Rate {
             peak_bound: None,
             has_filled: false,
             demand_bytes: None,
+            sampled_at: 0.0,
             delivered_bytes: 0.0,
             window_was_full: false,
         }
@@ -254,7 +280,13 @@ impl Rate {
 
     pub fn estimate(&self) -> Estimate {
         let Rate { share, peak, starting, has_filled, .. } = *self;
-        Estimate { share, peak, starting, has_filled }
+        Estimate {
+            share,
+            peak,
+            starting,
+            has_filled,
+            least_round_trip: self.least_round_trip.get(),
+        }
     }
 
     /// For when the site's first link node does not answer.
@@ -273,6 +305,7 @@ impl Rate {
     pub fn on_lease(&mut self, now: f64, lease: Lease) {
         (self.part, self.site_share, self.site_peak) =
             (lease.part, lease.estimate.share, lease.peak);
+        self.site_round_trip = lease.estimate.least_round_trip;
         if lease.yields {
             self.share = self.share.min(lease.estimate.share);
             self.peak = self.peak.min(lease.estimate.peak);
@@ -315,8 +348,9 @@ impl Rate {
     }
 
     /// Call when work begins after a pause.
-    pub fn resume(&mut self, Lease { part, estimate, .. }: Lease) {
+    pub fn resume(&mut self, now: f64, Lease { part, estimate, .. }: Lease) {
         self.samples.clear();
+        self.sampled_at = now;
         (self.starved_s, self.starved_share) = (0.0, 0.0);
         self.has_filled = estimate.has_filled;
         (self.share, self.sending, self.starting) =
@@ -332,7 +366,7 @@ impl Rate {
     /// those, a node that joins a busy link would take its queue for part of the way.
     pub fn on_stamp(&mut self, now: f64, stamp: Stamp) -> f64 {
         if self.remote_clock.replace(stamp.clock) != Some(stamp.clock) {
-            self.least_delay = Least::NONE;
+            (self.least_delay, self.doubt_s) = (Least::NONE, DOUBT_S_MAX);
         }
         // The offset between the two clocks is in both terms.
         let one_way = now - stamp.micros as f64 / 1e6;
@@ -363,9 +397,18 @@ impl Rate {
         }
     }
 
+    /// While the least delay is in doubt, the round trip is asked too. Otherwise a queue that stood
+    /// when the partner changed would never be seen, and this node would keep it standing.
+    fn queue_behind(&mut self, now: f64, reading: Reading, step_s: f64) -> f64 {
+        let queue = self.on_stamp(now, reading.stamp);
+        let excess = reading.round_trip - self.round_trip.min(self.site_round_trip);
+        self.doubt_s = if excess < self.target() { 0.0 } else { (self.doubt_s - step_s).max(0.0) };
+        if self.doubt_s > 0.0 { queue.max(excess) } else { queue }
+    }
+
     fn sample(&mut self, now: f64, reading: Reading, step_s: f64) -> Sample {
         let window_was_full = std::mem::take(&mut self.window_was_full);
-        let queue = self.on_stamp(now, reading.stamp);
+        let queue = self.queue_behind(now, reading, step_s);
         // The larger of the two counts, so that no change makes the link seem faster than it is.
         self.part_felt +=
             (self.part - self.part_felt) * (step_s / (self.round_trip + REACTION_S)).min(1.0);
@@ -383,8 +426,10 @@ impl Rate {
         if demanded < self.share {
             sample.carried_bytes += demanded / part;
         }
+        // Pieces can keep coming for seconds in which no probe does.
+        let since_s = now - std::mem::replace(&mut self.sampled_at, now);
         self.carried +=
-            (sample.carried_bytes - self.carried * step_s) / self.judged_s().max(step_s);
+            (sample.carried_bytes - self.carried * since_s) / self.judged_s().max(since_s);
         // Behind a long queue it is the link that holds the window, and not a slow source.
         let is_queued = self.queue > self.round_trip / 4.0 + self.target();
         sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);

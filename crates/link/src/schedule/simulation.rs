@@ -44,6 +44,8 @@ struct Path {
     guests: usize,
     /// When probes are 20 ms late, as on a busy machine.
     blip: (f64, f64),
+    /// At the change, a burst queues for this long, and each pair gets a new partner with another clock.
+    restart_burst: f64,
     /// The seconds to report on.
     report: (f64, f64),
 }
@@ -78,6 +80,7 @@ const IDLE: Path = Path {
     linger: 0.0,
     guests: 0,
     blip: (0.0, 0.0),
+    restart_burst: 0.0,
     report: (21.0, 31.0),
 };
 
@@ -184,6 +187,7 @@ fn simulate(whole: Path) -> Outcome {
         busy_pairs: usize::MAX,
         first_boots: false,
         guests: 0,
+        restart_burst: 0.0,
         ..whole
     };
     let (mut parts, mut free_at, mut queues) = (Parts::default(), 0.0f64, Vec::new());
@@ -191,11 +195,15 @@ fn simulate(whole: Path) -> Outcome {
     let (mut next_chunk, chunk_bytes) = (0, (whole.bits_per_s / 4e4).clamp(16e3, 256e3) as usize);
     let (mut missed_at, mut misses) = (vec![None; whole.guests], Vec::new());
     let mut reads = recorded_misses().into_iter().cycle();
+    let mut burst = whole.restart_burst;
     for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
         let now = 1.0 + step as f64 * STEP_S;
         let path = if now > whole.change_at { whole } else { before };
         let rate = path.bits_per_s / 8.0 * path.resized;
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
+        if now > whole.change_at {
+            free_at += std::mem::take(&mut burst);
+        }
         if let Some(guest) = missed_at[..path.guests].iter().position(Option::is_none) {
             let (pair, raw_bytes) =
                 (&mut pairs[rng.random_range(0..path.pairs)], reads.next().unwrap());
@@ -289,8 +297,8 @@ fn simulate(whole: Path) -> Outcome {
                     + rng.random_range(0.0..0.002)
                     + if is_lost { path.round_trip } else { 0.0 };
                 let (round_trip, flow) = (path.round_trip + delay, pair.gate.flow);
-                pair.probes
-                    .push((now + delay + one_way, Reading { stamp: stamp(now), round_trip, flow }));
+                let stamp = Stamp { clock: u16::from(path.restart_burst > 0.0), ..stamp(now) };
+                pair.probes.push((now + delay + one_way, Reading { stamp, round_trip, flow }));
                 queues.extend((now > path.report.0).then_some(queue));
             }
             for (_, reading) in pair.probes.extract_if(.., |(arrival, _)| *arrival <= now) {
@@ -439,6 +447,40 @@ fn finds_its_share_behind_a_queue_that_was_there_first() {
         let path = Path { bits_per_s, pairs, foreign_queue: 0.08, change_at: 0.0, ..IDLE };
         assert!((0.1..0.2).contains(&simulate(path).fill));
     }
+}
+
+#[test]
+fn a_queue_that_a_new_partner_meets_is_not_taken_for_part_of_the_way() {
+    for (bits_per_s, pairs) in [(30e6, 1), (30e6, 3), (1e9, 4)] {
+        let report = (CHANGE_AT + 2.0, CHANGE_AT + 5.0);
+        let outcome = simulate(Path { bits_per_s, pairs, restart_burst: 0.08, report, ..IDLE });
+        assert!(outcome.fill > 0.95 && outcome.queue_median < 0.016);
+    }
+}
+
+#[test]
+fn what_comes_while_probes_fail_does_not_pass_for_a_faster_link() {
+    let (mut parts, mut credits) = (Parts::default(), Credits::default());
+    let report = Report {
+        need: parts::Need::Some,
+        estimate: None,
+        carried_bytes: 0,
+        demand: 0.0,
+        is_held_down: false,
+    };
+    let mut lease = parts.report(1.0, "node".parse().unwrap(), 1, report);
+    lease.estimate.starting = false;
+    credits.on_lease(1.0, lease);
+    // The link carries 3 MB/s throughout, and no probe comes back for the first two seconds.
+    for step in 50..250 {
+        let now = f64::from(step) * 0.02;
+        credits.rate.on_delivered(60_000);
+        if now > 3.0 {
+            let (stamp, flow) = (stamp(now), Default::default());
+            credits.rate.on_probe(now, Reading { stamp, round_trip: 0.08, flow });
+        }
+    }
+    assert!(credits.rate.estimate().peak < 4e6, "{:?}", credits.rate.estimate());
 }
 
 #[test]
