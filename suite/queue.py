@@ -73,6 +73,9 @@ class Queue:
             for job in list(filter(self.is_ready, self.waiting))[:free]:
                 self.start(job)
             return
+        # Builds would starve beside a session for each job, and would starve those with time limits.
+        if any(it.job.name.startswith("build ") for it in self.running):
+            return
         # A lane whose jobs all wait for a build still keeps its pool, unless nothing could end that wait.
         lanes = {job.lane for job in self.waiting if self.is_building() or self.is_ready(job)}
         for pool in self.pools:
