@@ -68,6 +68,11 @@ class Deck:
     def __init__(self, client: Client, kinds: list[str]) -> None:
         self.kinds, self.cards = kinds, client.deal(kinds)
         self.busy = {site: asyncio.Lock() for site in SITES}
+        # Kinds that have been dealt and have met no write. They need not wait for the next round.
+        self.owed: list[str] = []
+
+    def draw(self) -> str:
+        return self.owed.pop() if self.owed else next(self.cards)
 
 
 class Saboteur:
@@ -82,7 +87,7 @@ class Saboteur:
 
     async def run(self, deck: Deck) -> None:
         for dealt in itertools.count():
-            kind = next(deck.cards)
+            kind = deck.draw()
             sites = SITES if kind == "restart both sites" else (self.site,)
             async with contextlib.AsyncExitStack() as turn:
                 for site in sites:

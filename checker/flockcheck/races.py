@@ -164,3 +164,11 @@ def count(history: History) -> dict[str, int]:
 
 def missing(history: History) -> list[str]:
     return [race for race, times in count(history).items() if not times and race not in _BY_CHANCE]
+
+
+def dealt_in_vain(history: History, missing: list[str]) -> list[str]:
+    """The kinds of fault that have ended once, met no write, and are not being dealt again."""
+    faults = history.all(Fault)
+    times = Counter(fault.kind for fault in faults)
+    once = (fault.kind for fault in faults if fault.end < math.inf and times[fault.kind] == 1)
+    return [kind for kind in once if f"{kind} among writes" in missing]

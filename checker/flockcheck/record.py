@@ -179,8 +179,8 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     world = actors.world
     _start_clients(actors, cluster, options)
     end = now() + options.seconds
+    deck = faults.Deck(Client(world, "deck"), world.history.all(Start)[0].faults)
     if cluster:
-        deck = faults.Deck(Client(world, "deck"), world.history.all(Start)[0].faults)
         actors.start("link faults", partial(faults.break_link, cluster=cluster))
         for site in SITES:
             work = partial(faults.break_nodes, cluster=cluster, site=site, deck=deck)
@@ -188,7 +188,11 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     else:
         print(f"load has begun; end your faults by {time.time() + options.seconds:.0f}", flush=True)
     latest = end + options.overtime
-    while now() < end or (now() < latest and races.missing(world.history)):
+    while now() < latest:
+        if now() >= end:
+            if not (missing := races.missing(world.history)):
+                break
+            deck.owed = races.dealt_in_vain(world.history, missing)
         await asyncio.sleep(5)
         for task in actors.tasks:
             if task.done():
