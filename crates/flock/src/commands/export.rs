@@ -2,6 +2,7 @@
 
 use catalog::Txn;
 use format::Name;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -137,8 +138,12 @@ impl Flocks {
         };
         let (lease, later) = &self.transact(open).await?;
         let mut export = as_export(lease.clone())?;
-        for (at, vms) in later.chunks(VMS_PINNED_AT_ONCE).enumerate() {
-            match self.transact(|tx| async move { pin_vms(&tx, lease, at, vms).await }).await {
+        let pin =
+            |(at, vms)| self.transact(move |tx| async move { pin_vms(&tx, lease, at, vms).await });
+        // Folds that sweep through the disks hold up each part in turn, so none waits for the one before.
+        let pins = Vec::from_iter(later.chunks(VMS_PINNED_AT_ONCE).enumerate().map(pin));
+        for part in join_all(pins).await {
+            match part {
                 Ok(part) => export.description.vms.extend(part.vms),
                 Err(error) => {
                     _ = self.export_end(&key.project, &export.id).await;
