@@ -27,12 +27,12 @@ It took 2,683 s and 49,738 processor seconds, **so the aim of 25 minutes is miss
 | No case starts before the release build | 806 s |
 | Once cases run, all builds together have one session's share of the processors | The tests' build ended after 1,893 s, and only once its share was raised by hand. Five checker runs and all Rust tests wait for it |
 
-Giving the builds their own weight, or starting no case before both have ended, is the next thing to try. The run's costs were not adopted: stolen time makes jobs look smaller, and the queue would then admit more at once. So every job still has a guess.
+So no case now starts before the builds have ended. The run's costs were not adopted: stolen time makes jobs look smaller, and the queue would then admit more at once. So every job still has a guess.
 
-Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdated, two were faults of the product, and two came from replacing the simulation's program while it ran. These three were left as they are, and can fail again:
+Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdated, two were faults of the product, and two came from replacing the simulation's program while it ran. These three were looked into later:
 
 | Job | What happened |
 |---|---|
-| `hang-snapshot-of-busy-wide-flock-cannot-be-used` | `verify` passed its 30 s. On a calmer machine it took 0.6 s. The cause of so wide a gap was not found |
-| `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. On a calm machine it failed once in 16 runs, at 1.1501. Whether 0.10.0 sends more there than 0.9.0 was not measured |
-| Checker seed 2 | No promise was broken. Its one roll-back lasted 4.6 s and met no write, and the run ended before a second |
+| `hang-snapshot-of-busy-wide-flock-cannot-be-used` | `verify` passed its 30 s. On a calmer machine it took 0.6 s. It [can follow a sweep of folds](bugs/hang-snapshot-of-busy-wide-flock-cannot-be-used.md) |
+| `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. On a calm machine it failed once in 16 runs, at 1.1501. [So does 0.9.0](bugs/flaky-two-moves-miss-their-limit-by-a-hair.md) come near |
+| Checker seed 2 | No promise was broken. Its one roll-back lasted 4.6 s and met no write, and the run ended before a second. A fault that met no write is now dealt again at once |

@@ -396,10 +396,12 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 
 - [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
 - [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
+- [The pacer kept a long queue after its partner changed](flaky-pacer-keeps-a-queue-after-its-partner-changes.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
+- [Two moves missed their limit by a hair](flaky-two-moves-miss-their-limit-by-a-hair.md)
 - [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
 - [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)

@@ -102,7 +102,14 @@ async fn two_moves_at_once_send_their_shared_base_once() -> Result<()> {
         finish(&lab, moved["job"].as_str().context("no job")?).await?;
     }
     let carried = lab.link_bytes().await? - before;
-    ensure!(carried < together * 115 / 100, "{carried} bytes crossed for {together}");
+    let status = lab.json(&["status", "east"]).await?;
+    let held = status["nodes"].as_array().context("no nodes")?.iter();
+    let distinct = held.filter_map(|node| node["chunks"].as_u64()).max().context("no count")?;
+    let crossed = counted(&lab, Side::West, "chunks_total").await?;
+    eprintln!("{crossed} chunks crossed for {distinct}, and {carried} bytes for {together}");
+    ensure!(crossed > distinct * 9 / 10 && crossed <= distinct * 101 / 100);
+    // What guests fetch is coded alone, so the bytes vary with who wins the race.
+    ensure!(carried < together * 117 / 100);
     Ok(())
 }
 

@@ -213,8 +213,7 @@ impl Flight {
     }
 
     pub fn count_bytes(&self, received: u64, sent: u64) {
-        self.node.traffic.count(self.class, received, sent);
-        self.job.stats.lock().link_bytes += received + sent;
+        self.node.count_bytes(&self.job, self.class, received, sent);
     }
 
     /// Verifies the reply, and shows its chunks to whoever waits. What the source left
@@ -329,6 +328,13 @@ impl Flight {
                 tracing::warn!(%error, "a guest was given chunks that could not be stored");
             }
         });
+    }
+}
+
+impl LinkNode {
+    pub(super) fn count_bytes(&self, job: &Job, class: Class, received: u64, sent: u64) {
+        self.traffic.count(class, received, sent);
+        job.stats.lock().link_bytes += received + sent;
     }
 }
 

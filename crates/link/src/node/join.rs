@@ -40,6 +40,8 @@ pub struct Request {
     pub ids: Vec<Fingerprint>,
     /// Stores a chunk that has overtaken the piece, which may never come.
     pub keep: Box<dyn Fn(Chunk) + Send + Sync>,
+    /// Counts the bytes of the reply that brought it.
+    pub count: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 /// How a try to overtake a piece has ended.
@@ -183,6 +185,7 @@ async fn overtake(request: Arc<Request>, pairing: Arc<Pairing>, id: Fingerprint)
     let Ok(piece) = remote.call(&overtake).await else { return Early::Failed };
     pass.land();
     let Some(piece) = piece else { return Early::TooLate };
+    (request.count)(piece.len() as u64);
     let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
     let chunk = entry.and_then(|entry| entry.open(id, None));
     if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();

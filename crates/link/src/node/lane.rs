@@ -134,7 +134,17 @@ impl Lane {
                 // If this fails, the piece's own landing stores it.
                 node.spawn(async move { _ = site.put(vec![chunk], floor).await });
             };
+            let (node, job) = (flight.node.clone(), errand.job.clone());
+            let count = move |bytes| {
+                node.count_bytes(
+                    &job,
+                    Class::Demand,
+                    bytes + CALL_OVERHEAD_BYTES,
+                    CALL_OVERHEAD_BYTES,
+                );
+            };
             Some(Request {
+                count: Box::new(count),
                 keep: Box::new(keep),
                 remote: remote.clone(),
                 turn,
