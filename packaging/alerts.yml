@@ -86,6 +86,15 @@ groups:
           description: "`flockshift show` at the flock's home gives the cause. If that site is lost, `promote` the copy."
           runbook: docs/runbooks.md#a-protected-copy-is-late
 
+      - alert: FlockshiftFlockUnprotected
+        expr: max by (site, project, flock) (flockshift_status_flock_unprotected) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.project }}/{{ $labels.flock }} has no fresh copy at another site, and nobody chose that."
+          description: "`flockshift ls SITE --unprotected` at the flock's home says why."
+          runbook: docs/runbooks.md#a-flock-has-no-copy-at-another-site
+
       - alert: FlockshiftStandbyNotReady
         expr: max by (site) (flockshift_status_unready_flocks) > 0
         for: 10m

@@ -1,7 +1,7 @@
 """While every snapshot of a schedule fails, `status` names its flock at both sites, also during each new try.
 
-The guest has `freeze` and no guest agent, so each try takes 5 s. In the control the project has no room for a
-snapshot, so each fails at once."""
+The project has no room for a snapshot. The guest has `freeze` and no guest agent, so each try takes 5 s.
+In the control it has no `freeze`, so each fails at once."""
 
 import time
 
@@ -14,8 +14,7 @@ def check():
     with cluster("--nodes", 1, "--hosts", 1, "--link-nodes", 1, "--cache", "64MiB") as c:
         load(c, "east", "f", vm(c.scratch, "db", more="" if CONTROL else "freeze = true"))
         c.run("launch", "east:f")
-        if CONTROL:
-            c.run("project", "set", "east", "default", "--snapshots", 1)
+        c.run("project", "set", "east", "default", "--snapshots", 1)
         c.run("protect", "east:f", "west", "--every", "10s")
         need(lambda: c.run("show", "east:f")["protection"]["error"], 60, "the first failure")
         need(lambda: c.run("status", "west")["failing_flocks"], 30, "the standby to know")

@@ -1,7 +1,7 @@
 """A schedule whose last snapshot failed says why until one succeeds, also while the next try runs.
 
-The VM has `freeze` and no guest agent, so each try fails after 5 s. In the control it has no
-`freeze` and the project has no room for a snapshot, so each fails at once."""
+The project has no room for a snapshot. The VM has `freeze` and no guest agent, so each try fails after 5 s.
+In the control it has no `freeze`, so each fails at once."""
 
 import time
 
@@ -14,8 +14,7 @@ def check():
     with cluster("--nodes", 1, "--hosts", 1, "--link-nodes", 1, "--cache", "64MiB") as c:
         load(c, "east", "f", vm(c.scratch, "db", more="" if CONTROL else "freeze = true"))
         c.run("launch", "east:f")
-        if CONTROL:
-            c.run("project", "set", "east", "default", "--snapshots", 1)
+        c.run("project", "set", "east", "default", "--snapshots", 1)
         c.run("protect", "east:f", "west", "--every", "20s")
 
         def error():

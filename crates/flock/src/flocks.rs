@@ -195,7 +195,7 @@ impl Flocks {
             async move {
                 let reply = work.await?;
                 homes::comeback::note_arrivals(self, &tx)?;
-                conclude(&tx).await.map(|()| reply)
+                conclude(self, &tx).await.map(|()| reply)
             }
         }))
     }
@@ -325,8 +325,9 @@ impl Flocks {
 
 /// The last step of every transaction on flocks and jobs.
 #[rpc::boxed]
-async fn conclude(tx: &Txn) -> Result<()> {
+async fn conclude(site: &Flocks, tx: &Txn) -> Result<()> {
     let flocks = tx.changes::<Flock>()?;
+    protect::inheritance::bestow(site, tx, &flocks).await?;
     let postings = ledger::postings(tx, &flocks)?;
     protect::spread::post(tx, &flocks);
     protect::inventory::note(tx, &flocks);

@@ -1,13 +1,18 @@
 //! Projects' usage, quotas and settings.
 
+use std::io::IsTerminal;
 use std::time::Duration;
 
-use api::Empty;
-use flock::{Project, ProjectList, ProjectRequest, Quota, SettingsChange};
+use anyhow::ensure;
+use flock::{
+    Project, ProjectChanged, ProjectList, ProjectProtectRequest, ProjectRequest, Quota,
+    SettingsChange,
+};
 use format::Name;
 use serde_json::{Map, Value, json};
 
-use crate::session::Session;
+use crate::protect::{Rules, describe_terms};
+use crate::session::{Session, Usage, confirm};
 use crate::text::{self, or_dash, table};
 use crate::{args, restarts};
 
@@ -26,6 +31,8 @@ pub enum Command {
         name: Name,
         #[command(flatten)]
         options: Options,
+        #[command(flatten)]
+        schedule: Box<Schedule>,
     },
 }
 
@@ -34,7 +41,6 @@ pub enum Command {
 struct Limit(Option<u64>);
 
 #[derive(clap::Args)]
-#[group(required = true)]
 pub struct Options {
     /// The sizes of all its disks, such as 2TiB
     #[arg(long, value_name = "SIZE", value_parser = size)]
@@ -65,6 +71,40 @@ pub struct Options {
     restart_after: Option<Limit>,
 }
 
+#[derive(clap::Args)]
+pub struct Schedule {
+    /// Copy each flock that has no schedule of its own to this site, now and in future. `off` records that they
+    /// are to have no copy, and `none` takes either choice back
+    #[arg(long, value_name = "SITE2|off|none", value_parser = args::site)]
+    protect: Option<Name>,
+    /// The time between their snapshots, such as 15m. A new schedule needs it
+    #[arg(long, value_name = "TIME", value_parser = args::duration)]
+    every: Option<Duration>,
+    #[command(flatten)]
+    rules: Rules,
+    /// Do not ask if the new rules delete snapshots
+    #[arg(long, short)]
+    yes: bool,
+}
+
+impl Schedule {
+    /// `None` if nothing of it was given.
+    fn request(&self) -> Option<ProjectProtectRequest> {
+        let word = self.protect.as_ref().map(Name::as_str);
+        let (off, lift) = (word == Some("off"), word == Some("none"));
+        let request = ProjectProtectRequest {
+            to: word.filter(|_| !off && !lift).map(Into::into),
+            every_s: self.every.map(|every| every.as_secs_f64()),
+            keep: self.rules.change(),
+            off,
+            lift,
+            may_delete: false,
+        };
+        (request != Default::default())
+            .then_some(ProjectProtectRequest { may_delete: self.yes, ..request })
+    }
+}
+
 fn count(text: &str) -> Result<Limit, &'static str> {
     limit(text, text.parse().ok()).ok_or("give a whole number, or `none`")
 }
@@ -93,9 +133,22 @@ impl Command {
                 let list: ProjectList = session.client(&site)?.get("/v1/projects").await?;
                 session.print(&list, describe(&list.projects))
             }
-            Self::Set { site, name, options } => {
+            Self::Set { site, name, options, schedule } => {
+                let mut request = options.request(schedule.request());
+                let is_empty = request.quota.is_empty() && request.settings == Default::default();
+                ensure!(!is_empty, Usage("give a limit or a setting; --help lists them".into()));
                 let client = session.client(&site)?.in_project(Some(name.to_string()));
-                client.change::<Empty>(&format!("/v1/projects/{name}"), &options.request()).await?;
+                let route = &format!("/v1/projects/{name}");
+                let trial = ProjectRequest { dry_run: true, ..request.clone() };
+                // Elsewhere the site's refusal says what would go.
+                if let Some(protection) = &mut request.settings.protection
+                    && !protection.may_delete
+                    && std::io::stdin().is_terminal()
+                {
+                    let ProjectChanged { deletes } = client.change(route, &trial).await?;
+                    protection.may_delete = deletes.as_deref().map(confirm).transpose()?.is_some();
+                }
+                client.change::<ProjectChanged>(route, &request).await?;
                 let ProjectList { projects } = client.get("/v1/projects").await?;
                 session.print(&projects.first(), describe(&projects))
             }
@@ -104,13 +157,14 @@ impl Command {
 }
 
 impl Options {
-    fn request(self) -> ProjectRequest {
+    fn request(self, protection: Option<ProjectProtectRequest>) -> ProjectRequest {
         let quota = self.quota();
         let settings = SettingsChange {
             lock_s: self.lock.map(|Limit(length)| length.unwrap_or(0)),
             restart_after_s: self.restart_after.map(|Limit(seconds)| seconds),
+            protection,
         };
-        ProjectRequest { quota, settings, request_id: None }
+        ProjectRequest { quota, settings, ..Default::default() }
     }
 
     fn quota(&self) -> Map<String, Value> {
@@ -159,5 +213,17 @@ fn describe(projects: &[Project]) -> String {
     text.extend(projects.iter().filter_map(|Project { name, settings, .. }| {
         Some(format!("VMs of {name} {}.\n", restarts::describe(settings.restart_after_s?)))
     }));
+    for Project { name, settings, .. } in projects {
+        let flocks = format!("Flocks of {name} with no choice of their own");
+        text.extend(settings.protection_off.then(|| format!("{flocks} are to have no copy.\n")));
+        if let Some(it) = &settings.protection {
+            text += &format!(
+                "{flocks} are copied to {} {}",
+                it.site,
+                describe_terms(it.every_s, it.keep)
+            );
+            text.extend(it.is_borrowed.then_some("That came with a failover or an evacuation.\n"));
+        }
+    }
     text
 }

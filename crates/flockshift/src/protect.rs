@@ -14,7 +14,7 @@ use crate::session::{Session, confirm};
 /// Snapshot, copy and prune a flock on a schedule, which follows it when it moves
 ///
 /// Each site prunes only the schedule's own snapshots. A new schedule with no --keep option keeps the
-/// last 12 and 7 daily ones. On a protected flock, only what is given changes, and 0 ends a rule.
+/// last 12, and one for each of 60 minutes, 24 hours and 7 days. On a protected flock, only what is given changes, and 0 ends a rule.
 #[derive(clap::Args)]
 pub struct Protect {
     #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
@@ -24,7 +24,7 @@ pub struct Protect {
     to: Option<Name>,
     /// The time between snapshots, such as 15m. A new schedule needs it
     #[arg(long, value_name = "TIME", value_parser = args::duration,
-        required_unless_present_any = ["to", "Rules", "priority", "no_standby", "off"])]
+        required_unless_present_any = ["to", "Rules", "priority", "no_standby", "off", "inherit"])]
     every: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
@@ -37,7 +37,10 @@ pub struct Protect {
     /// Do not ask if the new rules delete snapshots
     #[arg(long, short)]
     yes: bool,
-    /// End the schedule, and leave its snapshots
+    /// Give up the flock's own schedule or --off, and follow its project
+    #[arg(long, conflicts_with_all = ["to", "every", "Rules", "no_standby", "off"])]
+    inherit: bool,
+    /// End the schedule, leave its snapshots, and record that the flock is to have no copy
     #[arg(long, conflicts_with_all = ["to", "every", "Rules", "no_standby"])]
     off: bool,
 }
@@ -50,6 +53,9 @@ pub struct Rules {
     /// Keep all within this time of the newest, such as 6h
     #[arg(long, value_name = "TIME", value_parser = args::duration)]
     keep_within: Option<Duration>,
+    /// Keep the newest of each of the last N minutes that have one
+    #[arg(long, value_name = "N")]
+    keep_minutely: Option<u32>,
     /// Keep the newest of each of the last N hours that have one
     #[arg(long, value_name = "N")]
     keep_hourly: Option<u32>,
@@ -71,6 +77,7 @@ impl Rules {
             last: self.keep_last,
             daily: self.keep_daily,
             weekly: self.keep_weekly,
+            minutely: self.keep_minutely,
             hourly: self.keep_hourly,
             monthly: self.keep_monthly,
             within_s: self.keep_within.map(|time| time.as_secs_f64().ceil() as u32),
@@ -88,6 +95,7 @@ impl Protect {
             keep: self.rules.change(),
             priority: self.priority,
             no_standby: self.no_standby.then_some(true),
+            inherit: self.inherit.then_some(true),
             off: self.off.then_some(true),
             may_delete: self.yes.then_some(true),
             ..ProtectRequest::default()
@@ -112,18 +120,28 @@ pub fn priority() -> impl TypedValueParser<Value = Priority> {
     })
 }
 
-pub fn describe(protection: &Protection) -> String {
-    let Protection { site, every_s, keep, .. } = protection;
-    let Keep { last, daily, weekly, hourly, monthly, within_s } = *keep;
-    let time = |seconds: f64| format_duration(Duration::from_secs(seconds as u64));
-    let work = if protection.is_local { "Snapshotted".into() } else { format!("Copied to {site}") };
-    let mut text = format!("{work} every {}, keeping the last {last}", time(*every_s));
+fn time(seconds: f64) -> impl std::fmt::Display {
+    format_duration(Duration::from_secs(seconds as u64))
+}
+
+/// The end of a sentence, such as "every 5m, keeping the last 3, 7 daily and 0 weekly."
+pub fn describe_terms(every_s: f64, keep: Keep) -> String {
+    let Keep { last, daily, weekly, minutely, hourly, monthly, within_s } = keep;
+    let mut text = format!("every {}, keeping the last {last}", time(every_s));
     text.extend((within_s > 0).then(|| format!(", all within {}", time(within_s.into()))));
+    text.extend((minutely > 0).then(|| format!(", {minutely} minutely")));
     text.extend((hourly > 0).then(|| format!(", {hourly} hourly")));
-    text += &match monthly {
+    text + &match monthly {
         0 => format!(", {daily} daily and {weekly} weekly.\n"),
         _ => format!(", {daily} daily, {weekly} weekly and {monthly} monthly.\n"),
-    };
+    }
+}
+
+pub fn describe(protection: &Protection) -> String {
+    let Protection { site, every_s, keep, .. } = protection;
+    let work = if protection.is_local { "Snapshotted".into() } else { format!("Copied to {site}") };
+    let mut text = format!("{work} {}", describe_terms(*every_s, *keep));
+    text.extend(protection.is_inherited.then_some("That is its project's schedule.\n"));
     text += &match (&protection.snapshot, protection.age_s) {
         _ if protection.is_local => "It has no standby.\n".into(),
         (Some(name), Some(age_s)) => {

@@ -58,12 +58,13 @@ pub struct Prune {
 
 impl Prune {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Keep { last, daily, weekly, hourly, monthly, within_s } =
+        let Keep { last, daily, weekly, minutely, hourly, monthly, within_s } =
             self.rules.change().unwrap_or_default().applied_to(Keep::NONE);
         let request = PruneRequest {
             keep_last: last,
             keep_daily: daily,
             keep_weekly: (weekly > 0).then_some(weekly),
+            keep_minutely: (minutely > 0).then_some(minutely),
             keep_hourly: (hourly > 0).then_some(hourly),
             keep_monthly: (monthly > 0).then_some(monthly),
             keep_within_s: (within_s > 0).then_some(within_s),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use flock::{FlockList, FlockSummary, FlockView, Manner};
+use flock::{FlockList, FlockSummary, FlockView, Manner, Unprotected};
 use format::Name;
 
 use crate::args::{self, Target};
@@ -17,20 +17,24 @@ use crate::text::{self, STILL_ARRIVING, bytes, table, word};
 pub struct Ls {
     #[arg(value_name = "SITE[:FLOCK]", value_parser = args::site_or_flock)]
     place: (Name, Option<Target>),
+    /// Only the flocks that live here and have no fresh copy at another site, unless someone chose that
+    #[arg(long)]
+    unprotected: bool,
     #[command(flatten)]
     listing: Listing,
 }
 
 impl Ls {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Self { place: (site, flock), listing } = self;
+        let Self { place: (site, flock), unprotected, listing } = self;
         if let Some(target) = flock {
             let misuse = "filters and pages are for a site's flocks; leave out the flock";
-            ensure!(listing == Listing::default(), Usage(misuse.into()));
+            ensure!(listing == Listing::default() && !unprotected, Usage(misuse.into()));
             let view = session.view(&target).await?;
             return session.print(&view, snapshots(&view));
         }
-        let route = listing.route("/v1/flocks");
+        let route =
+            listing.route("/v1/flocks") + if unprotected { "&unprotected=true" } else { "" };
         let page: Page<FlockList> = session.client(&site)?.get(&route).await?;
         session.print(&page, page.text(flocks(&page.list.flocks)))
     }
@@ -93,7 +97,12 @@ fn flocks(flocks: &[FlockSummary]) -> String {
             flock.vm_count.to_string(),
             flock.snapshot_count.to_string(),
             word(flock.priority),
-            flock.copy_age_s.map_or("-".into(), age),
+            match (flock.unprotected, flock.copy_age_s.map_or("-".into(), age)) {
+                (None, age) => age,
+                (Some(Unprotected::NoStandby), _) => "no standby".into(),
+                (Some(Unprotected::NoCopy), _) => "no copy yet".into(),
+                (Some(Unprotected::Late), age) => format!("{age}, late"),
+            },
         ]
     };
     table(
@@ -109,7 +118,8 @@ fn snapshots(view: &FlockView) -> String {
     let arriving = view.arriving.iter().map(|snapshot| (snapshot, "arriving"));
     let rows = committed.chain(arriving).map(|(one, state)| {
         let lock = one.locked_until.map(|until| format!(", locked until {until:.0}"));
-        let state = format!("{state}{}", lock.unwrap_or_default());
+        let unfrozen = if one.unfrozen { ", not frozen" } else { "" };
+        let state = format!("{state}{unfrozen}{}", lock.unwrap_or_default());
         [one.name.clone(), format!("{:.0}", one.created), bytes(one.logical_bytes), state]
     });
     table(["SNAPSHOT", "CREATED", "DATA", "STATE"], rows)

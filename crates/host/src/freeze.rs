@@ -30,13 +30,15 @@ rpc::method!(Thaw, "host.thaw.v1" -> Result<Vec<bool>, HostError>);
 
 impl Hosts {
     /// As [`cut`](Self::cut), with the guests that ask for it frozen at the cut's instant, and not
-    /// while it is stored. The outer error says why one was not, and the next step.
+    /// while it is stored. If one was not, and the caller `insists`, the outer error says why and the
+    /// next step. Otherwise the cut is made all the same, and comes with false.
     #[rpc::boxed]
     pub async fn cut_frozen(
         &self,
         vms: &[Assignment],
         hold: &Hold,
-    ) -> Result<Result<BTreeMap<DiskId, CutDisk>, HostError>, String> {
+        insists: bool,
+    ) -> Result<(Result<BTreeMap<DiskId, CutDisk>, HostError>, bool), String> {
         let guests =
             &Vec::from_iter(vms.iter().filter(|vm| vm.spec.freeze && vm.mode != Mode::DisksOnly));
         let id = rand::random();
@@ -49,7 +51,8 @@ impl Hosts {
             )),
             Err(error) => Some(error.to_string()),
         });
-        if let Some(cause) = refusal {
+        let were_frozen = refusal.is_none();
+        if let Some(cause) = refusal.filter(|_| insists) {
             thaw().await;
             return Err(cause);
         }
@@ -61,12 +64,13 @@ impl Hosts {
         let thawed = async {
             noted.cancelled().await;
             match thaw().await.into_iter().find(|(_, lasted)| !matches!(lasted, Ok(true))) {
-                None => Ok(()),
+                None => Ok(were_frozen),
+                Some(_) if !insists => Ok(false),
                 Some((VmId { vm, .. }, _)) => Err(format!(
                     "VM {vm} may have been thawed before the cut was through, so nothing was saved; try again"
                 )),
             }
         };
-        Ok(tokio::try_join!(cut, thawed)?.0)
+        tokio::try_join!(cut, thawed)
     }
 }

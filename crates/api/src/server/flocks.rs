@@ -19,7 +19,7 @@ use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
 use super::jobs::job_for;
 use super::once::attempt;
-use super::paging::{Listed, Listing};
+use super::paging::{FlockListing, Listed, Listing};
 use crate::{Role, Which};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -143,15 +143,16 @@ struct FlockPage {
 }
 
 /// Lists flocks: one project's, or all that the credential may see.
-#[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(Listing, Scope),
+#[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(FlockListing, Scope),
     responses((status = OK, body = FlockPage)))]
 async fn list(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    Query(listing): Query<Listing>,
+    Query(listing): Query<FlockListing>,
 ) -> Reply<FlockPage> {
-    let all = api.flocks.list(caller.projects(Role::ReadOnly)?).await?.flocks;
-    let (flocks, next) = listing.page(all, |flock| Listed {
+    let mut all = api.flocks.list(caller.projects(Role::ReadOnly)?).await?.flocks;
+    all.retain(|flock| !listing.unprotected || flock.unprotected.is_some());
+    let (flocks, next) = Listing::from(listing).page(all, |flock| Listed {
         key: format!("{},{}", flock.project, flock.name),
         name: &flock.name,
         state: flock.state,

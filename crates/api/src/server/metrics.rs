@@ -133,6 +133,14 @@ impl Gauges {
         self.one("stalled_flocks", "Flocks with a read or a write that has stalled", stalled);
         self.one("hostless_flocks", "Flocks with a VM whose host is down or removed", hostless);
         self.each("protection_late", "The flock's copy is late", flocks(&setbacks.late_flocks));
+        let help = "The flock has no fresh copy at another site, and nobody chose that";
+        self.each(
+            "flock_unprotected",
+            help,
+            flocks(&(&setbacks.unprotected_flocks | &setbacks.late_flocks)),
+        );
+        let help = "The last snapshot of the flock's schedule went without its freeze";
+        self.each("protection_unfrozen", help, flocks(&setbacks.unfrozen_flocks));
         let help = "The last snapshot or copy of the flock's schedule failed";
         self.each("protection_failing", help, flocks(&setbacks.failing_flocks));
         let help = "The flock changes faster than the link can carry";

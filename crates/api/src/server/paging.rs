@@ -22,6 +22,31 @@ pub struct Listing {
     after: Option<String>,
 }
 
+/// A [`Listing`] of flocks.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct FlockListing {
+    /// Only those whose name contains this.
+    name: Option<String>,
+    /// Only those in one of these states, with commas between.
+    state: Option<String>,
+    /// Only those that live here and have no fresh copy at another site, unless someone chose that.
+    #[serde(default)]
+    pub unprotected: bool,
+    /// The most to return. By default, all.
+    #[param(value_type = Option<usize>, minimum = 1)]
+    limit: Option<NonZeroUsize>,
+    /// The `next` of the page before.
+    after: Option<String>,
+}
+
+impl From<FlockListing> for Listing {
+    fn from(FlockListing { name, state, limit, after, .. }: FlockListing) -> Self {
+        Self { name, state, limit, after }
+    }
+}
+
 /// What a list is filtered and ordered by.
 pub struct Listed<'a, State> {
     pub key: String,

@@ -2,7 +2,7 @@
 
 use axum::Extension;
 use axum::extract::State;
-use flock::{ProjectList, ProjectRequest};
+use flock::{ProjectChanged, ProjectList, ProjectRequest};
 use format::Name;
 use jiff::Timestamp;
 use utoipa_axum::router::OpenApiRouter;
@@ -12,7 +12,7 @@ use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Reply, reply};
 use super::once::once;
-use crate::{Credential, Empty, Role};
+use crate::{Credential, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(list_projects)).routes(routes!(change_project))
@@ -35,15 +35,23 @@ async fn list_projects(
 /// Changes a project's quota and settings at this site.
 #[utoipa::path(post, path = "/v1/projects/{name}", tag = "projects",
     params(("name" = String, Path)), request_body = ProjectRequest,
-    responses((status = OK, description = "It is done", body = Empty)))]
+    responses((status = OK, description = "It is done", body = ProjectChanged)))]
 async fn change_project(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<Name>,
     Json(request): Json<ProjectRequest>,
-) -> Reply<Empty> {
+) -> Reply<ProjectChanged> {
     caller.whole_site(Role::Admin)?;
+    if request.dry_run {
+        return reply(api.flocks.try_project(&name, &request).await);
+    }
     let apply = async { Ok(api.flocks.change_project(&name, &request).await?) };
     let done = once(&api, request.request_id.as_deref(), ("project", &name, &request), apply).await;
-    if request.settings.lock_s.is_some() { api.lasting(done).await } else { done }
+    _ = if request.settings.lock_s.is_some() { api.lasting(done).await } else { done }?;
+    if request.settings.protection.is_some() {
+        // Apart from the request's record, over which the flocks' transactions would conflict.
+        api.flocks.spread_schedule(&name).await?;
+    }
+    Ok(ProjectChanged::default().into())
 }

@@ -103,10 +103,15 @@ impl Flocks {
         request: PruneRequest,
     ) -> Result<Removed> {
         let PruneRequest { keep_last: last, keep_daily: daily, dry_run, .. } = request;
-        let [weekly, hourly, monthly, within_s] =
-            [request.keep_weekly, request.keep_hourly, request.keep_monthly, request.keep_within_s]
-                .map(Option::unwrap_or_default);
-        let keep = Keep { last, daily, weekly, hourly, monthly, within_s };
+        let [weekly, minutely, hourly, monthly, within_s] = [
+            request.keep_weekly,
+            request.keep_minutely,
+            request.keep_hourly,
+            request.keep_monthly,
+            request.keep_within_s,
+        ]
+        .map(Option::unwrap_or_default);
+        let keep = Keep { last, daily, weekly, minutely, hourly, monthly, within_s };
         if keep == Keep::NONE {
             return Err(Error::Invalid(
                 "that would keep no snapshot; give --keep-last, --keep-daily or --keep-weekly"

@@ -39,6 +39,7 @@ impl Flocks {
                 damage.of(&path),
                 &self.name,
             ),
+            unprotected: protect::lack(schedules.get(&path), &flock, &self.name),
             vm_count: match &flock.disks {
                 Some(disks) => disks.vms.len(),
                 None => flock.latest().map_or(0, |entry| entry.vm_count),
@@ -151,6 +152,7 @@ fn snapshot_view(entry: &Entry, locks: &Locks) -> SnapshotView {
         created: entry.label.created,
         logical_bytes: entry.logical_bytes,
         missing_bytes: entry.missing_bytes,
+        unfrozen: entry.label.is_unfrozen,
         locked_until: locks.until(entry),
     }
 }

@@ -9,7 +9,8 @@ use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
 use crate::protect::{idle, scheduler};
 use crate::records::{
-    Choice, Fitness, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Schedule, Task, is_scheduled,
+    Choice, Fitness, Flock, Job, Key, Label, Outcome, Rescue, SCHEDULED, Schedule, Task,
+    is_scheduled,
 };
 use crate::repair::mend::{self, Finding};
 use crate::retention::dates::Clocks;
@@ -305,14 +306,17 @@ async fn require_uncut(flocks: &Flocks, job: &Job) -> Result<()> {
 /// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
-    let vms::Cut { description, began, hold, left_out } = &vms::cut_frozen(runner).await?;
+    // A guest whose agent is silent must not end its flock's protection.
+    let vms::Cut { description, began, hold, left_out, is_unfrozen } =
+        &vms::cut_frozen(runner, purpose != SCHEDULED).await?;
     let clock = runner.flocks.site_clock().await;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {
             hold.require(&tx).await?;
         }
-        let label = clock.label(&flock, *began, name, purpose);
+        let label =
+            Label { is_unfrozen: *is_unfrozen, ..clock.label(&flock, *began, name, purpose) };
         let arriving = flock.arriving().cloned();
         if label.is_scheduled()
             && let Some(mut schedule) = Schedule::find(&tx, &flock).await?

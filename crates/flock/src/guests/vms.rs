@@ -531,6 +531,8 @@ pub struct Cut {
     pub hold: Option<Hold>,
     /// What the description lacks, if the flock is arriving.
     pub left_out: LeftOut,
+    /// A guest that was to be frozen for it was not.
+    pub is_unfrozen: bool,
 }
 
 /// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
@@ -553,14 +555,14 @@ pub async fn cut_by_force(runner: &Runner, patience: Duration) -> Result<Cut> {
 #[derive(Clone, Copy, PartialEq)]
 enum Manner {
     Plain,
-    Frozen,
+    Frozen { insists: bool },
     DespiteSilence,
     Forced,
 }
 
-/// As [`cut`], with the guests that ask for it frozen.
-pub async fn cut_frozen(runner: &Runner) -> Result<Cut> {
-    cut_as(runner, Duration::ZERO, Manner::Frozen).await
+/// As [`cut`], with the guests that ask for it frozen. Unless the caller `insists`, it goes on if one is not.
+pub async fn cut_frozen(runner: &Runner, insists: bool) -> Result<Cut> {
+    cut_as(runner, Duration::ZERO, Manner::Frozen { insists }).await
 }
 
 async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<Cut> {
@@ -579,6 +581,7 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
                 began: Timestamp::now(),
                 hold: None,
                 left_out: Vec::new(),
+                is_unfrozen: false,
             });
         }
     };
@@ -591,8 +594,8 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
         let vms = if leaves_out { &reachable } else { &assigned };
         let goes_on = || Instant::now() < deadline || (manner == Manner::Forced && !is_last);
         match cut_once(runner, &disks, vms, &hold, manner).await {
-            Ok((description, left_out)) => {
-                return Ok(Cut { description, began, hold: Some(hold), left_out });
+            Ok((description, left_out, is_unfrozen)) => {
+                return Ok(Cut { description, began, hold: Some(hold), left_out, is_unfrozen });
             }
             Err(error) if error.is_transient() && goes_on() => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
@@ -608,7 +611,7 @@ async fn cut_once(
     assigned: &[Assignment],
     hold: &Hold,
     manner: Manner,
-) -> Result<(Description, LeftOut)> {
+) -> Result<(Description, LeftOut, bool)> {
     let Flocks { hosts, site, link, .. } = &runner.flocks;
     let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
     let open = &if stopped.vms.is_empty() {
@@ -637,8 +640,14 @@ async fn cut_once(
             break;
         }
     }
+    let mut is_unfrozen = false;
     let mut cut = match manner {
-        Manner::Frozen => hosts.cut_frozen(assigned, hold).await.map_err(Error::Failed)??,
+        Manner::Frozen { insists } => {
+            let (cut, were_frozen) =
+                hosts.cut_frozen(assigned, hold, insists).await.map_err(Error::Failed)?;
+            is_unfrozen = !were_frozen;
+            cut?
+        }
         Manner::Plain => hosts.cut(assigned, hold).await?,
         Manner::DespiteSilence | Manner::Forced => {
             hosts.cut_despite_silence(assigned, hold).await?
@@ -667,7 +676,11 @@ async fn cut_once(
     }
     let ids = disks.vms.iter().flat_map(|vm| disks.ids(vm)).enumerate();
     let left_out = ids.filter_map(|(place, id)| Some((place, cut[&id].left_out?))).collect();
-    Ok((disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }), left_out))
+    Ok((
+        disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }),
+        left_out,
+        is_unfrozen,
+    ))
 }
 
 pub fn view(status: VmStatus) -> VmView {

@@ -362,6 +362,7 @@ impl Flocks {
 
     /// Ends the schedules that copy to or from `other`, and returns their flocks. Every snapshot stays.
     async fn end_schedules(&self, other: &Name) -> Result<Vec<String>> {
+        crate::protect::inheritance::end_with(self, other).await?;
         let schedules = self.board.schedules.now().await?;
         let names =
             |it: &Schedule| it.plan.rule.iter().any(|it| [&it.from, &it.to].contains(&other));

@@ -28,6 +28,7 @@ fn plan(changes: u64, last: u32) -> Plan {
         version: (term(0, "east"), changes),
         rule: Some(rule),
         is_waived: false,
+        is_inherited: false,
         is_homeless: false,
         restored: Default::default(),
         agreed: [name("west")].into(),

@@ -132,6 +132,7 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
         ("NodeDown", 1),
         ("HoldBlocksCollection", 1),
         ("ProtectionLate", 1),
+        ("FlockUnprotected", 3),
         ("PartnerCutOff", 1),
         ("SiteDegraded", 1),
     ]

@@ -28,7 +28,7 @@ pub struct Listed {
 pub enum Cover {
     /// A schedule copies it to this site.
     Standby(Name),
-    /// Nothing, by `protect --off`.
+    /// Nothing, by `protect --off` or its project's `--protect off`.
     Waived,
     /// Nothing, and nobody chose that.
     Missing,

@@ -26,6 +26,9 @@ pub struct Label {
     /// The tenure whose writes it holds. Releases before 0.7.0 recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub term: Option<Term>,
+    /// A guest with `freeze` was not frozen for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unfrozen: bool,
 }
 
 impl Label {
@@ -45,7 +48,7 @@ impl Label {
                 .expect("a purpose, digits and dashes make a name")
         };
         let name = name.cloned().unwrap_or_else(made);
-        Self { name, id, created: now, stamp: None, sorts_at, term: None }
+        Self { name, id, created: now, stamp: None, sorts_at, term: None, is_unfrozen: false }
     }
 
     /// Whether `created` may be no more than `previous`'s time plus one, as release 0.5.0 stored it

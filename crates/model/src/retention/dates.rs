@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::records::{Label, Stamp, unblurred};
 
-/// Numbers the hour, day, week or month of a date.
+/// Numbers the minute, hour, day, week or month of a date.
 pub type Period = fn(Timestamp) -> i64;
 
 fn run(label: &Label) -> Option<u32> {

@@ -31,6 +31,14 @@ fn staying(keep: Keep, times: &str) -> Vec<usize> {
 }
 
 #[test]
+fn minutes_keep_their_newest() {
+    let times =
+        "01-01T09:58:10 01-01T09:58:59 01-01T09:59:00 01-01T09:59:30 01-01T10:07:00 01-01T10:07:01";
+    assert_eq!(staying(Keep { minutely: 2, ..Keep::NONE }, times), [3, 5]);
+    assert_eq!(staying(Keep { minutely: 9, ..Keep::NONE }, times), [1, 3, 5]);
+}
+
+#[test]
 fn hours_and_months_each_keep_their_newest() {
     let times =
         "01-01T00:00 01-31T23:59 02-01T00:00 02-28T23:59 05-01T00:00 05-01T00:59 05-01T01:00";

@@ -33,6 +33,8 @@ pub struct Setbacks {
     /// Flocks here or at a partner that have no standby and no `protect --off`, or still lack their first
     /// copy. Only where their home protects no flock at all is the site `ok` beside them.
     pub unprotected_flocks: BTreeSet<String>,
+    /// Running flocks whose schedule's last snapshot was taken although a guest with `freeze` was not frozen.
+    pub unfrozen_flocks: BTreeSet<String>,
     /// What would fail if this site had to run all the flocks whose standby it is. It can be a minute old.
     pub unready: Vec<Unready>,
     /// Paired sites that none of this site's link nodes reaches.
@@ -43,14 +45,15 @@ impl Flocks {
     /// With the problems that name them.
     #[rpc::boxed]
     pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
-        let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready, gaps) = tokio::join!(
+        let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready, gaps, unfrozen) = tokio::join!(
             host::stalled_disks(self.catalog()),
             host::lost_hosts(self.catalog()),
             lateness::late(self),
             self.cut_off_sites(),
             Box::pin(faults::all(self)),
             readiness::kept(self),
-            Box::pin(unprotected::find(self))
+            Box::pin(unprotected::find(self)),
+            Box::pin(unprotected::unfrozen(self))
         );
         let (lost, cut_off, members) = (lost?, cut_off?, self.members());
         silent.extend(stalled.iter().filter(|it| it.1.is_none()).map(|(host, _)| host.clone()));
@@ -121,6 +124,14 @@ impl Flocks {
         }));
         let (unprotected_flocks, gaps) = gaps?;
         problems.extend(gaps);
+        let unfrozen_flocks = unfrozen?;
+        if !unfrozen_flocks.is_empty() {
+            problems.push(Trouble::new("unfrozen", format!(
+                "{}: a guest could not be frozen, so the schedule's last snapshot is what a power cut \
+                 would leave; `snapshot` says why",
+                list(&unfrozen_flocks)
+            )));
+        }
         problems.extend(describe_unready(&unready));
         if !silent.is_empty() {
             problems.push(Trouble::of(
@@ -140,6 +151,7 @@ impl Flocks {
             outrunning_flocks,
             failing_flocks,
             unprotected_flocks,
+            unfrozen_flocks,
             unready,
             cut_off_sites: cut_off.iter().map(Name::to_string).collect(),
         };

@@ -6,14 +6,14 @@ use format::Name;
 use futures::future::try_join_all;
 use link::PairedSite;
 use model::failover::Need;
-use site::{Damage, Trouble};
+use site::Trouble;
 
 use super::setbacks::list;
-use crate::protect::{candidates, inventory};
+use crate::protect::{candidates, inventory, lack};
 use crate::records::Flock;
 use crate::records::inventory::Cover;
 use crate::records::plan::Scope;
-use crate::{Flocks, Result};
+use crate::{Flocks, Result, Unprotected};
 
 /// Of the flocks that live at one site, by `PROJECT/FLOCK`.
 #[derive(Default)]
@@ -38,8 +38,8 @@ impl Gaps {
     fn problems(&self, home: &Name) -> impl Iterator<Item = Trouble> + use<> {
         let unprotected = (self.has_standby && !self.without_standby.is_empty()).then(|| {
             let text = format!(
-                "{}: not protected at another site; run `protect {home}:FLOCK SITE2 --every TIME`, or \
-                 `protect {home}:FLOCK --off` to have no copy",
+                "{}: not protected at another site; run `protect {home}:FLOCK SITE2 --every TIME` or \
+                 `project set {home} PROJECT --protect SITE2 --every TIME`, or `protect {home}:FLOCK --off` to have no copy",
                 list(&self.without_standby)
             );
             Trouble::of("unprotected", home, text)
@@ -74,10 +74,9 @@ async fn here(flocks: &Flocks) -> Result<Gaps> {
         tokio::try_join!(flocks.catalog().table::<Flock>(), flocks.board.schedules.now())?;
     let mut gaps = Gaps::default();
     for (path, flock) in all.iter().filter(|(_, flock)| flock.standing.live) {
-        let plan = schedules.get(path).map(|it| &it.plan);
-        let rule = plan.and_then(|plan| plan.rule.as_ref());
-        let copy = rule.and_then(|it| it.newest_copy(flock, &Damage::default(), &flocks.name));
-        gaps.add(path.clone(), &Cover::of(flock, plan), copy.is_some());
+        let schedule = schedules.get(path).map(|it| &**it);
+        let has_copy = lack(schedule, flock, &flocks.name) != Some(Unprotected::NoCopy);
+        gaps.add(path.clone(), &Cover::of(flock, schedule.map(|it| &it.plan)), has_copy);
     }
     Ok(gaps)
 }
@@ -98,4 +97,21 @@ async fn at_partner(flocks: &Flocks, home: &Name) -> Result<Gaps> {
         }
     }
     Ok(gaps)
+}
+
+/// The running flocks whose schedule's last snapshot went without a freeze that was asked for.
+pub async fn unfrozen(flocks: &Flocks) -> Result<BTreeSet<String>> {
+    let (all, schedules) =
+        tokio::try_join!(flocks.catalog().table::<Flock>(), flocks.board.schedules.now())?;
+    let is_unfrozen = |path: &String, flock: &Flock| {
+        let last = flock.history().rfind(|it| it.label.is_scheduled());
+        last.is_some_and(|it| it.label.is_unfrozen)
+            && flock.disks.iter().flat_map(|it| it.launched()).any(|vm| vm.freeze)
+            && schedules.get(path).is_some_and(|it| it.plan.rule.is_some())
+    };
+    Ok(all
+        .iter()
+        .filter(|(path, flock)| is_unfrozen(path, flock))
+        .map(|(path, _)| path.clone())
+        .collect())
 }
