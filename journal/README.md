@@ -25,6 +25,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One list of sites](list-of-sites.md) | Every site answers a failover or has been given up. It replaces the inference about third sites |
 | [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
 | [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
+| [Counting the silence](counting-silence.md) | A failover of a site that has long been silent waits 2 s, and a return ends it |
 | [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |
 | [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
 | [A backup is no identity](backup-is-no-identity.md) | A rebuilt machine needs one `node admit` |

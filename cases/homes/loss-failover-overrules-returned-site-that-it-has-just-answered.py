@@ -1,4 +1,3 @@
-# Expected to fail: A site that returns during a failover's 8 s, and can call its standby but not be called, is told that nothing was taken, and then both sites confirm writes.
 """The operator's word is true: east is down when the failover is given. docs/plans.md: "If east returns meanwhile, the
 flocks that are left fail, and stay there". West answers east's question, so it knows that east is back.
 

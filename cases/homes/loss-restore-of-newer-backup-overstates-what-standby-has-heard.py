@@ -1,5 +1,6 @@
 """A failover does not take a flock that runs at a silent north, though north met the standby between two restores.
 
+East is not paired with south while west is cut off.
 Only north's newer backup knows that east is paired with south. North is restored from the older, paired with west, and
 restored from the newer. The flock is then moved to north by way of south. Either that or the failover must leave it
 alone. In the control both restores are from the older backup."""
@@ -20,10 +21,12 @@ def trial(s: PartitionedSites, control: bool) -> tuple[bool, str]:
     await_trade(s, "north", "south")
     s.run("site", "backup", "north", "older.json")
     s.cut(["west1"], ["east1"], "east")
-    if not s.attempt("site", "pair", "east", "south")[0]:
-        s.heal("east")
-        s.run("site", "pair", "east", "south")
-        s.cut(["west1"], ["east1"], "east")
+    is_paired, said = s.attempt("site", "pair", "east", "south")
+    if is_paired or "site west does not answer" not in str(said):
+        return False, f"while west could not hear of it, the pairing said: {said}"
+    s.heal("east")
+    s.run("site", "pair", "east", "south")
+    s.cut(["west1"], ["east1"], "east")
     await_trade(s, "north", "south", about="east")
     s.run("site", "backup", "north", "newer.json")
 

@@ -1,4 +1,3 @@
-# Expected to fail: At a site that was down and waits for a silent partner, an evacuation's dry run is ready for a stopped flock, and the evacuation then stalls.
 """A dry run is ready only if nothing is known to stop the plan. In the control north stays up."""
 
 import time

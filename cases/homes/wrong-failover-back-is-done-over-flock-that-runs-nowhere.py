@@ -1,4 +1,3 @@
-# Expected to fail: A failover to a site that has just come back is `done`, and does not name the flock that the lost site had taken from it, which runs nowhere.
 """A failover accounts for every flock (docs/plans.md): it runs afterwards, or the report names it.
 
 East dies, and west takes shop. West dies, east returns, and the operator fails west over. East knows that it has been

@@ -1,4 +1,3 @@
-# Expected to fail: A failover and its dry run pass over a flock because "its standby is site north", though this site has given north up and has a complete copy.
 """A site that was given up is no standby: the flock is taken, or its row fails.
 
 North, the standby of east:shop, is lost for good, and west gives it up. West has a fresh copy. Then east is lost.

@@ -1,4 +1,3 @@
-# Expected to fail: Once the lost site is given up, a failover at a site that is not a flock's standby promotes its stale copy, though the standby is up with a newer one.
 """A failover skips a flock that has another standby (docs/plans.md), also after `site unpair --force` of the lost site.
 
 West has an old copy of east:shop, and north is its standby. East is lost, and west gives it up, as `status` advises.

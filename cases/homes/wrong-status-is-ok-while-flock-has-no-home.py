@@ -1,4 +1,3 @@
-# Expected to fail: After a restore leaves an evacuated flock with no home, both sites are `ok`, each says that it runs at the other, and the failback is `done` without naming it.
 """A protected flock that runs nowhere is named by `status`, or by the failback. In the control west is not restored."""
 
 from chained_sites import mesh

@@ -1,7 +1,7 @@
 """A plain `site unpair` that succeeds has ended the pairing at both sites, also long after an earlier one was cut off.
 
 East dies between west's agreement and the last call, while a promotion begins at west. Later west is down, and the operator
-unpairs them. In the control there is no first attempt."""
+unpairs them. The promotion must be refused, since east would never hear of it. In the control there is no first attempt."""
 
 import os
 import subprocess
@@ -43,6 +43,8 @@ def check() -> tuple[bool, str]:
                 finally:
                     first.kill()
             need(lambda: not records("west", "parting"), 60, "west to decide")
+            if (state := c.run("show", "west:shop")["state"]) != "copy":
+                return False, f"the flock was promoted as the pairing ended, and is {state}"
         c.kill(west)
         if not CONTROL:
             c.dev("start", east["name"])

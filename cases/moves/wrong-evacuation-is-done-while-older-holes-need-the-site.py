@@ -1,7 +1,8 @@
 """An evacuation is not done while holes that 0.8.0 made still need the site.
 
 A flock moves to west and is salvaged there, and east hears of that. Both sites are upgraded. East is then
-evacuated while west fills its holes over a capped link. In the control the upgrade comes first."""
+evacuated, at first while west is down, and then while it fills its holes over a capped link.
+In the control the upgrade comes first."""
 
 import os
 
@@ -25,7 +26,11 @@ def before(s: Sites) -> None:
 def after(s: Sites, _: Facts) -> tuple[bool, str]:
     upgrade(s)
 
+    s.stop("w1")
     job = s.run("site", "evacuate", "east", "west", "--detach")["job"]
+    until(lambda: s.run("job", "show", job)["ended"], 5)
+    s.start("w1")
+    need(lambda: s.status("west"), 60, "west to start")
     until(lambda: s.run("job", "show", job)["ended"], 10)
     if (state := s.run("job", "show", job)["state"]) != "done":
         return True, f"the evacuation is {state}"

@@ -56,7 +56,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A site that was failed over ran its flock again when it came back before its link](loss-failed-over-site-runs-flock-again-after-restart-behind-cut.md)
 - [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
-- [A failover overrules a returned site that it has just answered](loss-failover-overrules-returned-site-that-it-has-just-answered.md) (open)
+- [A failover overruled a returned site that it had just answered](loss-failover-overrules-returned-site-that-it-has-just-answered.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
@@ -75,6 +75,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A fence trusted a copy that the new home had lost](loss-fence-saves-nothing-if-new-home-had-lost-the-copy.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A forced promotion could lose to a claim that had just asked](loss-forced-promotion-loses-to-claim-that-had-asked.md)
+- [`promote --force` took the flock of an unpaired site, which then ran it again](loss-forced-promotion-takes-flock-of-unpaired-site.md)
 - [`--even-if-up` took the flock of an unpaired site, which then ran it again](loss-hasty-failover-takes-flock-of-unpaired-site.md)
 - [An earlier release's copy of a copy took a rebuilt site for its home](loss-old-copy-of-a-copy-takes-rebuilt-site-for-its-home.md)
 - [Two sites that were paired again both wrote one flock](loss-paired-again-after-failover-both-sites-write.md)
@@ -98,6 +99,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
 - [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
 - [A restored standby never heard that a flock had gone further](loss-restored-standby-never-hears-that-flock-went-further.md)
+- [A returned site served flocks that were waiting for their fence](loss-returned-site-serves-flocks-that-wait-for-their-fence.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
@@ -147,7 +149,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A held-back flock crowded out one that the dry run had passed](wrong-dry-run-passes-flock-that-a-held-back-one-crowds-out.md)
 - [An evacuation refused clones that fitted](wrong-dry-run-refuses-clones-that-fit.md)
 - [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
-- [An evacuation's dry run is ready at a site that holds its flocks back](wrong-evacuation-dry-run-is-ready-at-site-that-holds-its-flocks-back.md) (open)
+- [An evacuation's dry run was ready at a site that held its flocks back](wrong-evacuation-dry-run-is-ready-at-site-that-holds-its-flocks-back.md)
 - [An evacuation's dry run was ready while a source host was down](wrong-evacuation-dry-run-is-ready-with-source-host-down.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
@@ -156,19 +158,19 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
 - [A failback left flocks behind, and said `done`](wrong-failback-leaves-flocks-behind.md)
 - [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
-- [A failover back is done over a flock that runs nowhere](wrong-failover-back-is-done-over-flock-that-runs-nowhere.md) (open)
+- [A failover back was done over a flock that ran nowhere](wrong-failover-back-is-done-over-flock-that-runs-nowhere.md)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
 - [A failover's dry run called an ageing copy ready](wrong-failover-dry-run-is-ready-with-old-copy.md)
 - [A failover's dry run was ready without flocks that had no copy](wrong-failover-dry-run-is-ready-without-flocks.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
-- [A failover passes over a flock whose standby was given up](wrong-failover-is-done-over-flock-whose-standby-was-given-up.md) (open)
+- [A failover passed over a flock whose standby was given up](wrong-failover-is-done-over-flock-whose-standby-was-given-up.md)
 - [A failover left out a flock that was handed to the lost site meanwhile](wrong-failover-leaves-out-flock-handed-to-lost-site-meanwhile.md)
 - [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
-- [A failover takes a stale copy once the lost site is given up](wrong-failover-takes-stale-copy-once-lost-site-is-given-up.md) (open)
+- [A failover took a stale copy once the lost site was given up](wrong-failover-takes-stale-copy-once-lost-site-is-given-up.md)
 - [A flock that was deleted after a failover ran again at its old home](wrong-flock-deleted-after-failover-runs-again.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
@@ -210,7 +212,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` was `ok` beside a flock with no copy](wrong-status-is-ok-beside-flock-without-copy.md)
-- [`status` is ok while a flock has no home](wrong-status-is-ok-while-flock-has-no-home.md) (open)
+- [`status` was ok while a flock had no home](wrong-status-is-ok-while-flock-has-no-home.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)

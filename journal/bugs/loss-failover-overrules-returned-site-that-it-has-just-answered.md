@@ -1,7 +1,9 @@
-# A failover overrules a returned site that it has just answered
+# A failover overruled a returned site that it had just answered
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. The standby tells the returned site that nothing was taken, but its vigil counts only its own calls, which a one-way cut drops.
+**Cause.** The returned site's question only started the 8 s of silence again. Behind a one-way cut they passed once more, and the same failover went on. The census model had the right rule, in which the question ends the failover, and the code did not.
 
-**What to try.** Let that answer end the vigil, in the transaction that a promotion reads.
+**Fix.** A failover records how often the site had come back when it was given, and promotes nothing once that count has changed. See [counting the silence](../counting-silence.md).
+
+**Test.** The case of this name, and the model of `silence.rs`, which runs the code that ships.

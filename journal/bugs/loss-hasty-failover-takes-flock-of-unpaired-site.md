@@ -4,6 +4,6 @@ Found by [the simulation of four sites](../random-disasters.md), in seed 68.
 
 **Cause.** The option skipped the check that the lost site is paired or given up. A site that returns [asks only its partners](../asking-after-an-outage.md), and this one had none.
 
-**Fix.** Every failover makes that check. `promote --force` still asks nobody, and its job stays open until the two are paired or the old home is given up. The limits say so.
+**Fix.** Every failover makes that check. `promote --force` [has one too](loss-forced-promotion-takes-flock-of-unpaired-site.md).
 
 **Test.** The case of this name.

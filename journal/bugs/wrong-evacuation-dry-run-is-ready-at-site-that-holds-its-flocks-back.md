@@ -1,7 +1,9 @@
-# An evacuation's dry run is ready at a site that holds its flocks back
+# An evacuation's dry run was ready at a site that held its flocks back
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. The dry run does not look at the wait after an outage.
+**Cause.** Only a move's offer looked at the wait after an outage.
 
-**What to try.** Have it ask what the run asks.
+**Fix.** The dry run of every move asks the same function. A site that has only just come back first gives its partners 3 s.
+
+**Test.** The case of this name.

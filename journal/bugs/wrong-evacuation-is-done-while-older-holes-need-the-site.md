@@ -8,4 +8,7 @@ A tester (a model) found it by upgrading from 0.8.0 with work in flight.
 
 **Fix.** It also asks each partner that answers whether it is still filling such holes.
 
-**Test.** The case of this name.
+**A second cause.** That took one failed probe for "no holes". The case failed once in CI, and then in 11 runs of 16 on a busy machine: for a moment after its start, west refuses east's key.
+A partner that is down did the same. Now a silent partner is waited for if a job on record may have left it holes. Other silent partners still hold up no evacuation.
+
+**Test.** The case of this name, which now begins with west down.

@@ -1,7 +1,9 @@
-# A failover back is done over a flock that runs nowhere
+# A failover back was done over a flock that ran nowhere
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. The returned site still lists the flock as its own, so it is no candidate, while it is held back for the lost site's answer.
+**Cause.** The returned site still listed the flock as its own, so it was no candidate, while it was held back for the lost site's answer.
 
-**What to try.** List flocks that wait for the lost site, and write the runbook.
+**Fix.** Such a flock fails, with the command that starts it. The failover does not start it, since that gives up an unknown amount of work. My first fix also failed the flocks whose guests had run on through a pause, which another case caught.
+
+**Test.** The case of this name.

@@ -1,7 +1,9 @@
-# A failover passes over a flock whose standby was given up
+# A failover passed over a flock whose standby was given up
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. The rule for skipping a flock with another standby does not ask whether that is gone.
+**Cause.** The rule for skipping a flock with another standby did not ask whether that was gone.
 
-**What to try.** Count a site that was given up as no standby.
+**Fix.** A site that was given up counts as no standby, in schedules and in the lost site's list alike.
+
+**Test.** The case of this name.

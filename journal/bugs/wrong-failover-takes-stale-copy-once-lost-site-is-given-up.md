@@ -1,7 +1,9 @@
-# A failover takes a stale copy once the lost site is given up
+# A failover took a stale copy once the lost site was given up
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. Giving the site up ends its schedules here, and with them the knowledge of the other standby.
+**Cause.** Giving the site up ended its schedules here, and with them the knowledge of the other standby.
 
-**What to try.** Have the census compare the copies that the answering sites hold.
+**Fix.** Keeping the schedule would have mended this route alone, and not that of a site which never heard of the new standby. So each site's answer to the census now has the copy that a failover would take there, and a flock fails if another's is later. A site that would skip the flock offers nothing, so two never wait for each other.
+
+**Test.** The case of this name, and a search in `restore_model.rs`.

@@ -1,7 +1,9 @@
-# `status` is ok while a flock has no home
+# `status` was ok while a flock had no home
 
-Open. **Found by** a tester (a model). The case of this name has the steps.
+A tester (a model) found it.
 
-**Cause,** reasoned and not confirmed. After the restore each site believes that the other has it, and nothing compares that with the other's inventory.
+**Cause.** After the restore each site believed that the other had it, and nothing compared that with the other's inventory.
 
-**What to try.** Name a copy whose home does not list it.
+**Fix.** `status` asks a copy's home about it if no partner lists the flock, and names it if a restore has made that site forget it. The inventory alone would also name flocks that are in mid-move, or that an old release deleted. Only the site with the later term can tell, so the restored site and its failback still do not name it.
+
+**Test.** The case of this name.

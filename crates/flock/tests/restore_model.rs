@@ -9,11 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::Epoch;
-use flock::census::{Census, Claim, Recovery, Reply, Role, Trace, Verdict};
+use flock::census::{Age, Census, Claim, Recovery, Reply, Role, Trace, Verdict};
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use flock::partner::{Epochs, Partner};
 use flock::site_list::{Listing, SiteId, SiteList, Sites};
 use format::Name;
+use jiff::Timestamp;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use Command::*;
@@ -28,6 +29,9 @@ const SURE: &str = "among paired sites, a census misses no writer that was there
 const COMES_BACK: &str = "a flock that was at home in the backup and at its loss is not fenced";
 const SETTLES: &str =
     "once all are paired and answer, every job ends and the flock can have a home";
+const LATEST: &str = "no failover takes a copy while another site would take a later one";
+const STAYS_OFF: &str =
+    "a home that was down for a `promote --force` never writes under its old term";
 const CLAIMS: &str = "a census ends well after the last command";
 
 /// A guard to leave out, to show that the search notices.
@@ -76,6 +80,10 @@ enum Without {
     NotingReturns,
     /// It hands its flock over before it has its answers.
     HoldingMoves,
+    /// A failover does not ask for the other sites' copies.
+    ComparingCopies,
+    /// `promote --force` takes a flock from a former partner.
+    RefusingFormerPartners,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,6 +92,8 @@ enum Command {
     /// Any letter, with its term.
     Tell(usize, usize),
     Pair(usize, usize),
+    /// Without `--force`.
+    Unpair(usize, usize),
     Delete(usize),
     /// As release 0.7.0 deleted a flock, leaving no term.
     Forget(usize),
@@ -183,7 +193,10 @@ struct State {
     forced: BTreeSet<Term>,
     /// The site to which [`COMES_BACK`] applies.
     owed: Option<usize>,
+    /// The site to which [`STAYS_OFF`] applies, and the term that has overruled it.
+    overruled: Option<(usize, Term)>,
     has_missed_a_writer: bool,
+    has_passed_a_copy_over: bool,
     has_ended_well: bool,
 }
 
@@ -195,6 +208,8 @@ struct Search {
     is_c_apart: bool,
     /// The first is the home.
     holders: &'static [usize],
+    /// Its copy is later than the others, which are alike.
+    latest: Option<usize>,
     commands: &'static [Command],
     without: Without,
 }
@@ -299,6 +314,15 @@ impl Search {
 
     fn first_list(&self, at: usize) -> [bool; 3] {
         SITES.map(|it| it != at && !(self.is_c_apart && [it, at].contains(&C)))
+    }
+
+    /// The copy that a failover of `lost` would take at this site.
+    fn offer(&self, state: &State, lost: usize, at: usize) -> Option<Age> {
+        let catalog = &state.sites[at].catalog;
+        let is_copy = catalog.holds && matches!(catalog.role(), Role::Away | Role::Moving);
+        let time = Timestamp::from_second((self.latest == Some(at)).into()).unwrap();
+        (is_copy && catalog.term()?.home == name(lost) && catalog.paired[lost])
+            .then_some(Age(None, time))
     }
 
     /// One side's part in a pairing. Among three sites, a witness is that side's partner.
@@ -456,7 +480,7 @@ impl Search {
         let mut asking = state.sites[at].asking.take()?;
         (!asking.round.replies.contains_key(&name(other))).then_some(())?;
         let lost = match &asking.claim {
-            Some(Claim::Failover { lost }) => SITES.into_iter().find(|it| name(*it) == *lost),
+            Some(Claim::Failover { lost, .. }) => SITES.into_iter().find(|it| name(*it) == *lost),
             _ => None,
         };
         (lost != Some(other)).then_some(())?;
@@ -485,6 +509,9 @@ impl Search {
             if asking.first.is_some() && self.without != Without::RefusingHandOvers {
                 state.sites[other].catalog.arrivals[lost] = Some((id, Arrival::Refused));
             }
+        }
+        if self.without != Without::ComparingCopies {
+            reply.offer = lost.and_then(|lost| self.offer(state, lost, other));
         }
         let is_trusted = self.without == Without::RestoredSitesPartners;
         let partners = if is_trusted { BTreeSet::new() } else { reply.partners.clone() };
@@ -539,6 +566,11 @@ impl Search {
         let promoted = catalog.forced.take_if(|_| latest.is_none());
         if let Some(latest) = &latest {
             let is_failover = matches!(asking.claim, Some(Claim::Failover { .. }));
+            if let Some(Claim::Failover { lost, copy }) = &asking.claim {
+                let mut others = links().filter(|(it, _)| name(*it) == *lost);
+                state.has_passed_a_copy_over |=
+                    others.any(|(a, b)| self.offer(state, a, b) > *copy);
+            }
             state.sites[at].promote(at, latest, is_failover);
         }
         promoted.iter().for_each(|term| _ = state.forced.remove(term));
@@ -610,6 +642,16 @@ impl Search {
                 state.sites[one].catalog.paired[other] = true;
                 state.sites[other].catalog.paired[one] = true;
             }
+            Unpair(one, other) => {
+                self.reach(state, one, other)?;
+                for (at, partner) in [(one, other), (other, one)] {
+                    let catalog = &mut state.sites[at].catalog;
+                    let has_job = catalog.claim.is_some() || catalog.forced.is_some();
+                    (!has_job && !catalog.is_moving()).then_some(())?;
+                    (catalog.paired[partner], catalog.forgotten[partner]) = (false, true);
+                    state.sites[at].unheard[partner] = false;
+                }
+            }
             command @ (Delete(at) | Forget(at)) => {
                 let catalog = &mut state.sites[at].catalog;
                 (catalog.holds && !catalog.is_moving() && catalog.fencing.is_none())
@@ -636,8 +678,14 @@ impl Search {
                 let site = &mut state.sites[at];
                 let may = !matches!(site.catalog.role(), Role::Home | Role::Fencing);
                 (site.catalog.holds && may).then_some(())?;
-                site.promote(at, &site.catalog.term()?, true);
-                state.forced.extend(site.catalog.term());
+                let before = site.catalog.term()?;
+                let home = SITES.into_iter().find(|it| name(*it) == before.home)?;
+                let has_parted = site.catalog.forgotten[home] && !site.catalog.paired[home];
+                (!has_parted || self.without == Without::RefusingFormerPartners).then_some(())?;
+                site.promote(at, &before, true);
+                let term = site.catalog.term()?;
+                state.forced.insert(term.clone());
+                state.overruled = state.sites[home].is_down.then_some((home, term));
                 state.owed = None;
                 let all = state.sites.iter_mut().flat_map(|site| &mut site.asking);
                 all.for_each(|asking| asking.is_forced_since = true);
@@ -649,11 +697,9 @@ impl Search {
             }
             Start(at) => self.start(state, at)?,
             FailOver(lost, at) => {
-                let Site { catalog, is_down, .. } = &state.sites[at];
-                let is_copy = catalog.holds && matches!(catalog.role(), Role::Away | Role::Moving);
-                (is_copy && !is_down && catalog.term()?.home == name(lost)).then_some(())?;
-                (state.sites[lost].is_down && catalog.paired[lost]).then_some(())?;
-                self.begin(state, at, Some(Claim::Failover { lost: name(lost) }))?;
+                let copy = Some(self.offer(state, lost, at)?);
+                (state.sites[lost].is_down && !state.sites[at].is_down).then_some(())?;
+                self.begin(state, at, Some(Claim::Failover { lost: name(lost), copy }))?;
                 state.owed = None;
             }
         }
@@ -702,8 +748,7 @@ impl Search {
             Action::Compare(at, other) => {
                 (self.reply(state, other).recovery == Recovery::Done).then_some(())?;
                 self.tell(state, at, other, &state.sites[at].catalog.term()?)?;
-                let names_it =
-                    |it: &mut Box<Asking>| it.claim == Some(Claim::Failover { lost: name(at) });
+                let names_it = |it: &mut Box<Asking>| matches!(&it.claim, Some(Claim::Failover { lost, .. }) if *lost == name(at));
                 state.sites[other]
                     .asking
                     .take_if(|it| names_it(it) && self.without != Without::NotingReturns);
@@ -842,6 +887,13 @@ impl Model for Search {
                 state.sites.iter().flat_map(Site::writes).count() <= 1 + state.forced.len()
             }),
             Property::always(SURE, |_, state: &State| !state.has_missed_a_writer),
+            Property::always(LATEST, |_, state: &State| !state.has_passed_a_copy_over),
+            Property::always(STAYS_OFF, |_, state: &State| {
+                let writes = |(at, term): &(usize, Term)| {
+                    state.sites[*at].writes().is_some_and(|old| old < *term)
+                };
+                !state.overruled.as_ref().is_some_and(writes)
+            }),
             Property::always(COMES_BACK, |_, state: &State| {
                 state.owed.is_none_or(|at| state.sites[at].catalog.is_live())
             }),
@@ -855,7 +907,8 @@ impl Model for Search {
 }
 
 const fn paired(holders: &'static [usize], commands: &'static [Command]) -> Search {
-    Search { is_chain: false, is_c_apart: false, holders, commands, without: Without::Nothing }
+    let without = Without::Nothing;
+    Search { is_chain: false, is_c_apart: false, holders, latest: None, commands, without }
 }
 
 const fn chain(holders: &'static [usize], commands: &'static [Command]) -> Search {
@@ -872,7 +925,7 @@ impl Search {
     fn holds(self, guards: &[(Without, &'static str)]) {
         let checker = self.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         println!("{} states", checker.unique_state_count());
-        for property in [ONE_WRITER, SURE, COMES_BACK, SETTLES] {
+        for property in [ONE_WRITER, SURE, LATEST, STAYS_OFF, COMES_BACK, SETTLES] {
             assert_eq!(
                 checker.discovery(property).map(|path| path.into_actions()),
                 None,
@@ -1009,6 +1062,18 @@ fn two_standbys_fail_a_site_over_at_once() {
         .holds(&[(Without::Voiding, ONE_WRITER)]);
     chain(&[B, A, C], &[Stop(B), FailOver(B, A), FailOver(B, C), Pair(A, C)])
         .holds(&[(Without::Strangers, ONE_WRITER)]);
+}
+
+#[test]
+fn one_of_two_standbys_has_a_later_copy() {
+    Search { latest: Some(C), ..paired(&[A, B, C], &[Stop(A), FailOver(A, B), FailOver(A, C)]) }
+        .holds(&[(Without::ComparingCopies, LATEST)]);
+}
+
+#[test]
+fn a_former_partner_is_down_for_a_promotion() {
+    apart(&[A, B], &[Unpair(A, B), Pair(A, B), Stop(A), Force(B), Start(A)])
+        .holds(&[(Without::RefusingFormerPartners, STAYS_OFF)]);
 }
 
 #[test]

@@ -13,9 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::Epoch;
 use format::Name;
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::handover::Term;
+use crate::records::Label;
 
 /// What a site remembers of a flock besides its latest term. It outlasts the flock.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -123,6 +125,16 @@ pub enum Gap {
     Latest,
 }
 
+/// A snapshot's place in its flock's history. One with later work compares greater.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Age(pub Option<Term>, pub Timestamp);
+
+impl Age {
+    pub fn of(label: &Label) -> Self {
+        Self(label.term.clone(), label.order())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reply {
     pub epoch: Epoch,
@@ -145,6 +157,8 @@ pub struct Reply {
     /// For a failover: the members of its [list](crate::site_list) that the asking site is not paired with, and
     /// has not given up.
     pub strangers: BTreeSet<Name>,
+    /// For a failover: the copy that the same failover would take there.
+    pub offer: Option<Age>,
     /// See [`Trace::first_epochs`].
     pub first_epochs: BTreeMap<Name, Epoch>,
 }
@@ -173,6 +187,7 @@ impl Reply {
             gone,
             lost,
             strangers,
+            offer: None,
             first_epochs: trace.first_epochs.clone(),
         }
     }
@@ -187,8 +202,8 @@ pub enum Claim {
     Given { term: Term, was_taken: bool },
     /// A plain `promote`.
     Operator,
-    /// The operator's word that this site is lost, and writes nothing.
-    Failover { lost: Name },
+    /// The operator's word that this site is lost, and writes nothing. It would promote that `copy`.
+    Failover { lost: Name, copy: Option<Age> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -214,6 +229,8 @@ pub enum Obstacle {
     Stranger(Name),
     Recovering(Name, Recovery),
     Has(Name, Role),
+    /// A failover there would lose less work.
+    LaterCopy(Name),
     /// The last home that anyone knows of is gone for good, and may have passed the flock on.
     HomeLost(Name),
     /// One of the [`Reply::lost`] may have had the flock, and passed it on.
@@ -262,7 +279,7 @@ impl Census {
             }
             // That site may have a later state than any copy, and takes the flock by itself.
             Claim::Operator => self.require_none(&[Role::Home, Role::Restored])?,
-            Claim::Failover { lost } => return self.judge_failover(lost, latest),
+            Claim::Failover { lost, copy } => return self.judge_failover(lost, copy, latest),
         }
         self.require_all_heard()?;
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
@@ -284,7 +301,12 @@ impl Census {
 
     /// The lost site cannot say where the flock went, so every other listed site says whether it came there.
     /// None speaks for another, and so it does not matter what a restore has made one forget.
-    fn judge_failover(&self, lost: &Name, latest: &Term) -> Result<Verdict, Obstacle> {
+    fn judge_failover(
+        &self,
+        lost: &Name,
+        copy: &Option<Age>,
+        latest: &Term,
+    ) -> Result<Verdict, Obstacle> {
         if ![lost, &self.me].contains(&&latest.home) {
             return Ok(Verdict::GiveWay(latest.clone()));
         }
@@ -294,7 +316,10 @@ impl Census {
         self.require_heard(self.own().partners.iter().filter(|site| *site != lost))?;
         self.require_recovered(Recovery::Waiting, |_, _| true)?;
         self.require_none(&[Role::Home, Role::Moving, Role::Fencing])?;
-        Ok(Verdict::Take(latest.clone()))
+        match self.others().max_by_key(|(_, reply)| &reply.offer) {
+            Some((site, reply)) if reply.offer > *copy => Err(Obstacle::LaterCopy(site.clone())),
+            _ => Ok(Verdict::Take(latest.clone())),
+        }
     }
 
     /// Succeeds if no site can write under an earlier term than `promoted`, of which all have been told.

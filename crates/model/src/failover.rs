@@ -1,11 +1,32 @@
 //! What a failover from site `lost` to site `me` has to do with each flock. No I/O.
 
+use std::collections::BTreeSet;
+
 use format::Name;
 
 use crate::Error;
 use crate::records::inventory::{Cover, Listed};
 use crate::records::plan::End;
 use crate::records::{Flock, Job, Schedule, Task};
+
+pub struct Parties {
+    pub lost: Name,
+    pub me: Name,
+    /// The sites that `me` has given up.
+    pub gone: BTreeSet<Name>,
+}
+
+impl Parties {
+    /// A third site that has been given up is no standby.
+    pub fn heed(&self, cover: Cover) -> Cover {
+        match cover {
+            Cover::Standby(site) if site != self.lost && self.gone.contains(&site) => {
+                Cover::Missing
+            }
+            cover => cover,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Need {
@@ -24,15 +45,15 @@ impl Need {
         flock: &Flock,
         schedule: Option<&Schedule>,
         mover: Option<&Job>,
-        lost: &Name,
-        me: &Name,
+        parties: &Parties,
     ) -> Option<Self> {
+        let Parties { lost, me, .. } = parties;
         if flock.standing.live {
             return Self::of_resident(flock, mover, lost);
         }
         let skip = |why: String| Some(Self::Nothing(End::Skipped(why)));
         let plan = schedule.map(|schedule| &schedule.plan);
-        match Cover::of(flock, plan) {
+        match parties.heed(Cover::of(flock, plan)) {
             _ if flock.standing.term.home != *lost => None,
             // A copy takes the bulletin of a home that is not paired with this site, but not its term.
             _ if let Some((term, _)) = flock.bulletin.as_ref().map(|it| &it.version)
@@ -65,6 +86,14 @@ impl Need {
         let is_from_there =
             flock.failed_over_from.as_ref() == Some(lost) || flock.displacement().includes(lost);
         (is_from_there && !flock.unstarted().is_empty()).then_some(Self::Launch)
+    }
+
+    /// Of a flock of this site's that waits for the lost one's answer after an [outage](crate::outage).
+    pub fn held_back(Parties { lost, me, .. }: &Parties) -> Self {
+        failure(format!(
+            "site {lost} may have failed it over while this site was down, so it does not start here; \
+             `site resume {me} --force` starts it as it was, without any work that it did at {lost}"
+        ))
     }
 
     /// Of a flock that the lost site lists, and of which this site has no snapshot to promote.

@@ -2,13 +2,16 @@
 //!
 //! Nothing is stopped or fenced on suspicion. With the link up the wait is one round trip for the whole site.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Catalog, Changed, Record, Txn};
 use format::Name;
-use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use host::{VmState, VmStatus};
 use jiff::Timestamp;
 use link::PairedSite;
 use model::outage::{BEAT_PERIOD, GAP_MAX, Pulse};
@@ -26,6 +29,7 @@ use crate::{Error, Flocks, Result};
 const PATIENCE: Duration = Duration::from_secs(3);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+const READ_AT_ONCE: usize = 32;
 
 /// The pulse as this link node last saw it, and when it began to look.
 pub type LastPulse = watch::Sender<Option<(Pulse, Instant)>>;
@@ -233,13 +237,82 @@ pub async fn require_sure(
     flock: &Flock,
     moving_to: Option<&Name>,
 ) -> Result<()> {
+    let cause = doubt_now(flocks, tx, flock, moving_to).await?;
+    cause.map_or(Ok(()), |cause| Err(Error::Unavailable(cause)))
+}
+
+async fn doubt_now(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &Flock,
+    moving_to: Option<&Name>,
+) -> Result<Option<String>> {
     if is_sure(flocks) {
-        return Ok(());
+        return Ok(None);
     }
     let is_current = is_fresh(&flocks.pulse.borrow());
-    let Some(pulse) = read_pulse(tx).await? else { return Ok(()) };
-    let cause = Box::pin(doubt(tx, flock, moving_to, &pulse, is_current)).await?;
-    cause.map_or(Ok(()), |cause| Err(Error::Unavailable(cause)))
+    let Some(pulse) = read_pulse(tx).await? else { return Ok(None) };
+    Box::pin(doubt(tx, flock, moving_to, &pulse, is_current)).await
+}
+
+/// For a flock that has turned out to be taken. Hosts serve what they have found once the partners have answered,
+/// which is long before a whole site's fences have had their turns.
+pub async fn withdraw_launches(flocks: &Flocks, tx: &Txn, flock: &Flock) -> Result<()> {
+    if !is_sure(flocks) {
+        let vms = host::assignments(tx, &flock.key.path()).await?;
+        vms.iter().for_each(|vm| host::unassign(tx, vm));
+    }
+    Ok(())
+}
+
+/// Call it before reporting what is held back. It returns at once unless this site has only just come back.
+pub async fn give_partners_time(flocks: &Flocks) -> Result<()> {
+    if !is_sure(flocks) && !flocks.catalog().list::<PairedSite>("").await?.is_empty() {
+        let is_known = |last: &Option<(Pulse, Instant)>| {
+            let mut unheard = last.iter().flat_map(|(pulse, _)| &pulse.unheard);
+            is_fresh(last) && unheard.all(|site| flocks.link.is_cut(site))
+        };
+        _ = timeout(PATIENCE, flocks.pulse.subscribe().wait_for(is_known)).await.map(drop);
+    }
+    Ok(())
+}
+
+/// For the dry run of a move, which is refused where the move would wait.
+pub async fn refuse_move(flocks: &Flocks, key: &Key, to: &Name) -> Result<()> {
+    give_partners_time(flocks).await?;
+    let look = |tx: Txn| async move {
+        match Flock::find(&tx, key).await?.filter(|flock| flock.standing.live) {
+            Some(flock) => doubt_now(flocks, &tx, &flock, Some(to)).await,
+            None => Ok(None),
+        }
+    };
+    let cause = if is_sure(flocks) { None } else { flocks.transact(look).await? };
+    cause.map_or(Ok(()), |cause| Err(Error::Conflict(cause)))
+}
+
+/// The paths of this site's flocks that run no guest, and can start none until `site` answers.
+pub async fn awaiting(flocks: &Flocks, site: &Name) -> Result<BTreeSet<String>> {
+    let pulse = flocks.catalog().get::<Pulse>(Pulse::KEY).await?;
+    let Some(pulse) = pulse.filter(|it| it.unheard.contains(site)) else {
+        return Ok(BTreeSet::new());
+    };
+    let pulse = &Pulse { unheard: [site.clone()].into(), ..pulse };
+    let look = |flock: Arc<Flock>| async move {
+        let (flock, path) = (&*flock, &flock.key.path());
+        let read = |tx: Txn| async move {
+            let (cause, vms) =
+                tokio::join!(doubt(&tx, flock, None, pulse, true), host::assignments(&tx, path));
+            Ok(cause?.and(Some(vms?)))
+        };
+        let Some(vms) = flocks.transact(read).await? else { return Ok::<_, Error>(None) };
+        let has_run_on = |vm: &VmStatus| !matches!(vm.state, VmState::Starting | VmState::Unknown);
+        Ok((!flocks.hosts.status(&vms).await.iter().any(has_run_on)).then(|| path.clone()))
+    };
+    let all = flocks.catalog().table::<Flock>().await?;
+    let own = all.values().filter(|flock| flock.standing.live);
+    let looks = Vec::from_iter(own.map(|flock| look(flock.clone()).boxed()));
+    let found: Vec<_> = stream::iter(looks).buffered(READ_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// For `launch`, which is refused in place of a job that would wait.
@@ -282,12 +355,17 @@ async fn await_answers(
             return Ok(None);
         };
         let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(None) };
-        let cause = doubt(&tx, &flock, None, &pulse, is_current(&pulse)).await?;
-        Ok::<_, Error>(cause.map(|cause| (cause, pulse)))
+        let is_current = is_current(&pulse);
+        let cause = doubt(&tx, &flock, None, &pulse, is_current).await?;
+        Ok::<_, Error>(cause.map(|cause| (cause, pulse, is_current)))
     };
     loop {
-        let Some((cause, seen)) = catalog.transact(look).await? else { return Ok(None) };
-        let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now != Some(&seen));
+        let Some((cause, seen, was_current)) = catalog.transact(look).await? else {
+            return Ok(None);
+        };
+        // Every VM of the site may be waiting, so a mere beat wakes none.
+        let is_news = |now: &Pulse| now.unheard != seen.unheard || (!was_current && *now != seen);
+        let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_none_or(is_news));
         if tokio::time::timeout_at(deadline, news).await.is_err() {
             return Ok(Some(cause));
         }

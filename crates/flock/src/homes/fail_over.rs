@@ -9,14 +9,16 @@ use format::Name;
 use futures::future::join_all;
 use jiff::Timestamp;
 use link::PairedSite;
+use model::failover::{Need, Parties};
 
-use crate::census::{Claim, Trace, Verdict};
+use crate::census::{Age, Claim, Trace, Verdict};
 use crate::commands::unfolded::Unfoldable;
-use crate::homes::inquiry::{Finding, Inquiry};
+use crate::homes::inquiry::{self, Finding, Inquiry};
 use crate::homes::terms;
 use crate::homes::vigil::Vigil;
+use crate::pairing::unpair::parting;
 use crate::records::{Flock, Key, Schedule};
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, GoneSite, Result};
 
 /// Longer than a census usually takes.
 const TURN: Duration = Duration::from_millis(500);
@@ -28,6 +30,8 @@ pub enum Attempt {
     DryRun,
     Run {
         even_if_up: bool,
+        /// See [`Vigil::over`].
+        returns: u64,
     },
 }
 
@@ -69,13 +73,16 @@ pub async fn may_take(
         finding: None,
         unfoldable: Unfoldable::default(),
     };
-    if attempt == (Attempt::Run { even_if_up: false }) {
-        let vigil = permit.vigil.insert(Vigil::over(flocks, lost).await?);
-        if !vigil.is_down().await? {
-            return Err(vigil.refusal(&flocks.name));
-        }
+    if let Attempt::Run { even_if_up: false, returns } = attempt {
+        let vigil = permit.vigil.insert(Vigil::over(flocks, lost, returns).await?);
+        vigil.objection().await?.map_or(Ok(()), Err)?;
     }
-    let (copy, claim) = (&flocks.flock(key).await?, &Claim::Failover { lost: lost.clone() });
+    let read = |tx: Txn| async move {
+        let copy = Flock::load(&tx, key).await?;
+        Ok((copy.promotable(&copy.damage(&tx).await?).map(|it| Age::of(&it.entry.label)), copy))
+    };
+    let (age, copy) = &flocks.transact(read).await?;
+    let claim = &Claim::Failover { lost: lost.clone(), copy: age.clone() };
     let inquiry = Inquiry { flocks, key, lineage: &copy.lineage };
     let verdict = if attempt == Attempt::DryRun {
         inquiry.foresee(claim).await?
@@ -92,6 +99,21 @@ pub async fn may_take(
         Verdict::Take(_) => Decision::Take(Box::new(permit)),
         Verdict::GiveWay(term) => Decision::LivesAt(term.home),
     })
+}
+
+pub async fn parties(tx: &Txn, lost: &Name, me: &Name) -> Result<Parties> {
+    let gone = inquiry::sites::<GoneSite>(tx).await?;
+    Ok(Parties { lost: lost.clone(), me: me.clone(), gone })
+}
+
+/// The whole copy that a failover of site `lost` would take at site `me`, if there is one.
+pub async fn offer(tx: &Txn, flock: &Flock, lost: &Name, me: &Name) -> Result<Option<Age>> {
+    let (parties, schedule, damage) =
+        tokio::try_join!(parties(tx, lost, me), Schedule::find(tx, flock), flock.damage(tx))?;
+    let would_take = Need::of(flock, schedule.as_ref(), None, &parties) == Some(Need::Promotion)
+        && (parties.gone.contains(lost) || tx.get::<PairedSite>(lost).await?.is_some());
+    let choice = flock.promotable(&damage).filter(|it| would_take && it.entry.missing_bytes == 0);
+    Ok(choice.map(|it| Age::of(&it.entry.label)))
 }
 
 /// Two sites that claim a flock at once void each other's census. The one whose name sorts later then waits, and for
@@ -131,6 +153,8 @@ pub async fn promote(
     permit: &Permit,
 ) -> Result<Promoted> {
     let Permit { lost, vigil, finding, unfoldable } = permit;
+    // It would have nobody to ask when it came back.
+    parting::require_not_begun(tx, lost).await?;
     if let Some(vigil) = vigil {
         vigil.require_no_return(tx).await?;
     }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
 use crate::handover::{Standing, Term};
 use crate::homes::probe::PATIENCE;
-use crate::homes::{recover, retraction};
+use crate::homes::{fail_over, recover, retraction};
 use crate::pairing::acquaintance::{self, Acquaintance};
 use crate::pairing::detour::{Portable, Route};
 use crate::pairing::partner::{self, Epochs, Partner};
@@ -162,7 +162,7 @@ pub fn role(flock: &Flock) -> Role {
     Role::of(flock.standing.live, flock.unconfirmed, flock.disks.is_some(), flock.moving.is_some())
 }
 
-async fn sites<R: Record>(tx: &Txn) -> Result<BTreeSet<Name>> {
+pub async fn sites<R: Record>(tx: &Txn) -> Result<BTreeSet<Name>> {
     Ok(tx.list::<R>("").await?.iter().map(|(site, _)| Name::new(site)).collect::<Result<_, _>>()?)
 }
 
@@ -243,7 +243,7 @@ impl Inquiry<'_> {
         let (epochs, lost) = match claim {
             Claim::Restored => (recover::epochs_in_backup(self.flocks.catalog()).await?, None),
             Claim::Given { .. } | Claim::Operator => (BTreeMap::new(), None),
-            Claim::Failover { lost } => (BTreeMap::new(), Some(lost)),
+            Claim::Failover { lost, .. } => (BTreeMap::new(), Some(lost)),
         };
         let makes_no_home = |verdict: &Verdict| matches!(verdict, Verdict::GiveWay(_));
         let mode = Mode { lost, is_dry_run };
@@ -368,6 +368,9 @@ impl Inquiry<'_> {
                 "site {site} has yet to settle a move of {key}, and may have its latest state; fail it over \
                  at {site}, or here once `job ls {site}` shows that the move has ended"
             ),
+            obstacle @ Obstacle::LaterCopy(_) => {
+                self.explain(obstacle, BTreeMap::new()).await.to_string()
+            }
             obstacle => return self.explain(obstacle, BTreeMap::new()).await,
         })
     }
@@ -420,6 +423,10 @@ impl Inquiry<'_> {
                 "{key} last lived at site {site}, which was lost or is known only by its name, so nobody \
                  can say whether it moved on, and only `promote --force` takes it"
             ),
+            Obstacle::LaterCopy(site) => format!(
+                "site {site} has a later copy of {key}; fail it over there, or take this site's with \
+                 `promote {me}:{key} --force`"
+            ),
             Obstacle::PartnerLost(site) => partner_lost(me, &site, key),
             Obstacle::Changed => return changed(key),
         })
@@ -456,6 +463,11 @@ async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Opt
                 let outcome = Outcome::Failed(Error::Conflict(text));
                 Box::pin(incoming::abandon(&tx, &job, outcome)).await?;
             }
+        }
+        if let Some(lost) = lost
+            && let Some(copy) = Flock::find_of(&tx, flock, lineage).await?
+        {
+            view.reply.offer = Box::pin(fail_over::offer(&tx, &copy, lost, &flocks.name)).await?;
         }
         if let Some(promotions) = claim.filter(|_| is_admitted) {
             let note = |trace: &mut Trace| {

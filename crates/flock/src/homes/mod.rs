@@ -2,6 +2,7 @@
 
 pub mod comeback;
 pub mod fail_over;
+pub mod homeless;
 pub mod inquiry;
 pub mod probe;
 pub mod promote;
@@ -11,12 +12,31 @@ pub mod take_back;
 pub mod terms;
 pub mod vigil;
 
+use format::Name;
+use site::Trouble;
+
 use crate::flocks::Wiring;
+use crate::{Flocks, Result};
 
 pub(crate) fn start(wiring: &Wiring) {
     probe::serve(wiring.flocks, wiring.wan);
     terms::serve(wiring.flocks, wiring.wan);
+    homeless::serve(wiring.flocks, wiring.wan);
     wiring.spawn(terms::run);
+    wiring.spawn(vigil::watch_silent_partners);
     wiring.spawn(comeback::beat);
     wiring.spawn(comeback::ask_partners);
+}
+
+/// For `status`, which has found these partners `cut_off`.
+#[rpc::boxed]
+pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
+    // An idle link would take up to a minute to notice.
+    cut_off.iter().for_each(|site| vigil::begin(flocks, site));
+    let (held_back, uncompared, homeless) = tokio::try_join!(
+        comeback::problems(flocks, cut_off),
+        terms::problems(flocks, cut_off),
+        homeless::problems(flocks, cut_off)
+    )?;
+    Ok(held_back.into_iter().chain(uncompared).chain(homeless).collect())
 }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use catalog::Role;
 use format::Name;
 use futures::future::select_ok;
+use model::silence::ASK_PAUSE;
+pub(crate) use model::silence::PATIENCE;
 use parking_lot::Mutex;
 use rpc::{Call, OtherProtocol, Router};
 use serde::{Deserialize, Serialize};
@@ -15,10 +17,7 @@ use crate::{Flocks, Result};
 
 /// For a site to find out whether its catalog commits.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Outlasts an election there, and the finding that one of its link nodes is silent.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
 const SHORT_PATIENCE: Duration = Duration::from_secs(2);
-pub(crate) const ASK_PAUSE: Duration = Duration::from_millis(500);
 const ASKS: u32 = (PATIENCE.as_millis() / ASK_PAUSE.as_millis()) as u32;
 
 /// Asks whether the receiver could hand its flocks over itself.

@@ -13,8 +13,9 @@ use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
 use crate::handover::{Standing, Term};
 use crate::homes::inquiry::{self, Finding, Inquiry, update_trace};
-use crate::homes::retraction;
+use crate::homes::{comeback, retraction};
 use crate::pairing::detour::Route;
+use crate::pairing::unpair::parting;
 use crate::protect::deletion;
 use crate::records::{
     Choice, Entry, Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
@@ -22,7 +23,7 @@ use crate::records::{
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Body, Letter};
 use crate::transfer::{incoming, outgoing};
-use crate::{Description, Error, Flocks, PromoteRequest, Restored, Result};
+use crate::{Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
@@ -46,7 +47,10 @@ impl Flocks {
             let flock = Flock::load(&tx, key).await?;
             let latest = match homeless {
                 Some(finding) => finding.verdict(&tx, key, &flock.lineage).await?.term().clone(),
-                None if request.force => flock.standing.term.clone(),
+                None if request.force => {
+                    self.require_home_would_ask(&tx, &flock).await?;
+                    flock.standing.term.clone()
+                }
                 None => {
                     return Err(Error::Unavailable(
                         "the request's receipt has just expired".into(),
@@ -56,6 +60,24 @@ impl Flocks {
             Box::pin(self.take_flock(&tx, flock, latest, name.as_ref(), unfoldable)).await
         })
         .await
+    }
+
+    /// A home that has parted from this site cannot be told, and [asks](super::comeback) only its partners when it
+    /// comes back. Nothing would ever stop it.
+    async fn require_home_would_ask(&self, tx: &Txn, flock: &Flock) -> Result<()> {
+        let (me, key, home) = (&self.name, &flock.key, &flock.standing.term.home);
+        parting::require_not_begun(tx, home).await?;
+        if tx.get::<ForgottenSite>(home).await?.is_none()
+            || tx.get::<PairedSite>(home).await?.is_some()
+            || deletion::is_deleted(tx, flock).await?
+        {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "{key} last lived at site {home}, which is no longer paired with this one, and so would never \
+             hear of the promotion; `site pair {me} {home}`, or `site unpair {me} {home} --force` if it \
+             is gone for good"
+        )))
     }
 
     pub(crate) async fn fold_for_promotion(&self, key: &Key) -> Result<Unfoldable> {
@@ -304,6 +326,7 @@ impl Flocks {
             flock.crossed = last.map(|entry| entry.label.id.clone());
             job.seize(flock);
             self.enqueue(tx, &job, None);
+            Box::pin(comeback::withdraw_launches(self, tx, flock)).await?;
         } else if let Some(entry) =
             left.as_ref().filter(|it| has_crossed(it) && flock.fork_before(&it.label).is_none())
         {

@@ -1,7 +1,6 @@
-//! Whether the site that a failover names is still down.
+//! Whether the site that a failover names is still down, by the rules of [`model::silence`].
 //!
-//! One watcher for each such site asks it without a break, for as long as anyone wants to know. Silence
-//! counts only while this node runs and reaches its own catalog, so its own faults prove nothing.
+//! One watcher for each such site asks it without a break, while it is cut off or anyone wants to know.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +8,7 @@ use std::time::Duration;
 use catalog::{Record, Txn};
 use format::Name;
 use link::PairedSite;
+use model::silence::{ASK_PAUSE, Finding, GAP_MAX, PATIENCE, Silence, Time, Word};
 use parking_lot::Mutex;
 use rpc::OtherProtocol;
 use serde::{Deserialize, Serialize};
@@ -16,13 +16,13 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::probe::{self, ASK_PAUSE, PATIENCE};
+use super::probe;
 use crate::{Error, Flocks, GoneSite, Result};
 
-/// A longer gap between two answers of this site's catalog breaks the watch.
-const GAP_MAX: Duration = Duration::from_secs(2);
-/// A watcher outlasts its last reader by this long, so that a failover goes on with the watch that admitted it.
+/// Unless its site has answered, a watcher outlasts its last reader by this long. So a failover goes on with the
+/// watch that admitted it.
 const LINGER: Duration = Duration::from_secs(10);
+const LOOK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
@@ -35,7 +35,7 @@ impl Record for Returns {
     const TABLE: &str = "site_returns";
 }
 
-/// Call it before answering. No failover then takes a flock on the silence that the `site` has just ended.
+/// Call it before answering. No failover that was given before then takes another flock of that `site`.
 pub async fn note_return(flocks: &Flocks, site: &Name) -> Result<()> {
     let note = |tx: Txn| async move {
         let Returns(count) = tx.get(site).await?.unwrap_or_default();
@@ -45,43 +45,67 @@ pub async fn note_return(flocks: &Flocks, site: &Name) -> Result<()> {
     flocks.transact(note).await
 }
 
-#[derive(Clone, Copy)]
+/// For [`Word::returns`].
+pub async fn returns(flocks: &Flocks, site: &Name) -> Result<u64> {
+    Ok(flocks.catalog().get::<Returns>(site).await?.unwrap_or_default().0)
+}
+
+/// Watches each partner that is cut off, so that a failover finds its silence at hand.
+pub async fn watch_silent_partners(flocks: Flocks) {
+    let mut paired = flocks.catalog().mirror::<PairedSite>("").await;
+    while paired.wait_for(|all| !all.is_empty()).await.is_ok() {
+        let sites = Vec::from_iter(paired.borrow().values().map(|site| site.name.clone()));
+        for site in sites.iter().filter(|it| flocks.link.is_cut(it)) {
+            begin(&flocks, site);
+        }
+        sleep(LOOK_PAUSE).await;
+    }
+}
+
+/// Has the site watched for a while. Its failed questions also tell every link node that it is cut off.
+pub fn begin(flocks: &Flocks, site: &Name) {
+    drop(watcher(flocks, site));
+}
+
+fn watcher(flocks: &Flocks, site: &Name) -> watch::Receiver<Seen> {
+    let mut all = flocks.vigils.0.lock();
+    let seen = all.entry(site.clone()).or_insert_with(|| {
+        let seen = watch::Sender::new(Seen {
+            origin: Instant::now(),
+            silence: Silence::new(Time::ZERO),
+            other_protocol: None,
+            wanted: Time::ZERO,
+        });
+        tokio::spawn(keep(flocks.clone(), site.clone(), seen.clone()));
+        seen
+    });
+    seen.send_if_modified(|seen| {
+        seen.wanted = seen.now();
+        false
+    });
+    seen.subscribe()
+}
+
 struct Seen {
-    /// Throughout this stretch the site was asked, and never said that it could evacuate.
-    silent: (Instant, Instant),
-    /// When the latest question was sent to which it said so.
-    able: Option<Instant>,
-    /// It did not say so then, but answered as another release, which may be well.
+    origin: Instant,
+    silence: Silence,
+    /// Its last answer was that of another release, which may be well.
     other_protocol: Option<OtherProtocol>,
-    /// As they were throughout the silence.
-    returns: Returns,
+    /// When it last had a reader.
+    wanted: Time,
 }
 
 impl Seen {
-    fn new(now: Instant) -> Self {
-        Self { silent: (now, now), able: None, other_protocol: None, returns: Returns(0) }
-    }
-
-    fn reach_own_site(&mut self, now: Instant, returns: Returns) {
-        let (from, to) = self.silent;
-        let is_broken = now - to > GAP_MAX || returns != self.returns;
-        (self.silent, self.returns) = ((if is_broken { now } else { from }, now), returns);
-    }
-
-    fn hear_able(&mut self, asked: Instant, now: Instant) {
-        *self = Self { able: self.able.max(Some(asked)), returns: self.returns, ..Self::new(now) };
-    }
-
-    /// Whether it has been silent for long enough until just now, counting from `since` at the earliest.
-    fn is_down(&self, since: Option<Instant>, now: Instant) -> bool {
-        let (from, to) = self.silent;
-        to - from.max(since.unwrap_or(from)) >= PATIENCE && now - to <= GAP_MAX
+    fn now(&self) -> Time {
+        self.origin.elapsed()
     }
 }
 
 /// A reader of one site's watcher.
 pub struct Vigil {
     site: Name,
+    me: Name,
+    word: Word,
     seen: watch::Receiver<Seen>,
 }
 
@@ -100,30 +124,48 @@ impl Vigil {
         Ok(())
     }
 
-    pub async fn over(flocks: &Flocks, site: &Name) -> Result<Self> {
+    /// For a failover that was given after the site's so many [`returns`].
+    pub async fn over(flocks: &Flocks, site: &Name, returns: u64) -> Result<Self> {
         Self::require_possible(flocks, site).await?;
-        let mut all = flocks.vigils.0.lock();
-        let seen = all.entry(site.clone()).or_insert_with(|| {
-            let seen = watch::Sender::new(Seen::new(Instant::now()));
-            tokio::spawn(keep(flocks.clone(), site.clone(), seen.clone()));
-            seen
-        });
-        Ok(Self { site: site.clone(), seen: seen.subscribe() })
+        let (word, seen) = (Word { returns, given: None }, watcher(flocks, site));
+        Ok(Self { site: site.clone(), me: flocks.name.clone(), word, seen })
     }
 
-    /// Gives the site all of its time to answer, from now on.
-    pub async fn is_down_afresh(&mut self) -> Result<bool> {
-        self.judge(Some(Instant::now())).await
+    /// As [`Self::objection`], for a word that has only just been given.
+    pub async fn first_objection(mut self) -> Result<Option<Error>> {
+        self.word.given = Some(self.seen.borrow().now());
+        self.objection().await
     }
 
-    /// Answers at once if the site has been silent for long enough already.
-    pub async fn is_down(&mut self) -> Result<bool> {
-        self.judge(None).await
+    /// Why the site must not be failed over. It answers at once if that has been silent for long enough already.
+    pub async fn objection(&mut self) -> Result<Option<Error>> {
+        let (word, began, mut finding) = (self.word, self.seen.borrow().now(), None);
+        let is_known = |seen: &Seen| {
+            finding = seen.silence.judge(word, began, seen.now());
+            finding.is_some()
+        };
+        _ = timeout(PATIENCE + 2 * GAP_MAX, self.seen.wait_for(is_known)).await.map(drop);
+        Ok(match finding.ok_or_else(|| self.doubt())? {
+            Finding::Down => None,
+            Finding::Able => Some(self.is_up()),
+            Finding::Returned => Some(self.has_returned()),
+        })
     }
 
-    /// For a site that has been found not to be down.
-    pub fn refusal(&self, me: &Name) -> Error {
-        let site = &self.site;
+    /// The last step of a transaction that relies on there being no [`Self::objection`].
+    pub fn require_down(&self) -> Result<()> {
+        let seen = self.seen.borrow();
+        seen.silence.is_down(self.word, seen.now()).then_some(()).ok_or_else(|| self.doubt())
+    }
+
+    /// For the same transaction, which then conflicts with [`note_return`].
+    pub async fn require_no_return(&self, tx: &Txn) -> Result<()> {
+        let Returns(returns) = tx.get(&self.site).await?.unwrap_or_default();
+        (returns == self.word.returns).then_some(()).ok_or_else(|| self.has_returned())
+    }
+
+    fn is_up(&self) -> Error {
+        let Self { site, me, .. } = self;
         Error::Conflict(match self.seen.borrow().other_protocol {
             None => format!(
                 "site {site} is up and can still evacuate, which loses nothing: run `site evacuate {site} \
@@ -136,26 +178,12 @@ impl Vigil {
         })
     }
 
-    /// The last step of a transaction that relies on [`Self::is_down`].
-    pub fn require_down(&self) -> Result<()> {
-        self.seen.borrow().is_down(None, Instant::now()).then_some(()).ok_or_else(|| self.doubt())
-    }
-
-    /// For the same transaction, which then conflicts with [`note_return`].
-    pub async fn require_no_return(&self, tx: &Txn) -> Result<()> {
-        let returns: Returns = tx.get(&self.site).await?.unwrap_or_default();
-        let is_away = returns == self.seen.borrow().returns;
-        is_away
-            .then_some(())
-            .ok_or_else(|| Error::Unavailable(format!("site {} is back", self.site)))
-    }
-
-    async fn judge(&mut self, since: Option<Instant>) -> Result<bool> {
-        let began = Some(Instant::now());
-        let is_known = |seen: &Seen| seen.able >= began || seen.is_down(since, Instant::now());
-        let known = timeout(PATIENCE + 2 * GAP_MAX, self.seen.wait_for(is_known)).await;
-        let is_down = known.ok().and_then(|seen| Some(seen.ok()?.able < began));
-        is_down.ok_or_else(|| self.doubt())
+    fn has_returned(&self) -> Error {
+        let Self { site, me, .. } = self;
+        Error::Conflict(format!(
+            "site {site} is up again, and runs the flocks that had not been taken; `site evacuate {site} \
+             {me}` loses nothing. If it has been lost once more, run the failover again"
+        ))
     }
 
     fn doubt(&self) -> Error {
@@ -168,20 +196,24 @@ impl Vigil {
 }
 
 async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
-    let (mut questions, mut wanted) = (JoinSet::new(), Instant::now());
+    let mut questions = JoinSet::new();
     loop {
         while questions.try_join_next().is_some() {}
         questions.spawn(ask(flocks.clone(), site.clone(), seen.clone()));
-        let read = timeout(GAP_MAX, flocks.catalog().get::<Returns>(&site));
-        if let (Ok(Ok(returns)), ()) = tokio::join!(read, sleep(ASK_PAUSE)) {
-            seen.send_modify(|seen| {
-                seen.reach_own_site(Instant::now(), returns.unwrap_or_default())
-            });
-        }
-        let mut all = flocks.vigils.0.lock();
-        if !seen.is_closed() {
-            wanted = Instant::now();
-        } else if wanted.elapsed() > LINGER {
+        let (read, ()) = tokio::join!(timeout(GAP_MAX, returns(&flocks, &site)), sleep(ASK_PAUSE));
+        let (mut all, mut is_over) = (flocks.vigils.0.lock(), false);
+        let has_readers = !seen.is_closed();
+        seen.send_modify(|seen| {
+            let now = seen.now();
+            if let Ok(Ok(returns)) = read {
+                seen.silence.reach_own_site(now, returns);
+            }
+            if has_readers {
+                seen.wanted = now;
+            }
+            is_over = now > seen.wanted + LINGER || seen.silence.is_able_since(seen.wanted);
+        });
+        if is_over && !has_readers {
             all.remove(&site);
             return;
         }
@@ -189,10 +221,10 @@ async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
 }
 
 async fn ask(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
-    let asked = Instant::now();
+    let asked = seen.borrow().now();
     let note = |other_protocol| {
         seen.send_modify(|seen| {
-            seen.hear_able(asked, Instant::now());
+            seen.silence.hear_able(asked, seen.now());
             seen.other_protocol = other_protocol;
         })
     };
@@ -201,42 +233,5 @@ async fn ask(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
         true = probe::can_evacuate(&flocks, &site) => note(None),
         other @ Some(_) = probe::other_protocol(&flocks, &site) => note(other),
         else => {}
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn watch_for(seen: &mut Seen, now: &mut Instant, time: Duration) {
-        let end = *now + time;
-        while *now < end {
-            *now += ASK_PAUSE;
-            seen.reach_own_site(*now, seen.returns);
-        }
-    }
-
-    #[test]
-    fn only_a_whole_unbroken_and_recent_silence_shows_that_a_site_is_down() {
-        let mut now = Instant::now();
-        let mut seen = Seen::new(now);
-        let breaks: [fn(&mut Seen, &mut Instant); 3] = [
-            |seen, now| seen.hear_able(*now, *now),
-            |seen, now| {
-                *now += GAP_MAX + ASK_PAUSE;
-                assert!(!seen.is_down(None, *now), "an old finding counts");
-                seen.reach_own_site(*now, seen.returns);
-            },
-            |seen, now| seen.reach_own_site(*now, Returns(1)),
-        ];
-        watch_for(&mut seen, &mut now, PATIENCE);
-        for interrupt in breaks {
-            assert!(seen.is_down(None, now) && !seen.is_down(Some(now), now));
-            interrupt(&mut seen, &mut now);
-            watch_for(&mut seen, &mut now, PATIENCE - ASK_PAUSE);
-            assert!(!seen.is_down(None, now));
-            watch_for(&mut seen, &mut now, ASK_PAUSE);
-        }
-        assert!(seen.is_down(None, now));
     }
 }

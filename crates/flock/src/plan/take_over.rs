@@ -11,8 +11,9 @@ use model::failover::Need;
 use super::record::{Action, End, Figures, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
 use super::{Draft, FailoverRequest, site};
+use crate::homes::comeback;
 use crate::homes::fail_over::{self, Attempt, Decision, Permit};
-use crate::homes::vigil::Vigil;
+use crate::homes::vigil::{self, Vigil};
 use crate::protect::candidates::{self, Candidate};
 use crate::records::{Flock, Job, Outcome, Outgoing, Schedule};
 use crate::{Error, Flocks, Result, transfer};
@@ -32,6 +33,8 @@ impl Flocks {
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
         let FailoverRequest { force, even_if_up, .. } = *request;
+        let returns = vigil::returns(self, from).await?;
+        comeback::give_partners_time(self).await?;
         let mut found = candidates::of(self, from, &scope).await?;
         if found.all.is_empty() {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
@@ -49,12 +52,12 @@ impl Flocks {
         let takes = |it: &Candidate| matches!(it.need, Need::Promotion | Need::CallOff(_));
         let has_no_record = found.all.iter().all(|it| it.flock.is_none());
         if refusal.is_none() && !even_if_up && (has_no_record || found.all.iter().any(takes)) {
-            let mut vigil = Vigil::over(self, from).await?;
-            refusal = (!vigil.is_down_afresh().await?).then(|| vigil.refusal(&self.name));
+            refusal = Vigil::over(self, from, returns).await?.first_objection().await?;
             found = candidates::of(self, from, &scope).await?;
         }
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
-        let task = PlanTask { even_if_up, asked, is_unlisted: found.is_unlisted, ..task };
+        let (returns, is_unlisted) = (Some(returns), found.is_unlisted);
+        let task = PlanTask { even_if_up, returns, asked, is_unlisted, ..task };
         let mut items = items(&found.all);
         // The turn of a flock that can be taken comes first, and the last look reports its namesake.
         items.sort_by_cached_key(|item| (item.flock.path(), weight(item)));
@@ -168,10 +171,10 @@ async fn call_off(turn: &Turn, id: &str) -> Result<Option<End>> {
 
 /// Meets the `need`, if it is still the flock's.
 async fn begin(turn: &Turn, need: &Need) -> Result<()> {
-    let (flocks, PlanTask { from, even_if_up, .. }) = (turn.flocks(), &turn.plan.task);
+    let (flocks, PlanTask { from, even_if_up, returns, .. }) = (turn.flocks(), &turn.plan.task);
     let mut permit = None;
     if *need == Need::Promotion {
-        let attempt = Attempt::Run { even_if_up: *even_if_up };
+        let attempt = Attempt::Run { even_if_up: *even_if_up, returns: returns.unwrap_or(0) };
         match fail_over::may_take(flocks, &turn.item().flock, from, attempt).await? {
             Decision::Take(it) => permit = Some(it),
             Decision::LivesAt(home) => {
@@ -189,8 +192,11 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
 
 async fn look(turn: &Turn, tx: &Txn, item: &Item) -> Result<(Need, Option<Flock>)> {
     let path = item.flock.path();
-    let (flock, schedule) =
-        tokio::join!(Flock::find_of(tx, &item.flock, &item.lineage), tx.get::<Schedule>(&path));
+    let (flock, schedule, parties) = tokio::join!(
+        Flock::find_of(tx, &item.flock, &item.lineage),
+        tx.get::<Schedule>(&path),
+        fail_over::parties(tx, &turn.plan.task.from, &turn.flocks().name)
+    );
     let (Some(flock), schedule) = (flock?, schedule?) else {
         let text = "its copy here has been deleted";
         return Ok((Need::Nothing(End::Skipped(text.into())), None));
@@ -199,8 +205,7 @@ async fn look(turn: &Turn, tx: &Txn, item: &Item) -> Result<(Need, Option<Flock>
         Some(id) => tx.get::<Job>(id).await?,
         None => None,
     };
-    let (lost, me) = (&turn.plan.task.from, &turn.flocks().name);
-    let need = Need::of(&flock, schedule.as_ref(), mover.as_ref(), lost, me);
+    let need = Need::of(&flock, schedule.as_ref(), mover.as_ref(), &parties?);
     let moved = End::Skipped(format!("it lives at site {} by now", flock.standing.term.home));
     Ok((need.unwrap_or(Need::Nothing(moved)), Some(flock)))
 }

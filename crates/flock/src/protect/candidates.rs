@@ -10,6 +10,7 @@ use format::Name;
 use model::failover::Need;
 
 use super::{Damages, age_s, inventory};
+use crate::homes::{comeback, fail_over};
 use crate::records::inventory::{Cover, Listed};
 use crate::records::plan::Scope;
 use crate::records::{Flock, Key, Remnant, Schedule};
@@ -45,7 +46,11 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
         tokio::try_join!(flocks.catalog().table::<Flock>(), flocks.board.schedules.now())?;
     let (jobs, damage) = tokio::try_join!(flocks.board.jobs(), Damages::read(flocks))?;
     let (me, is_unlisted) = (&flocks.name, listed.is_none());
+    let read = |tx| async move { fail_over::parties(&tx, lost, me).await };
+    let (parties, held_back) =
+        tokio::try_join!(flocks.transact(read), Box::pin(comeback::awaiting(flocks, lost)))?;
     let listed = listed.into_iter().flatten().filter(|it| scope.covers(&it.key));
+    let listed = listed.map(|it| Listed { cover: parties.heed(it.cover), ..it });
     let mut listed = BTreeMap::from_iter(listed.map(|it| (it.lineage.clone(), it)));
 
     let mut all = Vec::new();
@@ -54,7 +59,7 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
         let schedule = schedules.get(path).map(|it| &**it);
         let mover = flock.moving.as_ref().and_then(|id| jobs.all.get(id)).map(|it| &**it);
         let copy = flock.promotable(damage.of(path)).filter(|_| !flock.standing.live);
-        let need = match (Need::of(flock, schedule, mover, lost, me), &listed) {
+        let need = match (Need::of(flock, schedule, mover, &parties), &listed) {
             (Some(Need::Promotion), Some(listed @ Listed { cover: Cover::Waived, .. }))
                 if copy.is_none() =>
             {
@@ -64,10 +69,11 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
             (None, Some(listed)) if !flock.standing.live => {
                 Need::with_stray_copy(flock, listed, me)
             }
+            (None, _) if held_back.contains(path) => Need::held_back(&parties),
             (None, _) => continue,
         };
         let age_s = copy.as_ref().and_then(|it| age_s(schedule, flock, &it.entry.label, me));
-        let known_cover = || Cover::of(flock, schedule.map(|it| &it.plan));
+        let known_cover = || parties.heed(Cover::of(flock, schedule.map(|it| &it.plan)));
         all.push(Candidate {
             key: flock.key.clone(),
             lineage: flock.lineage.clone(),

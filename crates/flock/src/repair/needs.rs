@@ -17,7 +17,9 @@ use site::Pin;
 use tokio::time::sleep;
 
 use super::wants::{self, Debt, Lack, Want};
-use crate::records::{Cargo, Entry, Flock, Job, Key, Outgoing, Task};
+use crate::handover::Departure;
+use crate::records::{Cargo, Entry, Flock, Job, Key, Outcome, Outgoing, Task};
+use crate::repair::holes::SALVAGED;
 use crate::repair::{mend, reprieve};
 use crate::runner::Runner;
 use crate::{Error, Flocks, GoneSite, Result};
@@ -488,13 +490,47 @@ async fn first_unmet(flocks: &Flocks, covers: impl Fn(&Key) -> bool) -> Result<O
             )));
         }
     }
-    // A job that ended under 0.8.0 has left no need.
-    for want in wants::ask_others(flocks, &flocks.name).await? {
-        if want.maps.is_empty() && !want.is_exhausted() && covers(&want.key()?) {
-            return Ok(Some(format!("another site to fetch what it lacks of {}", want.flock)));
+    first_with_older_holes(flocks, covers).await
+}
+
+/// A job that ended under 0.8.0 has left no need, so only its destination knows whether it left holes.
+async fn first_with_older_holes(
+    flocks: &Flocks,
+    covers: impl Fn(&Key) -> bool,
+) -> Result<Option<String>> {
+    let jobs = flocks.board.jobs().await?;
+    for (_, PairedSite { name: site, .. }) in flocks.catalog().list("").await? {
+        if flocks.is_answered_by(&site).await {
+            for want in wants::ask(flocks, &site).await?.wants {
+                if want.maps.is_empty() && !want.is_exhausted() && covers(&want.key()?) {
+                    return Ok(Some(format!(
+                        "site {site} to fetch what it lacks of {}",
+                        want.flock
+                    )));
+                }
+            }
+        } else if let Some(job) =
+            jobs.all.values().find(|job| may_have_left_holes(job, &site) && covers(&job.flock))
+        {
+            return Ok(Some(format!(
+                "site {site} to say whether it still lacks any of {}; if that site is lost, `site \
+                 unpair --force` it",
+                job.flock
+            )));
         }
     }
     Ok(None)
+}
+
+fn may_have_left_holes(job: &Job, site: &Name) -> bool {
+    let Task::Send(task) = &job.task else { return false };
+    let was_taken = task.moving.as_ref().is_some_and(|it| it.departure == Departure::Taken);
+    task.to == *site
+        && match &job.outcome {
+            Some(Outcome::Failed(Error::Conflict(cause))) => cause == SALVAGED,
+            Some(Outcome::Unknown(_)) => was_taken,
+            _ => false,
+        }
 }
 
 /// A paired site that may yet add to the need's stand-in: the holes' source, or any that answers.

@@ -24,6 +24,9 @@ pub struct PlanTask {
     /// A failover goes on though its site could be evacuated.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub even_if_up: bool,
+    /// The [`Word::returns`](crate::silence::Word::returns) of a failover.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub returns: Option<u64>,
     /// When a failover's request came, which can be seconds before its job is recorded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked: Option<Timestamp>,
@@ -68,6 +71,7 @@ impl PlanTask {
             by: None,
             ending: None,
             even_if_up: false,
+            returns: None,
             asked: None,
             is_unlisted: false,
             author: None,

@@ -63,8 +63,7 @@ impl Flocks {
         let mut problems = Vec::from_iter(
             cut_off.iter().map(|site| Trouble::of("cut off", site, describe_silence(site))),
         );
-        problems.extend(Box::pin(crate::homes::comeback::problems(self, &cut_off)).await?);
-        problems.extend(Box::pin(crate::homes::terms::problems(self, &cut_off)).await?);
+        problems.extend(crate::homes::problems(self, &cut_off).await?);
         problems.extend(lost.iter().map(|(host, flocks)| {
             let (fate, cure) = match members.get(host) {
                 Some(_) => ("down", "start it, or `launch` each flock"),

@@ -24,6 +24,8 @@ pub use self::salvage::{SalvageRequest, Salvaged, Shortfall};
 use crate::records::Flock;
 use crate::{Flocks, Result};
 
+/// Why the job of a salvaged flock fails. Its source has no other record of that under 0.8.0.
+pub const SALVAGED: &str = "the destination gave up the source, and salvaged what had arrived";
 const DISKS_READ_AT_ONCE: usize = 32;
 const STATES_NAMED_MAX: usize = 4;
 

@@ -130,8 +130,8 @@ impl Flocks {
             Ok(Some((job.cargo(&tx).await?, job, names)))
         };
         let end = |tx: Txn| async move {
-            let cause = "the destination gave up the source, and salvaged what had arrived";
-            incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(cause.into()))).await
+            incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(super::SALVAGED.into())))
+                .await
         };
         let (stock, mut all) = (&Stock::open(self, IfAbsent::Prove).await?, BTreeSet::new());
         let mut deadline = None;

@@ -1,0 +1,197 @@
+//! Every timing of a few outages, cuts and pauses around one failover, second by second.
+//!
+//! East keeps the real [`Pulse`], and west the real [`Silence`]. The operator gives the word only while east is down.
+//! West may begin to watch at any time before that, and may promote at any time that the rules allow. No letter
+//! fences east, so only its own question can keep it from writing.
+
+use std::collections::{BTreeSet, HashSet};
+
+use format::Name;
+use jiff::Timestamp;
+
+use super::*;
+use crate::outage::{self, BEAT_PERIOD, Pulse};
+
+const SECOND: Duration = Duration::from_secs(1);
+const END: Time = Duration::from_secs(24);
+
+/// A guard to leave out, to show that the search notices.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Without {
+    Nothing,
+    /// A return only starts the silence again.
+    EndingTheWord,
+    /// West counts the time in which it was paused itself.
+    OwnGaps,
+}
+
+/// At most so many of each.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Faults {
+    outages: u8,
+    cuts: u8,
+    pauses: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Link {
+    Open,
+    /// East can call west.
+    OneWay,
+    Cut,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct World {
+    left: Faults,
+    link: Link,
+    /// For how long, up to the gap that east is sure to notice.
+    east_down: Option<Duration>,
+    last_beat: Time,
+    must_ask: bool,
+    is_west_paused: bool,
+    silence: Option<Silence>,
+    returns: u64,
+    word: Option<Word>,
+    is_promoted: bool,
+    /// East has been back within that gap since the word, which no rule covers behind a cut.
+    was_brief: bool,
+}
+
+impl World {
+    /// With each set of things that can happen within a second.
+    fn choices(self, now: Time) -> Vec<Self> {
+        let events: [fn(Self, Time) -> Option<Self>; 6] = [
+            |mut it, _| {
+                match it.east_down.take() {
+                    Some(time) => it.was_brief |= it.word.is_some() && time < outage::GAP_MAX,
+                    None => it.east_down = Some(Duration::ZERO),
+                }
+                it.left.outages = it.left.outages.checked_sub(it.east_down.is_some().into())?;
+                Some(it)
+            },
+            |it, _| it.toggle(Link::Cut),
+            |it, _| it.toggle(Link::OneWay),
+            |mut it, _| {
+                it.is_west_paused ^= true;
+                it.left.pauses = it.left.pauses.checked_sub(it.is_west_paused.into())?;
+                Some(it)
+            },
+            |it, now| it.silence.is_none().then(|| Self { silence: Some(Silence::new(now)), ..it }),
+            |it, now| {
+                let may = it.word.is_none() && it.east_down.is_some() && !it.is_west_paused;
+                let word = Some(Word { returns: it.returns, given: Some(now) });
+                (may && it.silence.is_some()).then_some(Self { word, ..it })
+            },
+        ];
+        events.into_iter().fold(vec![self], |mut all, event| {
+            all.extend(Vec::from_iter(all.iter().filter_map(|it| event(it.clone(), now))));
+            all
+        })
+    }
+
+    fn toggle(mut self, fault: Link) -> Option<Self> {
+        self.link = if self.link == Link::Open { fault } else { Link::Open };
+        self.left.cuts = self.left.cuts.checked_sub((self.link == fault).into())?;
+        Some(self)
+    }
+
+    /// Returns whether east writes.
+    fn run_east(&mut self, now: Time, partners: &BTreeSet<Name>) -> bool {
+        if let Some(time) = &mut self.east_down {
+            *time = outage::GAP_MAX.min(*time + SECOND);
+            return false;
+        }
+        if now >= self.last_beat + BEAT_PERIOD {
+            let date = |time| Timestamp::UNIX_EPOCH + time;
+            let mut pulse = Pulse { at: date(self.last_beat), ..Pulse::default() };
+            pulse.beat(date(now), None, partners);
+            (self.last_beat, self.must_ask) = (now, self.must_ask || !pulse.unheard.is_empty());
+        }
+        if self.must_ask && self.link != Link::Cut && !self.is_west_paused && !self.is_promoted {
+            (self.returns, self.must_ask) = (self.returns + 1, false);
+        }
+        !self.must_ask
+    }
+
+    /// Returns whether west may promote.
+    fn run_west(&mut self, now: Time, without: Without) -> bool {
+        let Some(silence) = &mut self.silence else { return false };
+        if !self.is_west_paused || without == Without::OwnGaps {
+            silence.reach_own_site(now, self.returns);
+        }
+        if self.is_west_paused {
+            return false;
+        }
+        // An answer takes a while, so the site can have come back since the last.
+        let word = self.word.map(|word| match without {
+            Without::EndingTheWord => Word { returns: self.returns, ..word },
+            _ => word,
+        });
+        let is_down = word.is_some_and(|word| silence.is_down(word, now));
+        if self.east_down.is_none() && self.link == Link::Open {
+            silence.hear_able(Time::ZERO, now);
+        }
+        is_down
+    }
+}
+
+#[derive(Default)]
+struct Found {
+    has_two_writers: bool,
+    has_two_after_long_outage: bool,
+    /// From the word to a promotion.
+    least_wait: Option<Duration>,
+}
+
+fn search(left: Faults, without: Without) -> Found {
+    let (partners, mut found) = (&[Name::new("west").unwrap()].into(), Found::default());
+    let mut worlds = HashSet::from([World {
+        left,
+        link: Link::Open,
+        east_down: None,
+        last_beat: Time::ZERO,
+        must_ask: false,
+        is_west_paused: false,
+        silence: None,
+        returns: 0,
+        word: None,
+        is_promoted: false,
+        was_brief: false,
+    }]);
+    for now in (1..=END.as_secs()).map(Time::from_secs) {
+        for mut world in std::mem::take(&mut worlds).into_iter().flat_map(|it| it.choices(now)) {
+            if world.run_east(now, partners) && world.is_promoted {
+                found.has_two_writers = true;
+                found.has_two_after_long_outage |= !world.was_brief;
+                continue;
+            }
+            if !world.is_promoted && world.run_west(now, without) {
+                let wait = world.word.and_then(|word| Some(now - word.given?));
+                found.least_wait = found.least_wait.into_iter().chain(wait).min();
+                let word = Some(Word { returns: 0, given: None });
+                worlds.insert(World { is_promoted: true, silence: None, word, ..world.clone() });
+            }
+            worlds.insert(world);
+        }
+    }
+    found
+}
+
+#[test]
+fn a_site_that_was_down_for_a_whole_gap_never_writes_beside_its_standby_whatever_the_link_does() {
+    let faults = Faults { outages: 1, cuts: 1, pauses: 0 };
+    let found = search(faults, Without::Nothing);
+    assert!(!found.has_two_after_long_outage);
+    assert!(found.has_two_writers, "the manual's limit of a brief outage behind a cut has gone");
+    assert_eq!(found.least_wait, Some(LAST_CHANCE));
+    assert!(search(faults, Without::EndingTheWord).has_two_after_long_outage);
+}
+
+#[test]
+fn with_the_link_up_no_outage_is_too_brief() {
+    let faults = Faults { outages: 1, cuts: 0, pauses: 1 };
+    assert!(!search(faults, Without::Nothing).has_two_writers);
+    assert!(!search(Faults { outages: 2, pauses: 0, ..faults }, Without::Nothing).has_two_writers);
+    assert!(search(faults, Without::OwnGaps).has_two_writers);
+}
