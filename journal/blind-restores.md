@@ -59,6 +59,7 @@ The second node kept a copy of the log that could lag, so a snapshot could be co
 
 If the copy dies between the question and the entry, a repeat of the request would find the snapshot and call it saved. So the leader confirms nothing until the copy has it. It forgets that debt if it restarts.
 The snapshot is then lost only if the second node died in that instant, the first restarted, and the first is lost for good before the second returns.
+That was a wrong guess: [the window was open at every snapshot](bugs/loss-two-node-site-confirms-snapshot-before-its-copy.md), and the debt is now stored.
 
 ## A removed voter that keeps its seat
 

@@ -328,6 +328,8 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
+- [A site of two called a snapshot saved before its second node had it](loss-two-node-site-confirms-snapshot-before-its-copy.md)
+- [A lone voter forgot what it owed its copy](loss-two-node-site-forgets-debt-to-its-copy.md)
 - [A site of two forgot a snapshot when one node was lost](loss-two-node-site-forgets-snapshot-when-one-node-is-lost.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)

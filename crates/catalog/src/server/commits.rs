@@ -20,7 +20,7 @@ use crate::client::turns::Turns;
 use crate::protocol::{Answer, Ballot, Busy, Commit, NotLeader, Outcome, PAGE_BYTES, Submit};
 
 /// A leader that cannot commit for this long gives up on the answer.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// One is vouched for while another is stored and a third is applied.
 const ENTRIES_AT_ONCE: usize = 3;
 /// One that takes longer no longer counts, so that those behind it learn their fate in time.
@@ -72,11 +72,12 @@ impl Voter {
     pub(super) async fn commit(
         &self,
         call: &Call,
-        Submit { turn, commit, needs_copy }: Submit,
+        Submit { turn, mut commit, needs_copy }: Submit,
     ) -> Answer<Logged> {
         self.leading()?;
-        if needs_copy && !self.copy_keeps_up().await {
-            return Err(NotLeader);
+        if needs_copy {
+            self.copy_keeps_up().await.then_some(()).ok_or(NotLeader)?;
+            self.owe_copy(&mut commit);
         }
         let Commits { turns, in_hand, ready } = &self.commits;
         let id = commit.origin.map(|origin| (origin.client, origin.number));
@@ -93,11 +94,9 @@ impl Voter {
             Err(busy) => Ok(Err(busy)),
         };
         id.map(|id| in_hand.lock().remove(&id));
-        if needs_copy && let Ok(Ok(Some((Outcome::Applied, revision)))) = answer {
-            self.owe_copy(revision);
-            if !self.owes_copy_nothing().await {
-                return Ok(Ok(None));
-            }
+        let is_applied = matches!(answer, Ok(Ok(Some((Outcome::Applied, _)))));
+        if needs_copy && is_applied && !self.owes_copy_nothing().await {
+            return Ok(Ok(None));
         }
         answer
     }

@@ -44,7 +44,6 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use openraft::SnapshotPolicy;
@@ -210,8 +209,8 @@ struct Voter {
     dir: Option<PathBuf>,
     /// See [`saved`].
     has_saved: Notify,
-    /// A revision, or 0. See [`second_copy`].
-    owed_to_copy: AtomicU64,
+    /// See [`second_copy`].
+    paying_copy: tokio::sync::Mutex<()>,
 }
 
 async fn run(
@@ -278,7 +277,7 @@ async fn run(
         outgoing: Mutex::default(),
         dir,
         has_saved: Notify::new(),
-        owed_to_copy: AtomicU64::new(0),
+        paying_copy: Default::default(),
     });
     let serving = voter.clone();
     tokio::spawn(close_disk.clone().run_until_cancelled_owned(async move {

@@ -41,20 +41,23 @@ const RELAYED: [&str; 7] = [
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
     router.handle_with(voter, |voter, _, request| async move { voter.caught_up(request).await });
-    router
-        .handle_with(voter, |voter, call, request| async move { voter.read(&call, request).await });
+    router.handle_with(voter, |voter, call, request| async move {
+        let answer = voter.clone().read(&call, request).await?;
+        let rows = answer.iter().flatten().flat_map(|page| &page.rows);
+        voter.may_tell(rows.map(|(_, row)| row.version).max()).await.map(|()| answer)
+    });
     router.handle_with(
         voter,
         |voter, call, request| async move { voter.commit(&call, request).await },
     );
-    router.handle_with(
-        voter,
-        |voter, call, request| async move { voter.watch(&call, request).await },
-    );
-    router.handle_with(
-        voter,
-        |voter, call, request| async move { voter.refresh(&call, request).await },
-    );
+    router.handle_with(voter, |voter, call, request| async move {
+        let answer = voter.watch(&call, request).await?;
+        voter.may_tell(answer.iter().find_map(newest_change)).await.map(|()| answer)
+    });
+    router.handle_with(voter, |voter, call, request| async move {
+        let answer = voter.refresh(&call, request).await?;
+        voter.may_tell(answer.iter().flatten().find_map(newest_change)).await.map(|()| answer)
+    });
     router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
     router.handle_with(voter, |voter, _, Suspect(ballot)| async move {
         voter.check_leader(ballot).await
@@ -75,6 +78,11 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
     });
+}
+
+/// The latest revision that any of its changes can have.
+fn newest_change(delta: &Delta) -> Option<u64> {
+    (!delta.changes.is_empty()).then_some(delta.revision)
 }
 
 pub async fn take_turn(turns: &Turns, call: &Call, turn: Turn, cost: usize) -> Result<Place, Busy> {
