@@ -30,7 +30,8 @@ use super::recovery::Position;
 use super::types::{Entry, LogId, Membership, Vote, ballot_of, position_of};
 use crate::protocol::Ballot;
 
-const FORMAT: u32 = 2;
+/// Format 2 differs only in having no compressed rows.
+const FORMAT: u32 = 3;
 /// In `meta`, while the head and the entries below this index are still in format 1.
 const FORMAT_1_BELOW: &str = "format-1-below";
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
@@ -174,7 +175,7 @@ fn read_log(
     log: &impl ReadableTable<u64, &'static [u8]>,
 ) -> Result<(Head, Vec<Entry>), DiskError> {
     let boundary = match meta_value(meta, "format")?.unwrap_or(0) {
-        FORMAT => meta_value(meta, FORMAT_1_BELOW)?,
+        2 | FORMAT => meta_value(meta, FORMAT_1_BELOW)?,
         1 => Some(u64::MAX),
         other => return Err(DiskError::Format(other)),
     };
@@ -219,7 +220,8 @@ pub fn write(database: &Database, updates: Vec<Update>) -> Result<(), DiskError>
 fn bring_to_format(tx: &WriteTransaction) -> Result<(), DiskError> {
     match staged_meta(tx, "format")? {
         Some(FORMAT) => return Ok(()),
-        Some(_) => put_meta(tx, FORMAT_1_BELOW, &u64::MAX)?,
+        Some(1) => put_meta(tx, FORMAT_1_BELOW, &u64::MAX)?,
+        Some(_) => {}
         None => {
             tx.open_table(LOG).map_err(failed)?;
             tx.open_table(ROWS).map_err(failed)?;
@@ -281,9 +283,7 @@ fn stage(tx: &WriteTransaction, update: Update) -> Result<(), DiskError> {
             let mut rows = tx.open_table(ROWS).map_err(failed)?;
             for (key, row) in changes {
                 match row {
-                    Some(row) => {
-                        rows.insert(&*key, &*postcard::to_stdvec(&row)?).map_err(failed)?
-                    }
+                    Some(row) => rows.insert(&*key, &*row.to_file()?).map_err(failed)?,
                     None => rows.remove(&*key).map_err(failed)?,
                 };
             }

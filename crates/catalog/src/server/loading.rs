@@ -1,4 +1,4 @@
-//! Decoding a file's rows on several threads. Packing them is most of a large catalog's start.
+//! Decoding a file's rows on several threads. Packing those that an earlier release stored is most of a large catalog's start.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ pub struct Loading {
 }
 
 fn decode(share: &[(Key, Vec<u8>)]) -> Decoded {
-    share.iter().map(|(key, row)| Ok((key.clone(), postcard::from_bytes(row)?))).collect()
+    share.iter().map(|(key, row)| Ok((key.clone(), Stored::from_file(row)?))).collect()
 }
 
 impl Loading {
@@ -76,5 +76,17 @@ mod tests {
         };
         assert!(load(u64::MAX).unwrap().iter().map(|(_, row)| row.version).eq(0..333));
         assert!(load(0).is_err() && load(332).is_err());
+    }
+
+    #[test]
+    fn a_large_value_is_stored_compressed_and_a_small_one_as_ever() {
+        for (length, stored_max) in [(100, 102), (100_000, 100)] {
+            let plain = bytes::Bytes::from(vec![7; length]);
+            let row = Stored::new(5, crate::server::packed::Packed::new(plain.clone()));
+            let row = row.to_file().unwrap();
+            let read = Stored::from_file(&row).unwrap();
+            assert!(row.len() <= stored_max && (read.version, read.value.plain()) == (5, plain));
+            assert!(Stored::from_file(&row[..row.len() - 1]).is_err());
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! A record's value as it is held in memory. See journal/a-year-of-snapshots.md.
+//! A record's value as it is held in memory and in a voter's file. See journal/a-year-of-snapshots.md.
 
 use std::cell::RefCell;
 use std::io;
@@ -15,7 +15,7 @@ thread_local! {
     static CODERS: RefCell<(Compressor<'static>, Decompressor<'static>)> = RefCell::default();
 }
 
-/// Large values are compressed, but only in memory: it is stored and sent as the plain bytes.
+/// Large values are compressed. It is sent, logged and backed up as the plain bytes.
 #[derive(Clone, Debug)]
 pub struct Packed {
     plain_len: usize,
@@ -36,12 +36,24 @@ impl Packed {
         Self { plain_len, bytes: packed.map_or(plain, |packed| Bytes::copy_from_slice(&packed)) }
     }
 
+    /// The bytes as they are held, and the plain length if they are compressed.
+    pub fn parts(&self) -> (&Bytes, Option<usize>) {
+        (&self.bytes, Some(self.plain_len).filter(|plain_len| *plain_len != self.bytes.len()))
+    }
+
+    /// `None` unless they are the [parts](Self::parts) of a value.
+    pub fn from_parts(bytes: Bytes, plain_len: Option<usize>) -> Option<Self> {
+        let Some(plain_len) = plain_len else { return Some(Self::new(bytes)) };
+        let stated = zstd::zstd_safe::get_frame_content_size(&bytes).ok()??;
+        (stated == plain_len as u64 && bytes.len() < plain_len).then_some(Self { plain_len, bytes })
+    }
+
     pub fn plain(&self) -> Bytes {
         if self.bytes.len() == self.plain_len {
             return self.bytes.clone();
         }
         let plain = CODERS.with_borrow_mut(|(_, it)| it.decompress(&self.bytes, self.plain_len));
-        plain.expect("this process compressed these bytes").into()
+        plain.expect("a voter compressed these bytes, and its file has checksums").into()
     }
 
     pub fn plain_len(&self) -> usize {

@@ -33,6 +33,21 @@ impl Stored {
     pub fn new(version: u64, value: Packed) -> Self {
         Self { version, value, change: 0 }
     }
+
+    /// As a voter's file has it: the version, the bytes, and their plain length only if they are compressed.
+    pub fn to_file(&self) -> postcard::Result<Vec<u8>> {
+        match self.value.parts() {
+            (bytes, None) => postcard::to_stdvec(&(self.version, bytes)),
+            (bytes, Some(plain_len)) => postcard::to_stdvec(&(self.version, bytes, plain_len)),
+        }
+    }
+
+    pub fn from_file(row: &[u8]) -> postcard::Result<Self> {
+        let ((version, bytes), rest) = postcard::take_from_bytes(row)?;
+        let plain_len = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        let value = Packed::from_parts(bytes, plain_len);
+        Ok(Self::new(version, value.ok_or(postcard::Error::DeserializeBadEncoding)?))
+    }
 }
 
 pub struct Records {

@@ -309,3 +309,44 @@ async fn no_site_believes_a_hand_over_that_it_has_no_record_of_taking() {
     west.flocks.catalog().put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
     assert_eq!(learn().await.unwrap().standing, Standing::heard_of(term(0, "east")));
 }
+
+#[tokio::test]
+async fn scheduled_snapshots_share_an_outline_for_as_long_as_one_has_it() {
+    let West { flocks, .. } = &West::start().await;
+    let described = |cpus, size| {
+        let mut description = cargo(0, None).description;
+        (description.vms[0].spec.cpus, description.vms[0].disks[0].root.size) = (cpus, size);
+        description
+    };
+    let labels = &[0; 3].map(|_| flock("shop").label(None, SCHEDULED));
+    let key = &flock("shop").key;
+    // Puts or deletes a snapshot, and returns the number of outlines.
+    let step = async |at: usize, description: Option<crate::Description>| {
+        let (label, description) = (&labels[at], &description);
+        let change = |tx: Txn| async move {
+            let mut shop = Flock::find(&tx, key).await?.unwrap_or_else(|| flock("shop"));
+            match description {
+                Some(description) => _ = shop.put_snapshot(&tx, label, description, None),
+                None => _ = shop.remove_snapshots(&tx, |it| it.label == *label),
+            }
+            shop.save(&tx);
+            Ok(())
+        };
+        flocks.transact(change).await.unwrap();
+        flocks.catalog().list::<crate::records::Outline>("").await.unwrap().len()
+    };
+    let read = async |shop: &Flock, at: usize| {
+        let entry = shop.entry_by_id(&labels[at].id).unwrap();
+        flocks.transact(|tx| async move { shop.contents(&tx, entry).await }).await.unwrap()
+    };
+    assert_eq!(step(0, Some(described(1, 10))).await, 1);
+    assert_eq!(step(1, Some(described(1, 20))).await, 1);
+    assert_eq!(step(2, Some(described(2, 30))).await, 2);
+    let earlier = &flocks.flock(key).await.unwrap();
+    assert_eq!(read(earlier, 0).await, described(1, 10));
+    assert_eq!(step(2, Some(described(3, 40))).await, 2);
+    assert_eq!(read(earlier, 2).await, described(3, 40));
+    assert_eq!(step(0, None).await, 2);
+    assert_eq!(read(earlier, 1).await, described(1, 20));
+    assert_eq!([step(1, None).await, step(2, None).await], [1, 0]);
+}

@@ -8,6 +8,7 @@ mod datacenter;
 mod disasters;
 mod faults;
 mod guest;
+mod inheritance;
 mod machine;
 mod news;
 mod node;
@@ -78,6 +79,12 @@ fn whole_sites() {
 fn three_sites() {
     let races = ["crashes", "partitions", "pairings", "failovers"];
     simulate("three_sites", &["east", "west", "north"], news::three_sites, &races);
+}
+
+#[test]
+fn project_schedules() {
+    let races = ["crashes", "partitions", "plans", "spared histories"];
+    simulate("project_schedules", &["east", "west"], inheritance::project_schedules, &races);
 }
 
 #[test]
