@@ -152,6 +152,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One sync for a flush](flush-log.md) | Small flushes share a ring of checksummed sectors on each node |
 | [Large writes](large-writes.md) | A stream goes straight to chunks, under a hold that anyone can move forward |
 | [A node's threads](threads.md) | Blocking work gets one more thread at a time, so a busy processor does not multiply them |
+| [Pacing writers](pacing-writers.md) | Writers slow down before the end of their budget, and while collection is behind |
+| [Streams are not synced](unsynced-streams.md) | Entries that are about to be folded go to files that can be deleted unwritten |
 | [A paused leader](paused-leader.md) | A host whose guest waits tells the voters, which check for themselves |
 | [Guests' disks beside Ceph](guest-io.md) | Pauses, wake-ups and failed nodes, and the targets that are not shown to be met |
 | [Damaged journals](journal-damage.md) | Recovery takes each entry from any sound copy, and a mark of the last sync tells damage from a torn tail |

@@ -1,4 +1,3 @@
-# Expected to fail: Write-zeroes with `NO_HOLE` is refused, so `nbdcopy --allocated` fails.
 """`nbdcopy --allocated` copies a sparse image to a disk. It zeroes with NO_HOLE, which the NBD protocol has
 every server take that offers write-zeroes.
 

@@ -1000,7 +1000,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
 - [A slow fold kept a live move's guests paused](promise-slow-fold-overruns-live-pause.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
-- [Write-zeroes with `NO_HOLE` is refused](promise-write-zeroes-with-no-hole-is-refused.md) (open)
+- [Write-zeroes with `NO_HOLE` was refused](promise-write-zeroes-with-no-hole-is-refused.md)
 - [The API ignores parameters, and hides that an import has ended](wrong-api-ignores-parameters-and-hides-ended-import.md)
 - [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)

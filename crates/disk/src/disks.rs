@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use catalog::{Catalog, CatalogError, Txn};
@@ -11,6 +12,7 @@ use futures::FutureExt;
 use link::{Class, Guide, Link, Transfer};
 use site::{Hold, Site};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tree::ReadError;
 
 use crate::arrived::Arrived;
@@ -19,6 +21,7 @@ use crate::cache::{Cache, Reader, Route};
 use crate::entry::Entry;
 use crate::journal::{Nodes, Unreadable, recover};
 use crate::notices::Notices;
+use crate::pace::HostBudget;
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::stalls::Stalls;
 use crate::{DiskError, DiskId, LiveDisk, boot};
@@ -27,6 +30,8 @@ use crate::{DiskError, DiskId, LiveDisk, boot};
 pub(crate) const PREFETCHED_CHUNKS_MAX: usize = 4096;
 /// Guesses in flight, of up to a window each, which must not wait for those.
 const GUESSES_MAX: usize = 128;
+const ROOM_AGE_MAX: Duration = Duration::from_secs(5);
+const ROOM_TRIES: usize = 10;
 
 /// One per host.
 #[derive(Clone)]
@@ -46,7 +51,9 @@ pub(crate) struct Shared {
     pub prefetches: Arc<Semaphore>,
     pub guesses: Semaphore,
     pub stalls: Stalls,
+    pub budget: HostBudget,
     from_site: Reader,
+    room: tokio::sync::Mutex<Option<(Instant, u64)>>,
 }
 
 /// Who is waiting for a read.
@@ -77,7 +84,9 @@ impl Shared {
             prefetches: Arc::new(Semaphore::new(PREFETCHED_CHUNKS_MAX)),
             guesses: Semaphore::new(GUESSES_MAX),
             stalls: Stalls::default(),
+            budget: HostBudget::default(),
             from_site,
+            room: Default::default(),
         })
     }
 
@@ -96,6 +105,23 @@ impl Shared {
         let urgent = matches!(need, Need::Foreseen | Need::Fault(..));
         let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
         Reader { cache: self.cache.clone(), route, origin: Arc::new(source) }
+    }
+
+    /// The site's room as of a moment ago, since asking takes a call to every node. Zero if none says.
+    pub async fn room(&self) -> u64 {
+        let mut known = self.room.lock().await;
+        if known.is_none_or(|(at, _)| at.elapsed() > ROOM_AGE_MAX) {
+            let mut room = None;
+            for _ in 0..ROOM_TRIES {
+                room = self.site.room().await;
+                if room.is_some() {
+                    break;
+                }
+                tokio::time::sleep(ROOM_AGE_MAX / 50).await;
+            }
+            *known = Some((Instant::now(), room.unwrap_or(0)));
+        }
+        known.map_or(0, |(_, room)| room)
     }
 
     /// Reads from the site alone, for work that can do without what it misses.

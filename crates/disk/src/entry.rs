@@ -109,6 +109,11 @@ impl Entry {
         }
     }
 
+    /// Where those of one copy end.
+    pub fn sound_end(start: u64, copy: &Bytes) -> u64 {
+        Self::decode_all(start, std::slice::from_ref(copy)).last().map_or(start, Entry::end)
+    }
+
     /// Every entry of such a stream that is sound in some copy, also beyond damage. It finds the next
     /// by trying each position, and passes over any that a disk of `size` cannot have.
     ///

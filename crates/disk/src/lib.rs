@@ -31,6 +31,7 @@ mod metrics;
 mod named;
 mod notices;
 mod overlay;
+mod pace;
 mod read;
 mod record;
 mod replace;

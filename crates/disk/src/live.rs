@@ -26,6 +26,7 @@ use crate::journal::{Chain, Durability, Writer};
 use crate::metrics::timed;
 use crate::notices::Ear;
 use crate::overlay::{Overlay, Part};
+use crate::pace::Pacer;
 use crate::record::{Arriving, DiskRecord, Lease};
 use crate::upkeep::{Folding, Goal};
 use crate::{DiskError, DiskState, Held, Run, read};
@@ -70,6 +71,7 @@ pub(crate) struct Attached {
     /// Set while folds fail for lack of space.
     pub site_full: watch::Sender<Option<DiskError>>,
     pub budget: Arc<Semaphore>,
+    pub pacer: Pacer,
     pub ear: Ear,
     /// What [`Self::rouse`] needs, until it has run.
     asleep: Mutex<Option<(Weak<Self>, Chain)>>,
@@ -170,6 +172,7 @@ impl LiveDisk {
             folding: Folding::default(),
             site_full: watch::Sender::new(None),
             budget,
+            pacer: Pacer::default(),
             ear,
             asleep: Mutex::new(Some((me.clone(), record.journal))),
         });
@@ -256,6 +259,11 @@ impl LiveDisk {
             self.disk.journal.reach(end, durability(fua)).await
         };
         self.disk.serve(zero).await
+    }
+
+    /// Whether the site has room for all of this disk just now. Nothing is set aside.
+    pub async fn has_room(&self) -> bool {
+        self.disk.shared.room().await >= self.size()
     }
 
     /// Returns once every acknowledged write would survive a power cut of the whole site.
@@ -431,7 +439,7 @@ impl Attached {
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);
-        if was_clean || state.chore().is_some() {
+        if was_clean || state.chore(self.shared.budget.share()).is_some() {
             self.fold_due.notify_one();
         }
         state.end

@@ -27,6 +27,9 @@ const PATCHES_WANTED: usize = 1024;
 const PATCHES_TOLERATED: usize = 1536;
 /// Beyond this many, a fold waits for the leaves. The link numbers patches in 16 bits.
 pub(crate) const PATCHES_MAX: usize = 60_000;
+/// All of a disk's patches ripen together, and writers wait for the fold that pushes them down. So a fold
+/// in the background pushes half as many changes again as it adds, counting at least this many.
+const USUAL_CHANGES: u64 = 4096;
 /// A merge has its runs in memory, so one with more changes is left as it is.
 const MERGED_CHANGES_MAX: u64 = 1 << 20;
 
@@ -86,12 +89,14 @@ impl Run {
             Effort::Full => (512 + self.new_blocks / 8, 0, PATCHES_WANTED),
             _ => (64 + self.new_blocks / 256, old, PATCHES_TOLERATED),
         };
-        let mut chosen = Vec::new();
+        let (mut chosen, mut changes_left) =
+            (Vec::new(), self.new_changes.max(USUAL_CHANGES) * 3 / 2);
         for index in lowest(patches, &[]) {
-            let PatchRef { blocks, leaves, .. } = patches[index];
+            let PatchRef { blocks, leaves, changes, .. } = patches[index];
             let is_ripe = index >= first && blocks >= ripe_blocks * u64::from(leaves);
-            if let Some(left) = leaves_left.checked_sub(leaves.into()).filter(|_| is_ripe) {
-                leaves_left = left;
+            let is_due = is_ripe && (changes_left > 0 || self.effort != Effort::Full);
+            if let Some(left) = leaves_left.checked_sub(leaves.into()).filter(|_| is_due) {
+                (leaves_left, changes_left) = (left, changes_left.saturating_sub(changes.into()));
                 chosen.push(index);
             }
         }

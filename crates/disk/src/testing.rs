@@ -58,7 +58,8 @@ pub async fn settled_bytes(site: &Site, id: &str) -> Bytes {
 
 /// Waits until no fold is due in the background. A cut would make one give way.
 pub async fn finish_upkeep(disk: &LiveDisk) {
-    while matches!(disk.disk.state.lock().chore(), Some(Chore::Fold)) {
+    while matches!(disk.disk.state.lock().chore(disk.disk.shared.budget.share()), Some(Chore::Fold))
+    {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
 }

@@ -18,12 +18,11 @@ use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::live::{Attached, State};
+use crate::pace::Share;
 use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 
-/// A fold starts at this much, which is then about the most that a cut has left to store.
-const FOLD_BYTES: u64 = 16 << 20;
-/// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
+/// A fold starts at [its size](Share::fold_bytes) or at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
 /// Separate writes are drafted ahead of the fold once they would take about this many chunks. That needs
 /// no catalog write of its own, and leaves a cut little to do.
@@ -130,11 +129,13 @@ impl State {
     /// What the writes so far call for, whatever their age. Cuts leave upkeep undone, so they do
     /// not put off the next fold in the background. Carried writes do: it may have to journal them
     /// once more, which must be worth while, and no draft can take them.
-    pub fn chore(&self) -> Option<Chore> {
+    pub fn chore(&self, share: Share) -> Option<Chore> {
         let carried = self.carried.bytes(self.folded);
         if self.limit() <= self.folded {
             None
-        } else if self.unfolded_bytes() + self.folded_in_haste >= FOLD_BYTES + carried * 3 / 2 {
+        } else if self.unfolded_bytes() + self.folded_in_haste
+            >= share.fold_bytes() + carried * 3 / 2
+        {
             Some(Chore::Fold)
         } else {
             (carried == 0 && self.overlay.stretches() >= self.drafted_stretches + DRAFT_STRETCHES)
@@ -155,6 +156,9 @@ impl Attached {
     }
 
     async fn fold_until_done(&self) -> DiskRecord {
+        let budget = &self.shared.budget;
+        let is_large = matches!(self.state.lock().chore(budget.share()), Some(Chore::Fold));
+        let _sharing = is_large.then(|| budget.join());
         let mut backoff = Backoff::default();
         let record = loop {
             let error = match self.fold(Goal::Background).await {
@@ -183,7 +187,7 @@ impl Attached {
             let due = {
                 let state = self.state.lock();
                 let due = (state.limit() > state.folded).then(|| state.dirty_since + FOLD_AGE);
-                match state.chore() {
+                match state.chore(self.shared.budget.share()) {
                     Some(chore) if due.is_none_or(|due| due > Instant::now()) => return chore,
                     _ => due,
                 }
@@ -458,5 +462,6 @@ impl Attached {
         // Freeing megabytes takes long enough to keep outside the lock.
         drop((overlay, spent));
         self.journal.folded(folded);
+        self.pacer.folded.notify_waiters();
     }
 }

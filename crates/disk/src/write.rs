@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::DiskError;
 use crate::entry::Entry;
-use crate::live::{Attached, cost};
+use crate::live::{Attached, UNFOLDED_BYTES_MAX, cost};
 
 /// Longer writes are split, so that no one entry can exceed the budget or a frame.
 const ENTRY_BYTES_MAX: usize = 1 << 20;
@@ -35,9 +35,12 @@ impl Attached {
         if let Some(error) = self.journal.full() {
             return Err(error);
         }
-        let _budget = match self.budget.clone().try_acquire_many_owned(cost(data.as_ref())) {
-            Ok(budget) => Some(budget),
-            Err(_) => self.await_budget(cost(data.as_ref())).boxed().await?,
+        let cost = cost(data.as_ref());
+        let at_once =
+            self.rate().is_none().then(|| self.budget.clone().try_acquire_many_owned(cost));
+        let _budget = match at_once {
+            Some(Ok(budget)) => Some(budget),
+            _ => self.await_budget(cost).boxed().await?,
         };
         loop {
             let released = self.writes_released.notified();
@@ -55,9 +58,19 @@ impl Attached {
         }
     }
 
+    fn rate(&self) -> Option<f64> {
+        self.shared
+            .budget
+            .share()
+            .rate((UNFOLDED_BYTES_MAX - self.budget.available_permits()) as u64)
+    }
+
     async fn await_budget(&self, cost: u32) -> Result<Option<OwnedSemaphorePermit>, DiskError> {
         let mut site_full = self.site_full.subscribe();
         let wait = async {
+            if site_full.borrow().is_none() {
+                self.pacer.admit(cost, || self.rate()).await;
+            }
             tokio::select! {
                 biased;
                 budget = self.budget.clone().acquire_many_owned(cost) => Ok(budget.ok()),
@@ -66,6 +79,6 @@ impl Attached {
                 }
             }
         };
-        crate::metrics::timed("fold", wait).await.0
+        crate::metrics::timed("fold", self.shared.catalog.hurried(wait)).await.0
     }
 }

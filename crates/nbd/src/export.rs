@@ -60,6 +60,11 @@ pub trait Export: Send + Sync + 'static {
         async { Err(Errno::IO) }
     }
 
+    /// Whether there is room to write all of the disk. Only then may a client ask for zeros that take room.
+    fn has_room(&self) -> impl Future<Output = bool> + Send {
+        async { false }
+    }
+
     /// Must cover every change acknowledged on any connection to this disk.
     fn flush(&self) -> impl Future<Output = Result<(), Errno>> + Send {
         async { Ok(()) }

@@ -369,9 +369,6 @@ fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<
         Err(Errno::INVALID)
     } else if request.offset.checked_add(request.len.into()).is_none_or(|end| end > export.size()) {
         Err(past_end)
-    } else if request.flags & command::FLAG_NO_HOLE != 0 {
-        // No export can set space aside. On this error, and no other, QEMU writes the zeros itself.
-        Err(Errno::UNSUPPORTED)
     } else {
         Ok(())
     }
@@ -401,6 +398,10 @@ async fn perform(export: &impl Export, request: Request, data: Bytes) -> Result<
         }
         command::WRITE => export.write(offset, data, fua).await?,
         command::FLUSH => export.flush().await?,
+        // On this error, and no other, QEMU writes the zeros itself.
+        _ if flags & command::FLAG_NO_HOLE != 0 && !export.has_room().await => {
+            return Err(Errno::UNSUPPORTED);
+        }
         _ => export.zero(offset, len, fua).await?,
     }
     Ok(Done::Nothing)

@@ -127,14 +127,17 @@ impl Packs {
         }
     }
 
-    pub fn remove(&self, number: u32) -> Result<()> {
-        let Some(pack) = self.known.write().remove(&number) else { return Ok(()) };
+    /// Returns the deleted file, if it could be opened. Its room is free once that is closed.
+    pub fn remove(&self, number: u32) -> Result<Option<File>> {
+        let Some(pack) = self.known.write().remove(&number) else { return Ok(None) };
         self.total_bytes.fetch_sub(pack.bytes.into(), Relaxed);
         self.files.remove(&number);
-        match unless_gone(fs::remove_file(self.path(number, pack.salt))) {
+        let path = self.path(number, pack.salt);
+        let file = File::options().write(true).open(&path).ok();
+        match unless_gone(fs::remove_file(path)) {
             // Only a check of the file system can delete a damaged inode.
-            Err(_) if !pack.has_length => Ok(()),
-            removed => Ok(removed.map(drop)?),
+            Err(_) if !pack.has_length => Ok(None),
+            removed => Ok(removed?.and(file)),
         }
     }
 

@@ -11,7 +11,7 @@ use crate::edit::Edit;
 use crate::node::Node;
 use crate::pack::Position;
 use crate::record::Kind;
-use crate::{Error, Result};
+use crate::{Error, Result, free_gradually};
 
 const TICK: Duration = Duration::from_secs(10);
 /// Scrubbing goes fast enough to cover the store in this time, and no slower than the rate below.
@@ -211,7 +211,11 @@ impl Node {
         // Until the checkpoint is durable, a restart would need these packs: for their chunks, and
         // for their raises and deletions.
         self.checkpoint_if(|_| true)?;
-        packs.iter().try_for_each(|&pack| self.packs.remove(pack))
+        for pack in packs {
+            // A late reader finds the file short, and looks for its chunk again.
+            self.packs.remove(pack)?.inspect(free_gradually);
+        }
+        Ok(())
     }
 
     /// Drops the entries that point at damage in these packs. It scans the whole index, because the

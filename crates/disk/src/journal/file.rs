@@ -5,6 +5,7 @@
 //! The header's mark is written after each sync, since a tear would otherwise pass for damage, and is
 //! then synced too, or damage would pass for a tear. Small flushes go to the
 //! [flush log](super::flush_log) instead, once the mark says so, and reach the mark later.
+//! The unsynced end of a stream lies in [parts](super::parts).
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
@@ -26,6 +27,7 @@ use site::is_unreadable;
 use tokio::sync::watch;
 
 use super::header::{self, Label, Mark, Version};
+use super::parts::{self, Part, Parts};
 use super::wire::{Refusal, SLICE_BYTES, Slice};
 use crate::entry::Entry;
 
@@ -34,11 +36,14 @@ const LABEL_BYTES_MAX: usize = 64 << 10;
 /// An earlier append that takes longer than this was lost with its connection.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
 
+type ReadAt = fn(&File, &mut [u8], u64) -> io::Result<()>;
+
 pub(super) struct SegmentFile {
     pub label: Label,
     path: PathBuf,
     /// Without it, the file is opened for each use.
     kept_open: Option<Arc<File>>,
+    pub parts: Parts,
     version: Version,
     header_bytes: u64,
     tail: Mutex<Tail>,
@@ -98,6 +103,15 @@ impl SegmentFile {
         Ok(Some(Self::new(path, file, header, Some(found))))
     }
 
+    /// Adds the parts that such a file has.
+    pub fn with_parts(mut self) -> io::Result<Self> {
+        self.parts.recall(|| Ok(self.mark()?.position))?;
+        let tail = self.tail.get_mut();
+        tail.end = tail.end.max(self.parts.end());
+        tail.freed_to = self.parts.dropped_to().clamp(tail.freed_to, tail.end);
+        Ok(self)
+    }
+
     fn new(path: PathBuf, file: File, header: (Label, Version, u64), found: Option<u64>) -> Self {
         let (label, version, header_bytes) = header;
         let tail = Tail {
@@ -113,8 +127,8 @@ impl SegmentFile {
         };
         let turn = watch::Sender::new(if tail.open { tail.end } else { u64::MAX });
         let (tail, synced) = (Mutex::new(tail), Mutex::new(None));
-        let kept_open = Some(Arc::new(file));
-        Self { label, path, kept_open, version, header_bytes, tail, turn, synced }
+        let (kept_open, parts) = (Some(Arc::new(file)), Parts::new(&path));
+        Self { label, path, kept_open, parts, version, header_bytes, tail, turn, synced }
     }
 
     pub fn without_descriptor(self) -> Self {
@@ -142,7 +156,7 @@ impl SegmentFile {
     /// The room that its entries take.
     pub fn bytes(&self) -> u64 {
         let tail = self.tail.lock();
-        tail.end - tail.freed_to
+        (tail.end - tail.freed_to).saturating_sub(self.parts.dropped_bytes())
     }
 
     /// Gives back the room of the entries before `position`. The mark goes there first, so that
@@ -169,7 +183,7 @@ impl SegmentFile {
             (FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, range.end - range.start);
         fallocate(file, flags, self.offset_of(range.start), bytes).map_err(io::Error::from)?;
         self.tail.lock().freed_to = range.end;
-        Ok(bytes)
+        Ok(bytes - self.parts.forget_dropped(bytes))
     }
 
     /// Waits until an append at `position` is next, or never will be.
@@ -191,9 +205,16 @@ impl SegmentFile {
         if !tail.open || position != tail.end || std::mem::replace(&mut tail.is_appending, true) {
             return Err(Refusal::Closed);
         }
+        let is_stream = tail.durable.is_some_and(|it| position - it >= parts::UNSYNCED_BYTES);
         drop(tail);
-        let written =
-            self.file().and_then(|file| file.write_all_at(bytes, self.offset_of(position)));
+        let is_in_part =
+            is_stream && self.kept_open.is_some() && self.parts.append(position, bytes).is_ok();
+        let written = match is_in_part {
+            true => Ok(()),
+            false => {
+                self.file().and_then(|file| file.write_all_at(bytes, self.offset_of(position)))
+            }
+        };
         let mut tail = self.tail.lock();
         tail.is_appending = false;
         written.inspect_err(|_| self.close(&mut tail))?;
@@ -248,10 +269,11 @@ impl SegmentFile {
             _ => return Err(Refusal::Closed),
         };
         let file = self.file()?;
+        if synced.is_some_and(|synced| synced >= wanted) && (log_sector.is_some() || !may_use_log) {
+            return Ok(());
+        }
+        self.parts.copy_to(end, |at, bytes| file.write_all_at(bytes, self.offset_of(at)))?;
         let outcome = match *synced {
-            Some(synced) if synced >= wanted && (log_sector.is_some() || !may_use_log) => {
-                return Ok(());
-            }
             Some(_) => file.sync_data(),
             None => file.sync_all().and_then(|()| sync_parent(&self.path)),
         };
@@ -305,8 +327,7 @@ impl SegmentFile {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut bytes, self.offset_of(range.start))?;
         let bytes = Bytes::from(bytes);
-        let entries = Entry::decode_all(range.start, std::slice::from_ref(&bytes));
-        match entries.last().map_or(range.start, Entry::end) == range.end {
+        match Entry::sound_end(range.start, &bytes) == range.end {
             true => Ok(bytes),
             false => Err(io::Error::other("a write to a journal did not reach the disk")),
         }
@@ -336,7 +357,7 @@ impl SegmentFile {
         let mut rest = Vec::new();
         file.seek(SeekFrom::Start(self.offset_of(marked)))?;
         file.read_to_end(&mut rest)?;
-        let sound_to = Entry::decode_all(marked, &[rest.into()]).last().map_or(marked, Entry::end);
+        let sound_to = Entry::sound_end(marked, &rest.into());
         if flushed.min(sound_to) > marked {
             self.set_mark(&file, Mark { position: flushed.min(sound_to), ..mark })?;
         }
@@ -361,7 +382,8 @@ impl SegmentFile {
     /// A bad entry before this position is damage. With the mark itself damaged, any may be.
     pub fn synced_to(&self) -> Result<u64, Refusal> {
         let Tail { durable, end, .. } = *self.tail.lock();
-        Ok(self.sound_mark()?.map_or(end, |mark| mark.position).max(durable.unwrap_or(0)))
+        let marked = self.sound_mark()?.map_or(end, |mark| mark.position);
+        Ok(marked.max(durable.unwrap_or(0)).max(self.parts.dropped_to()))
     }
 
     /// A damaged mark vouches for nothing.
@@ -383,11 +405,7 @@ impl SegmentFile {
         self.fence_and(read_around_bad_sectors, position)
     }
 
-    fn fence_and(
-        &self,
-        read: fn(&File, &mut [u8], u64) -> io::Result<()>,
-        position: u64,
-    ) -> Result<Slice, Refusal> {
+    fn fence_and(&self, read: ReadAt, position: u64) -> Result<Slice, Refusal> {
         let (end, vouched) = {
             let mut tail = self.tail.lock();
             self.close(&mut tail);
@@ -397,14 +415,42 @@ impl SegmentFile {
             return Err(Refusal::Unknown);
         }
         let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
-        match read(&*self.file()?, &mut bytes, self.offset_of(position.min(end))) {
+        let found = match self.parts.from(position) {
+            Some(parts) => self.read_with(&parts, read, &mut bytes, position.min(end)),
+            None => Err(io::ErrorKind::UnexpectedEof.into()),
+        };
+        match found {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
-            // Cut short behind our back: a damaged copy is one that ends early.
+            // Dropped, or cut short behind our back: a damaged copy is one that ends early.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
                 Ok(Slice { bytes: Vec::new().into(), end: position, vouched: false })
             }
             Err(error) => Err(error.into()),
         }
+    }
+
+    /// Before a part, what the file lacks stays zeros: a power cut may have taken an earlier part.
+    fn read_with(
+        &self,
+        parts: &[Part],
+        read: ReadAt,
+        bytes: &mut [u8],
+        position: u64,
+    ) -> io::Result<()> {
+        let (file, offset, length) = (self.file()?, self.offset_of(position), bytes.len() as u64);
+        let own = match parts {
+            [] => length,
+            _ => file.metadata()?.len().saturating_sub(offset).min(length),
+        };
+        read(&file, &mut bytes[..own as usize], offset)?;
+        for Part { range, file } in parts {
+            let (start, end) = (range.start.max(position), range.end.min(position + length));
+            if start < end {
+                let within = (start - position) as usize..(end - position) as usize;
+                read(file, &mut bytes[within], start - range.start)?;
+            }
+        }
+        Ok(())
     }
 
     /// The check of the name notices a data folder that was emptied under a running node.
@@ -422,7 +468,12 @@ impl SegmentFile {
 
     pub fn delete(&self) -> io::Result<()> {
         self.fence();
-        fs::remove_file(&self.path)
+        self.parts.delete().and(fs::remove_file(&self.path))
+    }
+
+    /// Follows [`Self::delete`].
+    pub fn free(self) {
+        self.kept_open.as_deref().inspect(|file| site::free_gradually(file));
     }
 
     fn offset_of(&self, position: u64) -> u64 {

@@ -16,6 +16,7 @@ mod janitor;
 mod model;
 mod nodes;
 mod older_log;
+mod parts;
 mod recover;
 mod replay;
 #[cfg(test)]

@@ -1,5 +1,5 @@
 //! An exhaustive search of the journal's rules: a writer, a janitor and a new host, over three
-//! nodes that restart at will, one disk that comes back old or empty, and a power cut.
+//! nodes that restart and drop folded entries at will, one disk that comes back old or empty, and a power cut.
 //!
 //! [`Chain`] and [`choose`] are the code that ships. Every entry is one position long, and since
 //! there is one writer, a copy is described by where it ends.
@@ -22,6 +22,7 @@ enum Broken {
     SkipsTheSecondLook,
     RollsBeforeTheOldIsSynced,
     RollsBeforeTheNewIsSynced,
+    ForgetsWhatItDropped,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,6 +55,8 @@ struct Recovery {
     by_janitor: bool,
     chain: Chain,
     found: Vec<Vec<Option<Found>>>,
+    /// A node has said that it dropped entries that this recovery still asks for.
+    is_late: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -126,7 +129,7 @@ impl World {
 
     fn begin_recovery(&self, by_janitor: bool) -> Recovery {
         let found = self.chain.segments.iter().map(|s| vec![None; s.nodes.len()]).collect();
-        Recovery { by_janitor, chain: self.chain.clone(), found }
+        Recovery { by_janitor, chain: self.chain.clone(), found, is_late: false }
     }
 
     fn rewrite(&mut self, read: &Chain, end: u64, broken: Broken) {
@@ -142,7 +145,8 @@ impl Recovery {
         let mut reached = self.chain.folded;
         for ((_, from, end), found) in self.chain.unfolded().zip(&self.found) {
             assert_eq!(from, reached, "the chain has a gap");
-            reached = match choose(found, end) {
+            // The code goes by that node's word on how far the segment reached, which is never less.
+            reached = match choose(found, end.or(self.is_late.then_some(from + 1))) {
                 Verdict::Take(index) => match found[index] {
                     Some(Found::Whole { end: has } | Found::Part { end: has }) => {
                         end.unwrap_or(has)
@@ -163,13 +167,19 @@ struct Journal {
     entries_max: u64,
     has_janitor: bool,
     has_rolls: bool,
+    has_bad_disk: bool,
 }
 
-/// Two entries with a janitor or with rolls make too many states for a quick test.
-const SCOPES: [Journal; 2] = [
-    Journal { broken: Broken::Nothing, entries_max: 2, has_janitor: false, has_rolls: false },
-    Journal { broken: Broken::Nothing, entries_max: 1, has_janitor: true, has_rolls: true },
-];
+/// Two entries with everything make too many states for a quick test.
+const SCOPES: [Journal; 3] = {
+    let (broken, has_janitor, has_rolls, has_bad_disk) = (Broken::Nothing, true, true, true);
+    let all = Journal { broken, entries_max: 2, has_janitor, has_rolls, has_bad_disk };
+    [
+        Journal { has_janitor: false, has_rolls: false, ..all },
+        Journal { entries_max: 1, ..all },
+        Journal { has_rolls: false, has_bad_disk: false, ..all },
+    ]
+};
 
 /// Collects the successors of one world.
 struct Steps<'a> {
@@ -199,7 +209,9 @@ impl Journal {
         match now.writer {
             Writer::Between => {
                 for nodes in [&[0, 1, 2][..], &[0, 1]] {
-                    steps.when(now.made.len() < SEGMENTS_MAX && !now.revoked, |w| {
+                    // Going without a node matters only if another's disk can fail.
+                    let is_tried = self.has_bad_disk || nodes.len() == NODES;
+                    steps.when(is_tried && now.made.len() < SEGMENTS_MAX && !now.revoked, |w| {
                         let start = w.flushed.max(w.chain.folded);
                         w.writer =
                             Writer::Unlisted(w.make(nodes, start, w.written, w.chain.ticket));
@@ -304,6 +316,14 @@ impl Journal {
                         w.recovery.as_mut().unwrap().found[at][place] = Some(found);
                     });
                 }
+                // So does the dropping of parts, which a fold since this recovery began allows.
+                let has_more = now.made[made].copies[node].is_some_and(|copy| copy.end > from);
+                steps.when(asks && has_more && now.chain.folded > from, |w| {
+                    w.fence(segment.id, node, from, self.broken);
+                    let recovery = w.recovery.as_mut().unwrap();
+                    recovery.found[at][place] = Some(Found::Part { end: from });
+                    recovery.is_late |= self.broken != Broken::ForgetsWhatItDropped;
+                });
             }
         }
         // A janitor that works while the new host recovers takes all its steps at once.
@@ -337,7 +357,7 @@ impl Journal {
         let now = steps.from;
         // Node 0 is in every segment, so no other node's disk could do more harm.
         for emptied in [false, true] {
-            steps.when(!now.disk_failed, |w| {
+            steps.when(self.has_bad_disk && !now.disk_failed, |w| {
                 w.disk_failed = true;
                 for (start, copy) in w.copies_on(0) {
                     let old = Copy { end: start, synced: start, open: false, vouched: false };
@@ -385,7 +405,9 @@ impl Model for Journal {
             properties.push(Property::sometimes(
                 "recovers after a second segment and a bad disk",
                 |model: &Self, w: &World| {
-                    w.disk_failed && w.made.len() == 2 && w.recovered == Some(model.entries_max)
+                    w.disk_failed == model.has_bad_disk
+                        && w.made.len() == 2
+                        && w.recovered == Some(model.entries_max)
                 },
             ));
         }
@@ -412,9 +434,11 @@ fn each_rule_is_needed() {
         SkipsTheSecondLook,
         RollsBeforeTheOldIsSynced,
         RollsBeforeTheNewIsSynced,
+        ForgetsWhatItDropped,
     ];
     for (index, broken) in all.into_iter().enumerate() {
-        let checker = Journal { broken, ..SCOPES[1] }.checker().spawn_bfs().join();
+        let scope = SCOPES[if broken == ForgetsWhatItDropped { 2 } else { 1 }];
+        let checker = Journal { broken, ..scope }.checker().spawn_bfs().join();
         assert!(checker.discovery("nothing acknowledged is lost").is_some(), "rule {index}");
     }
 }

@@ -412,7 +412,7 @@ impl Nodes {
             self.call(node, &append).await?;
         }
         let position = backlog.last().map_or(create.label.start, |last| last.end());
-        self.call(node, &Sync { segment: create.segment, position, term }).await
+        self.call(node, &Sync { segment: create.segment, position, folded: 0, term }).await
     }
 
     /// Frees segments that the catalog does not and will not list. Janitors catch what this misses.
@@ -445,7 +445,13 @@ pub(super) fn appends(
 ) -> impl Iterator<Item = Append> {
     std::iter::from_fn(move || {
         let batch = entries.split_off(..batch_length(entries))?;
-        Some(Append { segment, position: batch.first()?.position, bytes: encode(batch), term })
+        Some(Append {
+            segment,
+            position: batch.first()?.position,
+            bytes: encode(batch),
+            folded: 0,
+            term,
+        })
     })
 }
 

@@ -22,6 +22,7 @@ use super::file::{SegmentFile, read_raw, sync_parent};
 use super::flush_log::{FlushLog, draft_path};
 use super::janitor;
 use super::older_log::OlderLog;
+use super::parts;
 use super::replay::replay;
 use super::room::{STEP_BYTES, has_inode, segment_bytes_max, spare_bytes};
 use super::wire::{
@@ -57,6 +58,7 @@ pub(super) struct Shelf {
     bytes: AtomicI64,
     appends: Crew,
     others: Crew,
+    freeing: Crew,
 }
 
 /// A node's journal service.
@@ -135,7 +137,7 @@ pub fn serve(
 /// The reply leaves from the thread that has written.
 async fn append(
     (shelf, catalog): (Arc<Shelf>, Catalog),
-    Append { segment, position, bytes, term }: Append,
+    Append { segment, position, bytes, folded, term }: Append,
     reply: Reply<Result<(), Refusal>>,
 ) {
     let file = match shelf.opened(segment) {
@@ -145,13 +147,16 @@ async fn append(
     file.await_turn(position).await;
     shelf.appends.clone().spawn(move || {
         reply.send(in_term(&file, &catalog, term, || shelf.append(&file, position, &bytes)));
+        if file.parts.has_any_before(folded) {
+            shelf.others.clone().spawn(move || shelf.note_freed(file.parts.drop_before(folded)));
+        }
     });
 }
 
 /// The reply leaves from the thread that has synced.
 async fn sync(
     (shelf, catalog): (Arc<Shelf>, Catalog),
-    Sync { segment, position, term }: Sync,
+    Sync { segment, position, folded, term }: Sync,
     reply: Reply<Result<(), Refusal>>,
 ) {
     let file = async {
@@ -161,6 +166,10 @@ async fn sync(
     };
     match file.await {
         Ok(file) => {
+            if file.parts.has_any_before(folded) {
+                let file = file.clone();
+                shelf.note_freed(shelf.others.run(move || file.parts.drop_before(folded)).await);
+            }
             let done = move |synced: Result<_, _>| reply.send(synced.and(admit(&catalog, term)));
             shelf.log.flush(segment, file, Box::new(done));
         }
@@ -202,7 +211,7 @@ impl Shelf {
         sync_parent(dir)?;
         let (log, replayed_at) = (FlushLog::new(log_path(dir)), Mutex::new(Instant::now()));
         let (segments, unread, headless, doubts, is_closed, bytes) = Default::default();
-        let [appends, others] = [APPEND_THREADS, OTHER_THREADS].map(Crew::new);
+        let [appends, others, freeing] = [APPEND_THREADS, OTHER_THREADS, 1].map(Crew::new);
         let shelf = Self {
             dir: dir.to_owned(),
             log,
@@ -215,11 +224,17 @@ impl Shelf {
             bytes,
             appends,
             others,
+            freeing,
         };
         _ = fs::remove_file(draft_path(&log_path(dir)));
         let mut segments = Vec::new();
         for found in fs::read_dir(dir)? {
             let path = found?.path();
+            if path.extension().is_some_and(|it| it == "parts")
+                && matches!(path.with_extension("segment").try_exists(), Ok(false))
+            {
+                _ = parts::delete_beside(&path);
+            }
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".segment"));
             let id = name.and_then(|name| u64::from_str_radix(name, 16).ok());
             segments.extend(id.map(|id| (id, path)));
@@ -279,7 +294,7 @@ impl Shelf {
     fn take_up(&self, id: u64) -> io::Result<()> {
         let path = self.path(id);
         match SegmentFile::open(path.clone())? {
-            Some(file) => self.shelve(id, file),
+            Some(file) => self.shelve(id, file.with_parts()?),
             None => {
                 tracing::warn!(?path, "the header of a journal segment is torn or damaged");
                 self.headless.lock().insert(id);
@@ -321,7 +336,9 @@ impl Shelf {
     }
 
     pub fn free_before(&self, id: u64, position: u64) -> Result<(), Refusal> {
-        self.opened(id)?.free_before(position).map(|bytes| self.note_freed(bytes))
+        let file = self.opened(id)?;
+        self.note_freed(file.parts.drop_before(position));
+        file.free_before(position).map(|bytes| self.note_freed(bytes))
     }
 
     pub fn require_room(&self) -> Result<(), Refusal> {
@@ -388,8 +405,13 @@ impl Shelf {
                 let deleted = file.delete();
                 self.note_freed(file.bytes());
                 deleted?;
+                if let Some(file) = Arc::into_inner(file) {
+                    self.freeing.spawn(|| file.free());
+                }
             }
-            None if was_unread => fs::remove_file(self.path(id))?,
+            None if was_unread => {
+                parts::delete_beside(&self.path(id)).and(fs::remove_file(self.path(id)))?
+            }
             None => {}
         }
         let mut doubts = self.doubts.lock();

@@ -1,7 +1,7 @@
 //! Requests to the journal service. A node sees a segment as plain bytes at positions.
 //!
 //! A `term` is the [`catalog::Catalog::term`] under which the segment was made. A node that has
-//! promised a later epoch refuses it.
+//! promised a later epoch refuses it. The catalog's root has all before `folded`, which the node may [drop](super::parts).
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,10 +37,10 @@ impl From<std::io::Error> for Refusal {
 }
 
 macro_rules! method {
-    ($(#[$doc:meta])* $name:ident $wire:literal { $($field:ident: $type:ty),* } -> $reply:ty) => {
+    ($(#[$doc:meta])* $name:ident $wire:literal { $($(#[$how:meta])* $field:ident: $type:ty),* } -> $reply:ty) => {
         $(#[$doc])*
         #[derive(Serialize, Deserialize)]
-        pub(super) struct $name { $(pub $field: $type),* }
+        pub(super) struct $name { $($(#[$how])* pub $field: $type),* }
 
         rpc::method!($name, $wire -> Result<$reply, Refusal>);
     };
@@ -60,12 +60,19 @@ method! {
 method! {
     /// Adds bytes at the segment's end, once the appends before it have arrived. They then outlive
     /// the node's process, but not its power.
-    Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes, term: u64 } -> ()
+    Append "journal.append.v2" {
+        segment: u64,
+        position: u64,
+        #[serde(deserialize_with = "rpc::in_place")]
+        bytes: Bytes,
+        folded: u64,
+        term: u64
+    } -> ()
 }
 
 method! {
     /// Makes everything before `position` durable, once it has arrived.
-    Sync "journal.sync.v2" { segment: u64, position: u64, term: u64 } -> ()
+    Sync "journal.sync.v3" { segment: u64, position: u64, folded: u64, term: u64 } -> ()
 }
 
 method! {

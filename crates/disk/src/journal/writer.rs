@@ -16,10 +16,12 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use super::chain::{Chain, Segment};
 use super::header::Label;
 use super::nodes::Nodes;
+use super::parts::{PART_BYTES, UNSYNCED_BYTES};
 use crate::DiskError;
 use crate::entry::Entry;
 use crate::error::Backoff;
@@ -57,6 +59,10 @@ struct Queue {
     targets: Targets,
     /// What the listed segment holds, which a recovery from a backup reads all of.
     load: u64,
+    /// Where the nodes last synced it.
+    nodes_synced: u64,
+    /// When each MiB or so that is not synced was sent, by its end.
+    sent_at: VecDeque<(u64, Instant)>,
     sync_wanted: u64,
     appends_since_flush: u32,
     /// The last flush followed a single append. So the next append is synced before anyone asks.
@@ -150,7 +156,12 @@ impl Writer {
 
     /// Notes that the catalog's root includes everything before `position`.
     pub fn folded(&self, position: u64) {
-        self.queue.lock().folded = position;
+        let mut queue = self.queue.lock();
+        // What the nodes drop counts for an eighth, so that a stream's segment still ends.
+        let droppable = queue.folded.max(queue.nodes_synced + UNSYNCED_BYTES + PART_BYTES);
+        queue.load = queue.load.saturating_sub(position.saturating_sub(droppable) / 8 * 7);
+        queue.folded = position;
+        drop(queue);
         // Only the segment may advance `received`: appends must stay contiguous.
         self.advance(0, 0);
     }
@@ -167,6 +178,7 @@ impl Writer {
         let spent =
             queue.entries.partition_point(|entry| entry.position < synced.min(queue.kept_from));
         queue.entries.drain(..spent);
+        while queue.sent_at.pop_front_if(|(end, _)| *end <= synced).is_some() {}
     }
 
     /// Keeps the journal going through any failure. Returns only once this writer is fenced.
@@ -213,6 +225,8 @@ impl Writer {
             let mut queue = self.queue.lock();
             queue.load = 0;
             queue.sent = self.progress.borrow().received;
+            queue.nodes_synced = queue.sent;
+            queue.sent_at.clear();
             queue.targets = Targets { listed: Some(target.clone()), next: None };
         }
         // In a set it is polled only when it is woken itself, and not for every write.

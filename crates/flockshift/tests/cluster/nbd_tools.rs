@@ -88,9 +88,11 @@ async fn zeroing_works_though_no_space_can_be_set_aside() -> anyhow::Result<()> 
         run("qemu-img", &[&convert[..], &[text(&sparse), uri]].concat()).await?;
         run("qemu-img", &["compare", "-f", "raw", "-F", "raw", text(&sparse), uri]).await?;
     }
+    disk = std::fs::read(&sparse)?;
     std::fs::File::create(&sparse)?.set_len(MIB as u64)?;
-    let refusal = run("nbdcopy", &["--allocated", text(&sparse), uri]).await.unwrap_err();
-    assert!(refusal.to_string().contains("not supported"), "{refusal}");
+    run("nbdcopy", &["--allocated", text(&sparse), uri]).await?;
+    disk[..MIB].fill(0);
+    assert!(run("nbdcopy", &[uri, "-"]).await? == disk);
     Ok(())
 }
 

@@ -162,6 +162,11 @@ impl nbd::Export for Passage {
         self.disk()?.zero(offset, len, fua).await
     }
 
+    async fn has_room(&self) -> bool {
+        let Ok(disk) = self.disk() else { return false };
+        disk.has_room().await
+    }
+
     async fn flush(&self) -> Result<(), Errno> {
         let has_disks = matches!(*self.caller.behind.borrow(), Behind::Disks(..));
         if has_disks { self.disk()?.flush().await } else { Ok(()) }

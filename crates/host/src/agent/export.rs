@@ -247,6 +247,10 @@ impl nbd::Export for Export {
         disk.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
+    async fn has_room(&self) -> bool {
+        Box::pin(self.disk.has_room()).await
+    }
+
     async fn flush(&self) -> Result<(), Errno> {
         self.disk.flush().await.map_err(errno)
     }

@@ -125,6 +125,12 @@ impl Service {
         if reads > 0 {
             return self.answer_reads(urgent, questions, finish).await;
         }
+        let put_bytes = put_bytes(&questions);
+        METRICS.written_bytes.inc_by(put_bytes);
+        let admit = || self.intake.lock().admit(tokio::time::Instant::now(), put_bytes);
+        if let Some(turn) = (!urgent).then(admit).flatten() {
+            tokio::time::sleep_until(turn).await;
+        }
         let change = move |service: &Self| service.change(&questions, &rounds);
         self.on_one_thread(urgent, false, change, finish).await
     }
@@ -228,10 +234,6 @@ impl Service {
                 _ => unreachable!("reads and claims are answered apart"),
             }
         }
-        METRICS
-            .written_bytes
-            .inc_by(puts.items.iter().map(|(_, packed)| packed.bytes().len() as u64).sum());
-
         let mut answers: Vec<Answer> = questions.iter().map(|_| Answer::No).collect();
         let shared = self.deleting.read();
         let stored = puts.apply(&mut answers, |chunks| {
@@ -252,6 +254,10 @@ impl Service {
         });
         drop(shared);
 
+        if !stored.is_empty() {
+            let usage = self.store.usage();
+            self.intake.lock().note(tokio::time::Instant::now(), &usage);
+        }
         if !stored.is_empty() || !raised.is_empty() {
             let mut chores = self.chores.lock();
             if !chores.has_unlisted_writes() {
@@ -413,6 +419,14 @@ impl<T> Group<T> {
             }
         }
     }
+}
+
+fn put_bytes(questions: &[(Fingerprint, Question)]) -> u64 {
+    let bytes = |(_, question): &(Fingerprint, Question)| match question {
+        Question::Put(_, packed) => packed.bytes().len() as u64,
+        _ => 0,
+    };
+    questions.iter().map(bytes).sum()
 }
 
 fn count(questions: &[(Fingerprint, Question)]) {

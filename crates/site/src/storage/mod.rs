@@ -6,6 +6,7 @@ mod chores;
 mod claims;
 pub(crate) mod copy;
 mod hand_over;
+mod intake;
 mod planner;
 mod read;
 mod testify;
@@ -76,6 +77,7 @@ struct Service {
     copier: Copier,
     offered: Mutex<hand_over::Offered>,
     crews: Crews,
+    intake: Mutex<intake::Intake>,
     pulse: read::Pulse,
     last_error: Mutex<Option<String>>,
 }
@@ -127,6 +129,7 @@ pub fn serve_with(
         copier: Copier::default(),
         offered: Mutex::default(),
         crews: Crews::default(),
+        intake: Mutex::default(),
         pulse: read::Pulse::default(),
         last_error: Mutex::new(None),
     });

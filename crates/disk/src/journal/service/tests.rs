@@ -239,3 +239,114 @@ proptest! {
         prop_assert_eq!(node.start(0..0), (vec![], true));
     }
 }
+
+/// A node that has been sent a stream, and where each of its entries starts and the last one ends.
+struct Streamed {
+    home: tempfile::TempDir,
+    shelf: Shelf,
+    ends: Vec<u64>,
+}
+
+impl Streamed {
+    fn new() -> Self {
+        let home = tempfile::tempdir().unwrap();
+        let shelf = Shelf::open(&home.path().join("journal")).unwrap();
+        let label = Label { disk: "d".into(), ticket: 0, start: 0 };
+        shelf.create(Create { segment: BUSY, label }).unwrap();
+        shelf.get(BUSY).unwrap().sync().unwrap();
+        Self { home, shelf, ends: vec![0] }
+    }
+
+    fn append(&mut self) {
+        let (position, data) = (*self.ends.last().unwrap(), vec![self.ends.len() as u8; 2 << 20]);
+        let entry = Arc::new(Entry::new(position, 0..data.len() as u64, Some(data.into())));
+        self.ends.push(entry.end());
+        self.shelf.append(&self.shelf.get(BUSY).unwrap(), position, &encode(&[entry])).unwrap();
+    }
+
+    fn parts(&self) -> Vec<PathBuf> {
+        let files =
+            fs::read_dir(self.shelf.path(BUSY).with_extension("parts")).into_iter().flatten();
+        files.map(|file| file.unwrap().path()).collect()
+    }
+
+    /// How far a recovery from there gets, and how far it is told that it must.
+    fn recover(shelf: &Shelf, from: u64) -> (u64, u64) {
+        let (file, mut stream) = (shelf.get(BUSY).unwrap(), Vec::new());
+        loop {
+            let slice = file.fence_and_read(from + stream.len() as u64).unwrap();
+            if slice.bytes.is_empty() {
+                return (Entry::sound_end(from, &stream.into()), file.synced_to().unwrap());
+            }
+            stream.extend_from_slice(&slice.bytes);
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Append,
+    Sync,
+    /// Of all but this many entries.
+    Fold(usize),
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// Each bit of `harm` has a power cut take one file of the parts, or only its bytes.
+    #[test]
+    fn a_stream_outlives_its_process_and_what_was_synced_outlives_the_power(
+        steps in prop::collection::vec(
+            prop_oneof![10 => Just(Step::Append), 1 => Just(Step::Sync), 3 => (0..4usize).prop_map(Step::Fold)],
+            10..30,
+        ),
+        mut harm: u64,
+    ) {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (_inside, mut node) = (runtime.enter(), Streamed::new());
+        let (file, mut folded, mut synced) = (node.shelf.get(BUSY).unwrap(), 0, 0);
+        for step in steps {
+            match step {
+                Step::Append => node.append(),
+                Step::Sync => synced = file.sync().map(|()| *node.ends.last().unwrap()).unwrap(),
+                Step::Fold(left) => {
+                    folded = node.ends[(node.ends.len() - 1).saturating_sub(left)].max(folded);
+                    node.shelf.note_freed(file.parts.drop_before(folded));
+                }
+            }
+        }
+        let (end, dir) = (*node.ends.last().unwrap(), node.home.path().join("journal"));
+        prop_assert_eq!(node.shelf.bytes(), file.bytes());
+        for shelf in [&node.shelf, &Shelf::open(&dir).unwrap()] {
+            prop_assert_eq!(Streamed::recover(shelf, folded).0, end);
+            let (reach, due) = Streamed::recover(shelf, 0);
+            prop_assert!(reach == end || reach < due, "a late recovery took a hole for the end");
+        }
+
+        for part in node.parts() {
+            match harm & 3 {
+                0 => fs::remove_file(part).unwrap(),
+                1 => fs::write(&part, vec![0; part.metadata().unwrap().len() as usize]).unwrap(),
+                _ => {}
+            }
+            harm >>= 2;
+        }
+        let shelf = Shelf::open(&dir).unwrap();
+        let (reach, due) = Streamed::recover(&shelf, folded);
+        prop_assert!(reach >= synced && reach >= due);
+        shelf.delete(BUSY).unwrap();
+        prop_assert_eq!((shelf.bytes(), fs::read_dir(dir).unwrap().count()), (0, 0));
+    }
+}
+
+#[test]
+fn folded_parts_take_no_room() {
+    let mut node = Streamed::new();
+    (0..20).for_each(|_| node.append());
+    let file = node.shelf.get(BUSY).unwrap();
+    node.shelf.note_freed(file.parts.drop_before(node.ends[19]));
+    let on_disk = node.parts().into_iter().chain([node.shelf.path(BUSY)]);
+    let on_disk: u64 = on_disk.map(|path| path.metadata().unwrap().len()).sum();
+    assert_eq!((on_disk >> 20, node.shelf.bytes() >> 20), (12, 12));
+}

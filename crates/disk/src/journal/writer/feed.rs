@@ -17,6 +17,9 @@ use crate::journal::wire::{Append, Refusal, Sync};
 
 /// Syncing unasked bounds what a new segment must start with.
 const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+/// Younger bytes may well be folded first, and then [never reach a disk](crate::journal::parts).
+const UNSYNCED_AGE: Duration = Duration::from_secs(1);
+const DATED_BYTES: u64 = 1 << 20;
 const APPENDS_MAX: usize = 8;
 /// Less than this waits for the appends in flight, and is joined by what comes meanwhile.
 const OVERLAP_BYTES_MIN: u64 = 128 << 10;
@@ -52,8 +55,14 @@ impl Writer {
     /// Returns the position after the batch.
     async fn append(&self, batch: Vec<Arc<Entry>>, targets: Targets) -> Result<u64, String> {
         let (position, bytes) = (batch[0].position, encode(&batch));
-        let append =
-            |to: &Target| Append { segment: to.id, position, bytes: bytes.clone(), term: to.term };
+        let folded = self.queue.lock().folded;
+        let append = |to: &Target| Append {
+            segment: to.id,
+            position,
+            bytes: bytes.clone(),
+            folded,
+            term: to.term,
+        };
         self.call_both(&targets, append).await?;
         Ok(position + bytes.len() as u64)
     }
@@ -73,6 +82,9 @@ impl Writer {
         let batch = Vec::from_iter(unsent().take(batch_length(unsent())).cloned());
         queue.sent = batch.last()?.end();
         queue.load += batch.iter().map(|it| it.end() - it.position).sum::<u64>();
+        if queue.sent_at.back().is_none_or(|(end, _)| queue.sent >= end + DATED_BYTES) {
+            queue.sent_at.push_back((queue.sent, Instant::now()));
+        }
         queue.appends_since_flush = queue.appends_since_flush.saturating_add(1);
         if std::mem::take(&mut queue.expects_flush) {
             queue.sync_wanted = queue.sync_wanted.max(queue.sent);
@@ -88,7 +100,9 @@ impl Writer {
 
     fn is_sync_due(&self, queue: &Queue) -> bool {
         let synced = self.progress.borrow().synced;
-        queue.sync_wanted.min(queue.sent) > synced || queue.sent - synced >= UNSYNCED_BYTES_MAX
+        let is_old = || queue.sent_at.front().is_none_or(|(_, at)| at.elapsed() >= UNSYNCED_AGE);
+        queue.sync_wanted.min(queue.sent) > synced
+            || (queue.sent - synced >= UNSYNCED_BYTES_MAX && is_old())
     }
 
     /// A sync does not wait for the answers to the appends that it covers.
@@ -104,11 +118,13 @@ impl Writer {
 
     /// Syncs all that has been sent.
     pub(super) async fn sync(&self) -> Result<(), String> {
-        let (position, targets) = {
-            let queue = self.queue.lock();
-            (queue.sent, queue.targets.clone())
+        let (position, folded, targets) = {
+            let mut queue = self.queue.lock();
+            queue.nodes_synced = queue.sent;
+            (queue.sent, queue.folded, queue.targets.clone())
         };
-        self.call_both(&targets, |to| Sync { segment: to.id, position, term: to.term }).await?;
+        self.call_both(&targets, |to| Sync { segment: to.id, position, folded, term: to.term })
+            .await?;
         self.advance(position, position);
         Ok(())
     }
