@@ -43,6 +43,11 @@ A VM that had powered off, or is given up, gets a forced stop. Left on its dead 
 - **That verdict is stored.** Otherwise, as hosts came back one by one from an upgrade or a power cut, the last rack's worth would be restarted at once.
 - **Crashing hosts.** Three restarts within an hour, as each further one costs a host's other guests their memory. A host that fell with others counts against nobody.
 
+## The guest that is left behind
+
+An agent kills the guests that it steers when their assignments go. Another hypervisor's guest only got errors, and kept its address. Its host's stop hook is the one way to it.
+Running that at every end of a launch that nobody asked for would change what `stop --force` does, and an agent that was dead no longer knows the launch. So a restart leaves the old assignment in a record, which the agent works off.
+
 ## Not built: an agent that fences itself
 
 An agent that hears nobody could stop its guests after the same time. But it cannot tell its own isolation from an outage of the catalog or of the network's core, and then

@@ -5,6 +5,15 @@ export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
 name=$(echo "$1/$2" | tr / :)
 shift 2
 
+# The VM runs on another host by now. A domain with other disks belongs to a later launch.
+if [ -n "${FLOCKSHIFT_OUSTED-}" ]; then
+  running=$(virsh list --name)
+  printf '%s\n' "$running" | grep -qxF -- "$name" || exit 0
+  xml=$(virsh dumpxml "$name")
+  case $xml in *"/${1##*/}"*) virsh destroy "$name" ;; esac
+  exit
+fi
+
 # Once the domain has gone, nothing would show that some of its writes are not in the flock.
 check_disks() {
   [ -z "${FLOCKSHIFT_FORCED-}" ] || return 0

@@ -18,22 +18,23 @@ AFTER_S = 5
 PATIENCE_S = 120
 
 
-def found(s: Sites, stores: str, hosts: str) -> None:
+def found(s: Sites, stores: str, hosts: str, **hooks: str) -> None:
     """Founds east with a storage node `sN` and a host `hN` in each rack that these letters name.
 
-    Each host's arrival hook adds a line to `arrivals`."""
+    Each host's arrival hook adds a line to `arrivals`. Further `hooks` are scripts, with the host's name in `$host`."""
     for number, rack in enumerate(stores, 1):
         start = s.found if number == 1 else s.join
         start("east", f"s{number}", "catalog,link,storage", more=["--rack", rack])
     for number, rack in enumerate(hosts, 1):
         name = f"h{number}"
         s.join("east", name, "host", start=False, more=["--rack", rack])
-        hook = s.home / name / "arrive"
-        hook.write_text(f'#!/bin/sh\necho "{name} $1 $2" >> {s.home}/arrivals\n')
-        hook.chmod(0o755)
         settings = s.home / name / "node/node.toml"
-        text = settings.read_text().replace("[host]", f'[host]\narrive_hook = "{hook}"')
-        settings.write_text(text)
+        for kind, script in {"arrive": f'echo "$host $1 $2" >> {s.home}/arrivals', **hooks}.items():
+            hook = s.home / name / kind
+            hook.write_text(f"#!/bin/sh\nhost={name}\n{script}\n")
+            hook.chmod(0o755)
+            line = f'{kind}_hook = "{hook}"'
+            settings.write_text(settings.read_text().replace("[host]", f"[host]\n{line}"))
         s.start(name)
     s.list_urls("east")
     await_nodes(s)

@@ -24,6 +24,10 @@ fn arguments_under(libvirt: &str) -> Result<String> {
 }
 
 fn run(hook: &str, virsh: &str) -> Result<Output> {
+    run_with(hook, virsh, &[])
+}
+
+fn run_with(hook: &str, virsh: &str, variables: &[(&str, &str)]) -> Result<Output> {
     let dir = tempfile::tempdir()?;
     for (name, body) in [("virsh", virsh), ("flockshift", "echo \"$@\" >&2; exit 1")] {
         let program = dir.path().join(name);
@@ -32,7 +36,11 @@ fn run(hook: &str, virsh: &str) -> Result<Output> {
     }
     let path = format!("{}:{}", dir.path().display(), env::var("PATH")?);
     let hook = format!("{HOOKS}/libvirt-{hook}.sh");
-    Ok(Command::new("sh").args([&hook, "p/shop", "vm", "URI"]).env("PATH", path).output()?)
+    Ok(Command::new("sh")
+        .args([&hook, "p/shop", "vm", "URI"])
+        .env("PATH", path)
+        .envs(variables.iter().copied())
+        .output()?)
 }
 
 #[test]
@@ -58,5 +66,21 @@ fn a_domain_of_an_earlier_launch_does_not_pass_for_this_ones() -> Result<()> {
     assert!(on("URI")?.status.success());
     let stale = on("old")?;
     assert!(!stale.status.success() && String::from_utf8(stale.stderr)?.contains("destroy it"));
+    Ok(())
+}
+
+#[test]
+fn an_ousted_domain_is_destroyed_only_if_it_has_that_launchs_disks() -> Result<()> {
+    let is_destroyed = |running: &str, socket: &str| {
+        let virsh = format!(
+            "case $1 in list) echo {running} ;; dumpxml) echo /run/{socket} ;; *) echo $@ ;; esac"
+        );
+        let done = run_with("stop", &virsh, &[("FLOCKSHIFT_OUSTED", "1")])?;
+        anyhow::ensure!(done.status.success(), "{done:?}");
+        Ok(done.stdout == b"destroy p:shop:vm\n")
+    };
+    assert!(is_destroyed("p:shop:vm", "URI")?);
+    assert!(!is_destroyed("p:shop:vm", "later")?);
+    assert!(!is_destroyed("other", "URI")?);
     Ok(())
 }

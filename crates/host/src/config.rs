@@ -51,6 +51,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether it has a hook by which to shut `--disks-only` VMs down.
+    pub(crate) fn stops_guests(&self) -> bool {
+        self.stop_hook.is_some() || self.qemu_hook.is_some()
+    }
+
     pub(crate) fn status_program(&self) -> Option<PathBuf> {
         self.status_hook.clone().or(self.packaged("libvirt-status"))
     }

@@ -224,6 +224,27 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
     tx.delete::<Assignment>(&vm.id().key());
 }
 
+/// A launch that was taken from its silent host, which has yet to end its guest. Keyed by the host and the launch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ousted(pub Assignment);
+
+impl Record for Ousted {
+    const TABLE: &str = "host_ousted";
+}
+
+/// As [`unassign`], for a VM that is about to start elsewhere while its guest may still run. Another
+/// hypervisor's is then ended by the stop hook.
+#[rpc::boxed]
+pub async fn oust(tx: &Txn, vm: &Assignment) -> Result<(), CatalogError> {
+    unassign(tx, vm);
+    if vm.mode == Mode::DisksOnly
+        && tx.get::<HostFacts>(&vm.host).await?.is_some_and(|host| host.stops_guests)
+    {
+        tx.put(&format!("{}\n{}", vm.load_key(), vm.launch), &Ousted(vm.clone()));
+    }
+    Ok(())
+}
+
 /// The flock's assignments, by VM name. Empty for a stopped flock.
 #[rpc::boxed]
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {

@@ -12,6 +12,7 @@ mod flash;
 mod freezer;
 mod launches;
 mod moving;
+mod ousted;
 mod owner;
 mod requests;
 mod speed;
@@ -138,6 +139,7 @@ pub async fn start(
             speed::report(&host),
             tending.follow_catalog(),
             tending.sweep(),
+            Box::pin(tending.end_ousted()),
             async {
                 // Not before the run folder has been stamped.
                 tending.is_recovered.wait().await;
@@ -285,7 +287,7 @@ impl Host {
             run_dir: self.run_dir.clone(),
             strays: self.strays.get().cloned().unwrap_or_default(),
             consoles: self.consoles.clone(),
-            stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
+            stops_guests: self.config.stops_guests(),
             stamped_in: Some(paths::boot()),
             lacks_qemu_hook: self.config.qemu_hook.is_none(),
         };

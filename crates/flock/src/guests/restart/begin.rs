@@ -161,7 +161,9 @@ async fn launch(
     let specs = vms::as_run(tx, &flock, mode, Vec::from_iter(specs).into_iter()).await?;
     let placed = flocks.hosts.placing(&path).choose_able(&specs, &BTreeMap::new(), mode).await?;
     placed.map_err(Error::Conflict)?;
-    lost.iter().for_each(|vm| host::unassign(tx, vm));
+    for vm in lost {
+        host::oust(tx, vm).await?;
+    }
     flocks.begin_launch(tx, flock, false, false, names).await
 }
 
