@@ -8,6 +8,7 @@ mod dump;
 mod epoch;
 pub mod keys;
 mod node;
+mod parsed;
 mod protocol;
 pub mod reach;
 mod record;
@@ -23,6 +24,7 @@ pub use epoch::{
 };
 pub use keys::Enrolment;
 pub use node::{Fitness, Members, Node, NodeState, Role};
+pub use parsed::Parsed;
 pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{

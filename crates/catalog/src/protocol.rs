@@ -117,10 +117,20 @@ rpc::method!(CaughtUp, "catalog.caught-up.v1" -> bool);
 pub struct Read {
     pub turn: Turn,
     pub at: Option<u64>,
+    /// Without `at`, any revision from this on will do.
+    pub not_before: Option<u64>,
     pub query: Query,
+    /// For each key, the version that the client has. Such a row comes without its value.
+    pub held: Vec<Option<u64>>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+impl Read {
+    pub fn new(turn: Turn, at: Option<u64>, query: Query) -> Self {
+        Self { turn, at, not_before: None, query, held: Vec::new() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Query {
     /// In ascending order.
     Keys(Vec<String>),
@@ -140,7 +150,7 @@ impl Query {
     }
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Page<R = Row> {
     pub revision: u64,
     /// In key order, and only those that exist.
@@ -149,7 +159,7 @@ pub struct Page<R = Row> {
     pub more: bool,
 }
 
-rpc::method!(Read, "catalog.read.v1" -> Answer<Result<Page, Expired>>);
+rpc::method!(Read, "catalog.read.v2" -> Answer<Result<Page, Expired>>);
 
 /// Tells the copies of one transaction from all others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

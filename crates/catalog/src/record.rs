@@ -12,6 +12,11 @@ use serde::{Deserialize, Serialize};
 pub trait Record: Serialize + DeserializeOwned {
     /// The table's name: unique to this type, and without a `/`.
     const TABLE: &'static str;
+
+    /// A large record that is read far more often than it changes goes through a [`Parsed`](crate::Parsed).
+    fn from_json(json: &[u8]) -> serde_json::Result<Self> {
+        serde_json::from_slice(json)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -90,7 +95,7 @@ pub(crate) fn encode<R: Record>(path: &str, record: &R) -> Result<Bytes, Catalog
 }
 
 pub(crate) fn decode<R: Record>(path: &str, value: &[u8]) -> Result<R, CatalogError> {
-    serde_json::from_slice(value).map_err(|error| malformed(path, error))
+    R::from_json(value).map_err(|error| malformed(path, error))
 }
 
 fn malformed(path: &str, error: serde_json::Error) -> CatalogError {

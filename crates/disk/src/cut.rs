@@ -44,7 +44,7 @@ pub struct CutRoot {
     pub left_out: Option<Root>,
 }
 
-/// A [`CutRoot`] that must go through [`keep_cut`].
+/// A [`CutRoot`] that must go through [`keep_cut`] or [`require_cut`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Unkept {
     pub cut: CutRoot,
@@ -171,31 +171,48 @@ pub async fn keep_cut(
     hold: &Hold,
     cut: BTreeMap<DiskId, Unkept>,
 ) -> Result<BTreeMap<DiskId, CutRoot>, DiskError> {
-    let idle = &Vec::from_iter(cut.iter().filter(|(_, disk)| disk.is_idle));
+    let disks = &cut;
     let keep = |tx: Txn| async move {
-        let records = Vec::from_iter(idle.iter().map(|(id, _)| DiskRecord::require(&tx, id)));
-        let (records, is_held) = futures::join!(try_join_all(records), hold.require(&tx));
-        is_held?;
-        for ((id, Unkept { cut, .. }), mut record) in idle.iter().zip(records?) {
-            let is_same_writer = record.attachment == cut.attachment;
-            if is_same_writer && record.keeps(hold, cut) {
-                continue;
-            }
-            let is_unchanged = (record.root, record.profile) == (cut.root, cut.profile);
-            if !(is_same_writer && record.holder.is_some() && is_unchanged) {
-                let problem =
-                    format!("disk {id} changed during the cut, so nothing was saved; try again");
-                return Err(DiskError::Unavailable(problem));
-            }
+        for (id, mut record) in require_cut(&tx, hold, disks).await?.0 {
             record.keep(&hold.id);
-            record.save(&tx, id);
+            record.save(&tx, &id);
         }
-        Ok(())
+        Ok::<_, DiskError>(())
     };
-    if !idle.is_empty() {
+    if cut.values().any(|disk| disk.is_idle) {
         catalog.transact(keep).await?;
     }
     Ok(cut.into_iter().map(|(id, disk)| (id, disk.cut)).collect())
+}
+
+/// The idle disks whose roots at a cut only their own pins keep.
+pub struct StillIdle(Vec<(DiskId, DiskRecord)>);
+
+/// Takes the place of [`keep_cut`] in a transaction that pins the cut's roots itself. It writes nothing.
+pub async fn require_cut(
+    tx: &Txn,
+    hold: &Hold,
+    cut: &BTreeMap<DiskId, Unkept>,
+) -> Result<StillIdle, DiskError> {
+    let idle = Vec::from_iter(cut.iter().filter(|(_, disk)| disk.is_idle));
+    let records = Vec::from_iter(idle.iter().map(|(id, _)| DiskRecord::require(tx, id)));
+    let (records, is_held) = futures::join!(try_join_all(records), hold.require(tx));
+    is_held?;
+    let mut still_idle = Vec::new();
+    for ((id, Unkept { cut, .. }), record) in idle.into_iter().zip(records?) {
+        let is_same_writer = record.attachment == cut.attachment;
+        if is_same_writer && record.keeps(hold, cut) {
+            continue;
+        }
+        let is_unchanged = (record.root, record.profile) == (cut.root, cut.profile);
+        if !(is_same_writer && record.holder.is_some() && is_unchanged) {
+            let problem =
+                format!("disk {id} changed during the cut, so nothing was saved; try again");
+            return Err(DiskError::Unavailable(problem));
+        }
+        still_idle.push((id.clone(), record));
+    }
+    Ok(StillIdle(still_idle))
 }
 
 impl Drop for Cut {

@@ -47,7 +47,7 @@ mod windows;
 mod write;
 
 pub use borrow::borrow_profiles;
-pub use cut::{Cut, CutRoot, Held, Unkept, keep_cut, was_cut};
+pub use cut::{Cut, CutRoot, Held, StillIdle, Unkept, keep_cut, require_cut, was_cut};
 pub use disks::Disks;
 pub use error::DiskError;
 pub use fence::{fence, is_silenced};

@@ -27,7 +27,7 @@ use crate::board::Board;
 use crate::pairing::withdrawal::StoreOnNodes;
 use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
-use crate::{Error, Result, homes, lock, protect, tidy};
+use crate::{Error, Result, homes, lock, protect, tidy, transfer};
 
 const REQUEST_ID_BYTES_MAX: usize = 256;
 
@@ -44,6 +44,8 @@ pub struct Flocks {
     /// This node's.
     pub(crate) me: Name,
     pub(crate) site: Site,
+    /// The site's own, unless this handle is for an [errand](Self::errand).
+    pub(crate) catalog: Catalog,
     pub(crate) link: Link,
     pub(crate) hosts: Hosts,
     /// Since when no host has been up, while that is so.
@@ -55,6 +57,8 @@ pub struct Flocks {
     pub(crate) pulse: homes::comeback::LastPulse,
     pub(crate) silences: Arc<homes::probe::Silences>,
     pub(crate) throttles: Arc<throttle::Throttles>,
+    pub(crate) veils: Arc<transfer::blur::Veils>,
+    pub(crate) last_room: Arc<transfer::room::LastRoom>,
     pub(crate) board: Arc<Board>,
     pub(crate) lock_max_s: Option<u32>,
     pub(crate) store_on_nodes: Arc<OnceLock<StoreOnNodes>>,
@@ -143,6 +147,7 @@ impl Flocks {
         let hosts = Hosts::new(site.clone(), link.clone());
         Self {
             board: Arc::new(Board::new(site.catalog())),
+            catalog: site.catalog().clone(),
             name,
             me,
             site,
@@ -158,6 +163,8 @@ impl Flocks {
             pulse: Default::default(),
             silences: Arc::default(),
             throttles: Arc::default(),
+            veils: Arc::default(),
+            last_room: Arc::default(),
             has_many_schedules: Arc::default(),
         }
     }
@@ -167,7 +174,17 @@ impl Flocks {
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
-        self.site.catalog()
+        &self.catalog
+    }
+
+    /// A handle for work that begins now, and whose reads [share one round](Catalog::errand) of heartbeats.
+    pub(crate) fn errand(&self) -> Self {
+        Self { catalog: self.catalog.errand(), ..self.clone() }
+    }
+
+    /// As [`Self::errand`], for work that follows from records which this node has seen.
+    pub(crate) fn errand_from_known(&self) -> Self {
+        Self { catalog: self.catalog.errand_from_known(), ..self.clone() }
     }
 
     pub(crate) fn members(&self) -> Arc<Members> {

@@ -100,6 +100,7 @@ impl Runner {
 
     async fn step(&self) -> Result<()> {
         let job: Job = self.update(|_, job| async { Ok(job) }).await?;
+        crate::transfer::expect_reads_of(self.flocks.catalog(), &job.flock);
         self.is_patient.store(is_patient(&job), Relaxed);
         let throttles = &self.flocks.throttles;
         let _place = match job.task {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use catalog::{Priority, Record, Txn};
 use format::Name;
+use futures::future::try_join_all;
 use jiff::{SignedDuration, Timestamp};
+use link::Link;
 use tokio::time::Instant;
 
 use crate::commands::lease::{self, Lease, Purpose};
@@ -111,10 +113,10 @@ impl Flocks {
             job.ended.is_some_and(is_old) && !is_misdated && !jobs.runs.contains_key(&job.id)
         }));
         for some in old.chunks(DELETIONS_PER_COMMIT) {
-            let transfers = some.iter().filter(|job| job.task.partner().is_some());
-            let forgotten = Vec::from_iter(transfers.map(|job| self.link.forget(&job.id)));
-            futures::future::join_all(forgotten).await;
             self.transact(|tx| async move {
+                let arrivals = some.iter().filter(|job| matches!(job.task, Task::Receive(_)));
+                try_join_all(Vec::from_iter(arrivals.map(|job| Link::forget(&tx, &job.id))))
+                    .await?;
                 for job in some {
                     delete_job(&tx, job).await?;
                 }

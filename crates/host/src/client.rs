@@ -133,7 +133,7 @@ impl Hosts {
         vms: &[Assignment],
         hold: &Hold,
     ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
-        self.cut_noting(vms, hold, false, CancellationToken::new()).await
+        self.keep(hold, self.cut_noting(vms, hold, false, CancellationToken::new()).await?).await
     }
 
     /// As [`cut`](Self::cut), but goes on if a hypervisor does not say where its guest writes.
@@ -142,7 +142,7 @@ impl Hosts {
         vms: &[Assignment],
         hold: &Hold,
     ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
-        self.cut_noting(vms, hold, true, CancellationToken::new()).await
+        self.keep(hold, self.cut_noting(vms, hold, true, CancellationToken::new()).await?).await
     }
 
     pub(crate) async fn cut_noting(
@@ -151,13 +151,20 @@ impl Hosts {
         hold: &Hold,
         is_forced: bool,
         noted: CancellationToken,
-    ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+    ) -> Result<BTreeMap<DiskId, disk::Unkept>, HostError> {
         let mut shares = Vec::new();
         for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
             shares.push((self.peer(&host).await?, vms.iter().map(|vm| vm.id()).collect()));
         }
-        let cut =
-            crate::cut::coordinate(self.site.endpoint(), shares, hold, is_forced, noted).await?;
+        crate::cut::coordinate(self.site.endpoint(), shares, hold, is_forced, noted).await
+    }
+
+    /// See [`disk::keep_cut`].
+    pub async fn keep(
+        &self,
+        hold: &Hold,
+        cut: BTreeMap<DiskId, disk::Unkept>,
+    ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
         let kept = disk::keep_cut(self.site.catalog(), hold, cut).await;
         kept.map_err(|error| HostError::Unavailable(error.to_string()))
     }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use disk::DiskId;
+use disk::{DiskId, Unkept};
 use serde::{Deserialize, Serialize};
 use site::Hold;
 use tokio_util::sync::CancellationToken;
 
 use crate::record::VmId;
-use crate::{Assignment, CutDisk, HostError, Hosts, Mode, wire};
+use crate::{Assignment, HostError, Hosts, Mode, wire};
 
 /// Answers, for each guest, why it is not frozen. Each thaws by itself at a deadline.
 #[derive(Serialize, Deserialize)]
@@ -31,14 +31,14 @@ rpc::method!(Thaw, "host.thaw.v1" -> Result<Vec<bool>, HostError>);
 impl Hosts {
     /// As [`cut`](Self::cut), with the guests that ask for it frozen at the cut's instant, and not
     /// while it is stored. If one was not, and the caller `insists`, the outer error says why and the
-    /// next step. Otherwise the cut is made all the same, and comes with false.
+    /// next step. Otherwise the cut is made all the same, and comes with false. It has yet to be [kept](Self::keep).
     #[rpc::boxed]
     pub async fn cut_frozen(
         &self,
         vms: &[Assignment],
         hold: &Hold,
         insists: bool,
-    ) -> Result<(Result<BTreeMap<DiskId, CutDisk>, HostError>, bool), String> {
+    ) -> Result<(Result<BTreeMap<DiskId, Unkept>, HostError>, bool), String> {
         let guests =
             &Vec::from_iter(vms.iter().filter(|vm| vm.spec.freeze && vm.mode != Mode::DisksOnly));
         let id = rand::random();

@@ -186,18 +186,10 @@ impl Link {
 
     /// Drops what the catalog keeps for [`Link::stats`]. Call it after the transfer's hold has ended.
     #[rpc::boxed]
-    pub async fn forget(&self, transfer_id: &str) {
-        let prefix = &format!("{transfer_id}/");
-        let forgotten = self.crew.site.catalog().transact(|tx| async move {
-            tx.list::<StatsRecord>(prefix)
-                .await?
-                .iter()
-                .for_each(|(key, _)| tx.delete::<StatsRecord>(key));
-            Ok::<(), CatalogError>(())
-        });
-        if let Err(error) = forgotten.await {
-            tracing::warn!(%error, transfer_id, "a finished transfer's counts stay in the catalog");
-        }
+    pub async fn forget(tx: &catalog::Txn, transfer_id: &str) -> Result<(), CatalogError> {
+        let records = tx.list::<StatsRecord>(&format!("{transfer_id}/")).await?;
+        records.iter().for_each(|(key, _)| tx.delete::<StatsRecord>(key));
+        Ok(())
     }
 
     #[rpc::boxed]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use super::errand::Errand;
 use super::group::Groups;
 use super::proviso;
 use super::route::{DEADLINE, Route};
@@ -18,24 +19,32 @@ const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
 const GROUPED_ATTEMPTS: u32 = 2;
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
 
+/// How a handle's transactions reach the leader.
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    pub route: &'a Arc<Route>,
+    pub priority: Priority,
+    pub groups: Option<&'a Groups>,
+    pub errand: Option<&'a Arc<Errand>>,
+}
+
 pub struct Attempts<'a> {
-    route: &'a Arc<Route>,
-    priority: Priority,
-    groups: Option<&'a Groups>,
+    reader: Reader<'a>,
     deadline: Instant,
     pause: Duration,
     made: u32,
 }
 
 impl<'a> Attempts<'a> {
-    pub fn new(route: &'a Arc<Route>, priority: Priority, groups: Option<&'a Groups>) -> Self {
+    pub fn new(reader: Reader<'a>) -> Self {
         let deadline = Instant::now() + CONTENTION_DEADLINE;
-        Self { route, priority, groups, deadline, pause: Duration::ZERO, made: 0 }
+        Self { reader, deadline, pause: Duration::ZERO, made: 0 }
     }
 
     pub fn begin(&mut self) -> Txn {
-        let groups = self.groups.filter(|_| self.made < GROUPED_ATTEMPTS).cloned();
-        let tx = Txn::new(self.route.clone(), self.priority, self.made, groups);
+        let Reader { route, priority, groups, errand } = self.reader;
+        let groups = groups.filter(|_| self.made < GROUPED_ATTEMPTS).cloned();
+        let tx = Txn::new(route.clone(), priority, self.made, groups, errand.cloned());
         self.made += 1;
         tx
     }
@@ -46,7 +55,7 @@ impl<'a> Attempts<'a> {
             return Err(CatalogError::Unavailable);
         }
         if !self.pause.is_zero() {
-            sleep(self.route.some_of(self.pause)).await;
+            sleep(self.reader.route.some_of(self.pause)).await;
         }
         self.pause = (2 * self.pause).clamp(Duration::from_millis(2), CONFLICT_PAUSE_MAX);
         Ok(())
@@ -57,7 +66,9 @@ impl<'a> Attempts<'a> {
 #[rpc::boxed]
 pub async fn conclude(tx: &Txn, has_succeeded: bool) -> Result<bool, CatalogError> {
     let checked = if has_succeeded { proviso::check(tx).await } else { Ok(()) };
-    if tx.expired() {
+    // No failure rests on a state that may have passed.
+    if tx.expired() || (tx.is_reusing() && !(has_succeeded && checked.is_ok())) {
+        tx.move_on();
         return Ok(false);
     }
     checked?;

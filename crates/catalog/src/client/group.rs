@@ -115,7 +115,7 @@ async fn send_reads(
     for (at, members) in by_revision {
         let keys = BTreeSet::from_iter(members.iter().flat_map(|member| &member.0));
         let query = Query::Keys(keys.into_iter().cloned().collect());
-        let read = Read { turn: Turn { priority, has_begun: at.is_some() }, at, query };
+        let read = Read::new(Turn { priority, has_begun: at.is_some() }, at, query);
         reads.push(async move {
             let visit =
                 async { route.visit(read.turn, read.query.cost()).await?.send(&read).await };

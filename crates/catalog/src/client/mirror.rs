@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use super::attempts::Reader;
 use super::route::Route;
 use super::transact;
 use crate::protocol::{Expired, Priority, Watch};
@@ -37,6 +38,7 @@ impl Feed {
             match self.route.poll(&Watch { prefix: self.prefix.clone(), after }).await {
                 Ok(delta) => {
                     self.revision = Some(delta.revision);
+                    self.route.saw_revision(delta.revision);
                     if !delta.changes.is_empty() {
                         return Batch { whole: false, changes: delta.changes };
                     }
@@ -68,7 +70,7 @@ pub async fn load(
         let changes = rows.map(|(path, value)| (path, Some(value))).collect();
         Ok((tx.revision(), Batch { whole: true, changes }))
     };
-    transact(route, priority, None, load).await
+    transact(Reader { route, priority, groups: None, errand: None }, load).await
 }
 
 /// See [`crate::Catalog::changes`].
@@ -131,15 +133,25 @@ fn apply<R: Record>(records: &mut BTreeMap<String, R>, batch: Batch) {
 }
 
 pub async fn wait<R: Record>(
-    route: &Arc<Route>,
-    priority: Priority,
+    reader: Reader<'_>,
     key: &str,
     mut done: impl FnMut(Option<&R>) -> bool,
 ) -> Result<Option<R>, CatalogError> {
-    let path = path::<R>(key);
+    let (path, Reader { route, priority, errand, .. }) = (path::<R>(key), reader);
     let mut feed = Feed { route: route.clone(), priority, prefix: path.clone(), revision: None };
+    let mut known = match errand {
+        Some(_) => Box::pin(look(reader, &mut feed)).await,
+        None => None,
+    };
     loop {
-        let batch = feed.next().await;
+        let batch = match known.take() {
+            Some(batch) => batch,
+            None => {
+                let batch = feed.next().await;
+                errand.inspect(|errand| errand.move_on());
+                batch
+            }
+        };
         let value = match batch.changes.into_iter().find(|(changed, _)| *changed == path) {
             Some((_, value)) => value,
             None if batch.whole => None,
@@ -150,4 +162,16 @@ pub async fn wait<R: Record>(
             return Ok(record);
         }
     }
+}
+
+/// Starts the feed of one record from what the reader's errand knows of it.
+async fn look(reader: Reader<'_>, feed: &mut Feed) -> Option<Batch> {
+    let path = &feed.prefix.clone();
+    let look = |tx: super::Txn| async move {
+        let values = tx.get_paths(std::slice::from_ref(path)).await?;
+        Ok::<_, CatalogError>((tx.revision(), [path.clone()].into_iter().zip(values).collect()))
+    };
+    let (revision, changes) = transact(reader, look).await.ok()?;
+    feed.revision = revision;
+    Some(Batch { whole: true, changes })
 }

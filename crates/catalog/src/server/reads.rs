@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use openraft::ReadPolicy;
 use rpc::Call;
 use tokio::sync::{mpsc, oneshot};
 
 use super::Voter;
 use super::metrics::METRICS;
+use super::packed::Packed;
 use super::service::take_turn;
 use crate::client::turns::Turns;
 use crate::protocol::{Answer, Delta, Expired, NotLeader, Page, Query, Read, Refresh};
@@ -37,28 +39,31 @@ impl Reads {
 }
 
 impl Voter {
-    /// Applied state is committed on any node, so a read at a given revision needs no confirming.
+    /// Applied state is committed on any node, so a read at or from a given revision needs no confirming.
     pub(super) async fn read(
         self: Arc<Self>,
         call: &Call,
-        Read { turn, at, query }: Read,
+        Read { turn, at, not_before, query, held }: Read,
     ) -> Answer<Result<Page, Expired>> {
         let place = match take_turn(&self.reads.turns, call, turn, query.cost()).await {
             Ok(place) => place,
             Err(busy) => return Ok(Err(busy)),
         };
         METRICS.reads.inc();
-        if at.is_none() {
-            self.confirm_lead().await?;
+        let is_applied = |revision| revision <= self.machine.state.lock().records.revision();
+        match at {
+            None if not_before.is_some_and(is_applied) => drop(self.leading()?),
+            None => self.confirm_lead().await?,
+            Some(_) => {}
         }
         if !self.is_long(&query) {
-            return self.page_at(at, &query).map(Ok);
+            return self.page_at(at, &query, &held).map(Ok);
         }
         drop(place);
         match take_turn(&self.reads.long_lists, call, turn, 1).await {
-            Ok(_place) => {
-                rpc::joined(rpc::spawn_blocking(move || self.page_at(at, &query))).await.map(Ok)
-            }
+            Ok(_place) => rpc::joined(rpc::spawn_blocking(move || self.page_at(at, &query, &[])))
+                .await
+                .map(Ok),
             Err(busy) => Ok(Err(busy)),
         }
     }
@@ -104,14 +109,27 @@ impl Voter {
         self.machine.state.lock().records.under(prefix).nth(SHORT_LIST_MAX).is_some()
     }
 
-    fn page_at(&self, at: Option<u64>, query: &Query) -> Result<Result<Page, Expired>, NotLeader> {
+    fn page_at(
+        &self,
+        at: Option<u64>,
+        query: &Query,
+        held: &[Option<u64>],
+    ) -> Result<Result<Page, Expired>, NotLeader> {
         let mut state = self.machine.state.lock();
         let revision = at.unwrap_or(state.records.revision());
         if revision > state.records.revision() {
             return Err(NotLeader);
         }
-        let page = state.records.read(revision, query);
+        let mut page = state.records.read(revision, query);
         drop(state);
+        if let (Ok(page), Query::Keys(keys)) = (&mut page, query) {
+            for (key, row) in &mut page.rows {
+                if keys.binary_search(key).is_ok_and(|at| held.get(at) == Some(&Some(row.version)))
+                {
+                    row.value = Packed::new(Bytes::new());
+                }
+            }
+        }
         Ok(page.map(Page::unpack))
     }
 }

@@ -251,9 +251,15 @@ pub async fn open_hold(tx: &Txn, job: &Job, flock: &Flock) -> Result<()> {
 
 pub async fn run(runner: &Runner, name: Option<&Name>, rescue: Option<Rescue>) -> Result<()> {
     let usual = if is_scheduled(&runner.id) { SCHEDULED } else { "snap" };
-    take(runner, name, rescue.map_or(usual, Rescue::purpose)).await?;
+    let outcome = &match take(runner, name, rescue.map_or(usual, Rescue::purpose)).await {
+        Ok(_) => Outcome::Done,
+        // Its schedule tries again, and leaves the flock to other jobs meanwhile.
+        Err(error) if error.is_transient() && usual == SCHEDULED => Outcome::Failed(error),
+        Err(error) => return Err(error),
+    };
     let finish = |tx: Txn, mut job: Job| async move {
-        job.finish(&tx, None, Outcome::Done);
+        let flock = if job.locked { job.find_flock(&tx).await? } else { None };
+        job.finish(&tx, flock, outcome.clone());
         Ok(())
     };
     runner.update(finish).await
@@ -307,13 +313,13 @@ async fn require_uncut(flocks: &Flocks, job: &Job) -> Result<()> {
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
     // A guest whose agent is silent must not end its flock's protection.
-    let vms::Cut { description, began, hold, left_out, is_unfrozen } =
+    let vms::Cut { description, began, hold, left_out, is_unfrozen, unkept } =
         &vms::cut_frozen(runner, purpose != SCHEDULED).await?;
     let clock = runner.flocks.site_clock().await;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {
-            hold.require(&tx).await?;
+            disk::require_cut(&tx, hold, unkept).await?;
         }
         let label =
             Label { is_unfrozen: *is_unfrozen, ..clock.label(&flock, *began, name, purpose) };
@@ -348,6 +354,9 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         }
         if !is_excused {
             runner.flocks.enforce_quota(&tx).await?;
+        }
+        if is_scheduled(&job.id) {
+            scheduler::follow_up(&runner.flocks, &tx, &job.flock.path()).await?;
         }
         Ok((label.name, is_whole))
     };

@@ -1,6 +1,6 @@
 //! The paired sites that this node cannot call. One prober watches each, and wakes the jobs that wait.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use format::Name;
@@ -10,7 +10,7 @@ use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{Flocks, Result};
 
@@ -21,6 +21,7 @@ const LOOK_PAUSE: Duration = Duration::from_millis(200);
 /// The same, while more than [`FEW_PARKED`] wait.
 const LONG_LOOK_PAUSE: Duration = Duration::from_secs(1);
 const FEW_PARKED: usize = 100;
+const ANSWER_AGE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct Probe;
@@ -41,6 +42,8 @@ pub struct Outages {
     /// Rises whenever a call that failed may fare differently.
     news: watch::Sender<u64>,
     looks: tokio::sync::Mutex<()>,
+    /// When each site last answered this node.
+    answered: Mutex<BTreeMap<Name, Instant>>,
 }
 
 impl Outages {
@@ -49,6 +52,15 @@ impl Outages {
         if self.silent.lock().insert(site.clone()) {
             self.unprobed.send_modify(|sites| sites.push(site.clone()));
         }
+    }
+
+    pub fn note_answer(&self, site: &Name) {
+        self.answered.lock().insert(site.clone(), Instant::now());
+    }
+
+    pub fn has_just_answered(&self, site: &Name) -> bool {
+        let is_recent = |time: &Instant| time.elapsed() < ANSWER_AGE_MAX;
+        self.answered.lock().get(site).is_some_and(is_recent) && !self.includes(site)
     }
 
     pub fn includes(&self, site: &Name) -> bool {

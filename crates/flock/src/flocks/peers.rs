@@ -17,7 +17,10 @@ impl Flocks {
         timeout: Duration,
     ) -> Result<T> {
         match self.link.call(site, question, timeout).await {
-            Ok(answer) => answer,
+            Ok(answer) => {
+                self.outages.note_answer(site);
+                answer
+            }
             Err(error) => {
                 self.outages.note(site);
                 Err(unanswered(self, site, error).await)

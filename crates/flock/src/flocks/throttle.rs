@@ -1,10 +1,15 @@
 //! Bounds on work that nobody asked for just now, and that can fall due for every flock at once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use jiff::Timestamp;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
+
+use crate::Priority;
 
 /// Of one kind, at one link node.
 const AT_ONCE_MAX: usize = 16;
@@ -16,29 +21,89 @@ pub struct Throttles {
     pub schedules: Throttle,
     /// Those of flocks with a high priority, which wait for no others.
     pub high_schedules: Throttle,
+    /// For each priority, the schedules whose copies have to queue at their standby.
+    backlogs: [Throttle; 3],
     pub fences: Throttle,
     pub censuses: Throttle,
 }
 
-pub struct Throttle(Arc<Semaphore>);
+impl Throttles {
+    pub fn backlog(&self, priority: Priority) -> &Throttle {
+        &self.backlogs[priority as usize]
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Throttle(Arc<Mutex<Line>>);
+
+#[derive(Default)]
+struct Line {
+    inside: usize,
+    arrivals: u64,
+    /// By deadline, and then by arrival.
+    waiting: BTreeMap<(Timestamp, u64), oneshot::Sender<Permit>>,
+}
+
+struct Permit(Option<Throttle>);
 
 /// Dropping it lets the next in.
 pub type Place = AbortOnDropHandle<()>;
 
-impl Default for Throttle {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE_MAX)))
-    }
-}
-
 impl Throttle {
     /// First come, first served.
     pub async fn enter(&self) -> Place {
-        let permit = self.0.clone().acquire_owned().await;
+        self.enter_by(Timestamp::MIN).await
+    }
+
+    /// The earliest deadline is served first.
+    pub async fn enter_by(&self, deadline: Timestamp) -> Place {
+        self.enter_for(deadline, PLACE_TIME_MAX).await
+    }
+
+    /// As [`Self::enter_by`], for work that may keep its place for this long.
+    pub async fn enter_for(&self, deadline: Timestamp, time: Duration) -> Place {
+        let (grant, granted) = oneshot::channel();
+        {
+            let line = &mut *self.0.lock();
+            line.arrivals += 1;
+            line.waiting.insert((deadline, line.arrivals), grant);
+        }
+        self.admit();
+        let permit = granted.await;
         AbortOnDropHandle::new(tokio::spawn(async move {
-            tokio::time::sleep(PLACE_TIME_MAX).await;
+            tokio::time::sleep(time).await;
             drop(permit);
         }))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.lock().inside == AT_ONCE_MAX
+    }
+
+    fn admit(&self) {
+        loop {
+            let grant = {
+                let line = &mut *self.0.lock();
+                let next = (line.inside < AT_ONCE_MAX).then(|| line.waiting.pop_first());
+                let Some((_, grant)) = next.flatten() else { return };
+                line.inside += 1;
+                grant
+            };
+            // Not through the permit's drop, which would recurse for each that has stopped waiting.
+            if let Err(mut unwanted) = grant.send(Permit(Some(self.clone()))) {
+                unwanted.0 = None;
+                self.0.lock().inside -= 1;
+            }
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if let Some(throttle) = &self.0 {
+            throttle.0.lock().inside -= 1;
+            throttle.admit();
+        }
     }
 }
 
@@ -58,5 +123,19 @@ mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
         places.push(throttle.enter().await);
         assert_eq!(began.elapsed(), PLACE_TIME_MAX);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_place_goes_to_the_earliest_deadline_that_still_waits() {
+        let (throttle, order) = (&Throttle::default(), &Mutex::new(Vec::new()));
+        let mut places =
+            futures::future::join_all((0..AT_ONCE_MAX).map(|_| throttle.enter())).await;
+        let enter = async |second| {
+            let _place = throttle.enter_by(Timestamp::from_second(second).unwrap()).await;
+            order.lock().push(second);
+        };
+        assert!(tokio::time::timeout(Duration::from_millis(1), enter(0)).await.is_err());
+        tokio::join!(enter(3), enter(1), enter(2), async { places.pop().map(drop) });
+        assert_eq!(*order.lock(), [1, 2, 3]);
     }
 }

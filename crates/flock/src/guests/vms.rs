@@ -23,7 +23,7 @@ pub use self::turns::give_turns;
 use crate::guests::{memory, relief};
 use crate::handover::Arrival;
 use crate::homes::comeback;
-use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
+use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, is_scheduled, random_id};
 use crate::runner::Runner;
 use crate::transfer::open_cuts::LeftOut;
 use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, network};
@@ -509,6 +509,7 @@ async fn unsettled(runner: &Runner, served: Option<&[Assignment]>) -> Result<Vec
         let served = served.unwrap_or(&assigned);
         disks.only(|name| served.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
     };
+    runner.flocks.catalog().catch_up();
     let open = runner.update(unassigned).await?.into_iter().filter(|(_, state)| state.journal_open);
     Ok(open.map(|(id, state)| (id, state.attachment)).collect())
 }
@@ -533,6 +534,8 @@ pub struct Cut {
     pub left_out: LeftOut,
     /// A guest that was to be frozen for it was not.
     pub is_unfrozen: bool,
+    /// Of a schedule's cut, the disks that whoever pins it must [require](disk::require_cut).
+    pub unkept: BTreeMap<DiskId, disk::Unkept>,
 }
 
 /// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
@@ -582,6 +585,7 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
                 hold: None,
                 left_out: Vec::new(),
                 is_unfrozen: false,
+                unkept: BTreeMap::new(),
             });
         }
     };
@@ -594,11 +598,13 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
         let vms = if leaves_out { &reachable } else { &assigned };
         let goes_on = || Instant::now() < deadline || (manner == Manner::Forced && !is_last);
         match cut_once(runner, &disks, vms, &hold, manner).await {
-            Ok((description, left_out, is_unfrozen)) => {
-                return Ok(Cut { description, began, hold: Some(hold), left_out, is_unfrozen });
-            }
+            Ok(cut) => return Ok(Cut { began, ..cut }),
             Err(error) if error.is_transient() && goes_on() => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
+            }
+            // Its schedule goes by the kind of error.
+            Err(error) if is_scheduled(&runner.id) => {
+                return relief::or_seek(runner, Err(error)).await;
             }
             Err(error) => return relief::or_seek(runner, Err(error.given_up())).await,
         }
@@ -611,7 +617,7 @@ async fn cut_once(
     assigned: &[Assignment],
     hold: &Hold,
     manner: Manner,
-) -> Result<(Description, LeftOut, bool)> {
+) -> Result<Cut> {
     let Flocks { hosts, site, link, .. } = &runner.flocks;
     let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
     let open = &if stopped.vms.is_empty() {
@@ -640,13 +646,18 @@ async fn cut_once(
             break;
         }
     }
-    let mut is_unfrozen = false;
+    let (began, mut unkept, mut is_unfrozen) = (Timestamp::now(), BTreeMap::new(), false);
     let mut cut = match manner {
         Manner::Frozen { insists } => {
             let (cut, were_frozen) =
                 hosts.cut_frozen(assigned, hold, insists).await.map_err(Error::Failed)?;
             is_unfrozen = !were_frozen;
-            cut?
+            if is_scheduled(&runner.id) {
+                unkept = cut?;
+                unkept.iter().map(|(id, disk)| (id.clone(), disk.cut)).collect()
+            } else {
+                hosts.keep(hold, cut?).await?
+            }
         }
         Manner::Plain => hosts.cut(assigned, hold).await?,
         Manner::DespiteSilence | Manner::Forced => {
@@ -656,6 +667,7 @@ async fn cut_once(
     let unfolded = settle_open().await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had
     // another writer at the instant of the cut, and attachment numbers never go back.
+    runner.flocks.catalog().catch_up();
     let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
     // The job's lock keeps a stopped VM's disks as they are, and so pinned.
     for id in stopped.vms.iter().flat_map(|vm| disks.ids(vm)) {
@@ -676,11 +688,9 @@ async fn cut_once(
     }
     let ids = disks.vms.iter().flat_map(|vm| disks.ids(vm)).enumerate();
     let left_out = ids.filter_map(|(place, id)| Some((place, cut[&id].left_out?))).collect();
-    Ok((
-        disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }),
-        left_out,
-        is_unfrozen,
-    ))
+    let description =
+        disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile });
+    Ok(Cut { description, began, hold: Some(hold.clone()), left_out, is_unfrozen, unkept })
 }
 
 pub fn view(status: VmStatus) -> VmView {

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use catalog::{Epoch, Record, Restored, Txn};
+use catalog::{Catalog, Epoch, Record, Restored, Txn};
 use format::Name;
 use jiff::Timestamp;
 use rpc::{Call, Router};
@@ -60,6 +60,12 @@ impl Partner {
 
 pub(crate) async fn own_epoch(tx: &Txn) -> Result<Epoch> {
     Ok(Epoch::of(tx.get(Restored::KEY).await?.as_ref()))
+}
+
+/// See [`Catalog::expect`].
+pub(crate) fn expect_reads(catalog: &Catalog, site: &Name) {
+    catalog.expect::<Restored>(Restored::KEY);
+    catalog.expect::<Partner>(site);
 }
 
 async fn read(tx: &Txn, site: &Name) -> Result<(Epoch, Partner)> {

@@ -174,6 +174,10 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
     let (flocks, PlanTask { from, even_if_up, returns, .. }) = (turn.flocks(), &turn.plan.task);
     let mut permit = None;
     if *need == Need::Promotion {
+        // Any other has watched the site for longer than a copy waits.
+        if *even_if_up {
+            transfer::blur::lift(flocks, &turn.item().flock).await?;
+        }
         let attempt = Attempt::Run { even_if_up: *even_if_up, returns: returns.unwrap_or(0) };
         match fail_over::may_take(flocks, &turn.item().flock, from, attempt).await? {
             Decision::Take(it) => permit = Some(it),

@@ -12,7 +12,7 @@ use super::Quota;
 use crate::records::Job;
 use crate::{Error, Flocks, Result};
 
-async fn disk_quota(tx: &Txn, project: &Name) -> Result<Option<u64>> {
+pub async fn disk_quota(tx: &Txn, project: &Name) -> Result<Option<u64>> {
     Ok(tx.get::<Quota>(project).await?.and_then(|quota| quota.disk_bytes))
 }
 

@@ -21,10 +21,10 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::lateness::Deadline;
-use super::{Protection, failure, idle, notice, stock, view};
+use super::places::Places;
+use super::{Protection, failure, idle, notice, retry, stock, view};
 use crate::commands::snapshot;
 use crate::flocks::heir;
-use crate::flocks::throttle::Place;
 use crate::handover::Term;
 use crate::records::{
     Entry, Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule,
@@ -33,7 +33,7 @@ use crate::records::{
 use crate::repair::{mend, reprieve};
 use crate::retention::pruning::Pruning;
 use crate::runner::interrupt;
-use crate::transfer::outgoing;
+use crate::transfer::{self, outgoing};
 use crate::{Error, Flocks, Result, Usage};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -43,8 +43,10 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 const YIELD_TIME: Duration = Duration::from_secs(1);
 const REPRIEVE_PERIOD: Duration = Duration::from_secs(5);
 const HEAD_START: Duration = Duration::from_secs(10);
-/// How long a cut waits for a copy that is queued, at a site with many schedules.
-const DEFERRAL_MAX: Duration = Duration::from_secs(60);
+/// How long a cut waits for the standby's queue, at a site with many schedules.
+pub(super) const DEFERRAL_MAX: Duration = Duration::from_secs(60);
+/// How long a snapshot that has not been copied waits for a cut that would outdate it.
+const CUT_PATIENCE: Duration = Duration::from_secs(5);
 /// A pass looks at every schedule, so passes are this far apart for each 100.
 const PASS_PAUSE: Duration = Duration::from_millis(20);
 
@@ -101,6 +103,7 @@ pub async fn run(flocks: Flocks) {
 }
 
 async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged) {
+    let flocks = flocks.errand_from_known();
     let checks = stock::watch(&flocks, &path, &plan, unchanged.clone());
     tokio::select! {
         biased;
@@ -110,9 +113,9 @@ async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged) 
 }
 
 async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
-    let (deadline, mut place, mut is_high) = (flocks.deadlines.add(path), None, false);
+    let (deadline, mut places) = (flocks.deadlines.add(path), Places::default());
     loop {
-        match take_turn(flocks, path, &deadline, &mut unchanged, &mut place, &mut is_high).await {
+        match take_turn(flocks, path, &deadline, &mut unchanged, &mut places).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -123,6 +126,16 @@ async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
     }
 }
 
+/// What [`act`] may begin.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Leave {
+    All,
+    /// Nothing that would join the standby's queue, unless the cut is [`DEFERRAL_MAX`] late.
+    Wait,
+    /// No cut.
+    Copy,
+}
+
 /// What a turn leaves, and so what is worth another.
 pub(super) struct Rest {
     flock: Flock,
@@ -130,33 +143,42 @@ pub(super) struct Rest {
     /// The copy that is under way.
     copy: Option<String>,
     next_cut: Option<Duration>,
-    /// Whether a cut is due while the last is still being made.
-    is_overdue: bool,
+    put_off: Option<PutOff>,
     /// See [`Plan::restored`].
     restored: BTreeMap<Name, Term>,
 }
 
+/// Why a cut that is due has not been made.
+#[derive(Clone, Copy, PartialEq)]
+enum PutOff {
+    /// The last is still being made.
+    Cutting,
+    /// Another job has the flock.
+    Locked,
+    /// The last one's copy is still queued.
+    Queued,
+    /// See [`Leave::Wait`].
+    Unplaced,
+}
+
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
-/// The turn's `place` is kept until its cut is made, and the copy of that has been started.
 async fn take_turn(
     flocks: &Flocks,
     path: &str,
     deadline: &Deadline,
     unchanged: &mut Unchanged,
-    place: &mut Option<Place>,
-    is_high: &mut bool,
+    places: &mut Places,
 ) -> Result<bool> {
-    let entered = match place.take() {
-        Some(kept) => kept,
-        None if *is_high => flocks.throttles.high_schedules.enter().await,
-        None => flocks.throttles.schedules.enter().await,
-    };
-    let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
-    let Some(Rest { flock, protection, copy, next_cut, is_overdue, restored }) = rest.await? else {
+    let (entered, leave) = (places.enter(flocks).await, places.leave());
+    let rest = |tx| async move { act(flocks, &tx, path, Timestamp::now(), leave).await };
+    let Some(Rest { flock, protection, copy, next_cut, put_off, restored }) =
+        flocks.transact(rest).await?
+    else {
         return Ok(false);
     };
-    *place = flock.busy.as_deref().is_some_and(is_scheduled).then_some(entered);
-    *is_high = flock.priority == crate::Priority::High;
+    let is_cutting = flock.busy.as_deref().is_some_and(is_scheduled);
+    places.keep(is_cutting.then_some(entered), copy.is_some());
+    places.note(&flock, protection.as_ref(), put_off == Some(PutOff::Queued));
     deadline.set(protection.as_ref());
     let catalog = flocks.catalog();
     let copied = async {
@@ -165,19 +187,21 @@ async fn take_turn(
     };
     let reprieves = restored.iter().map(|entry| Box::pin(reprieve_ended(flocks, entry)));
     let has_reprieves = !restored.is_empty() && flock.live().is_ok();
+    let wants_place = put_off == Some(PutOff::Unplaced);
     tokio::select! {
         (restore, ..) = async { select_all(reprieves).await }, if has_reprieves => {
             flocks.transact(|tx| async move { stop_sparing(&tx, path, restore).await }).await?;
         }
         changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => {
             changed?;
-            if is_overdue {
-                *place = None;
+            if put_off == Some(PutOff::Cutting) {
+                places.keep(None, true);
                 sleep(YIELD_TIME).await;
             }
         }
         Ok(()) = unchanged.changed(), if !flock.standing.live => {}
         ended = copied => drop(ended?),
+        () = places.follow_backlog(flocks, wants_place, copy.as_deref()) => {}
         () = sleep(next_cut.unwrap_or_default()), if next_cut.is_some() => {}
     }
     Ok(true)
@@ -208,11 +232,19 @@ async fn stop_sparing(tx: &Txn, path: &str, (site, term): Restore<'_>) -> Result
     Ok(())
 }
 
+/// Copies a snapshot that the transaction has listed at the home, or prunes for one that it has committed
+/// at the standby. Its schedule would otherwise do so in a commit of its own.
+#[rpc::boxed]
+pub async fn follow_up(flocks: &Flocks, tx: &Txn, path: &str) -> Result<()> {
+    act(flocks, tx, path, Timestamp::now(), Leave::Copy).await.map(drop)
+}
+
 pub(super) async fn act(
     flocks: &Flocks,
     tx: &Txn,
     path: &str,
     now: Timestamp,
+    leave: Leave,
 ) -> Result<Option<Rest>> {
     let (flock, schedule, damage) =
         tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path), tx.get::<Damage>(path))?;
@@ -220,7 +252,7 @@ pub(super) async fn act(
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     schedule.plan.follow_home(&flock);
-    let (mut rest, mut is_overdue) = ((None, None), false);
+    let (mut rest, mut put_off) = ((None, None), None);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         let awaits_locks = prune(tx, &mut flock, &schedule, &flocks.name).await?;
         let (slot, left) = slot(&flock, rule.every, now);
@@ -228,6 +260,7 @@ pub(super) async fn act(
         rest.1 = awaits_locks.then_some(left);
         let is_here = flock.live().is_ok() && flock.arriving().is_none();
         if is_here && is_leaving(tx, &flock).await? {
+            drop_if_queued(tx, &mut schedule).await?;
             rest = (None, Some(left));
         } else if let Some(left) = head_start(flocks, &schedule, now).filter(|_| is_here) {
             rest = (None, Some(left));
@@ -235,29 +268,29 @@ pub(super) async fn act(
             schedule.failures = failure::read(tx, &schedule).await?;
             let is_due =
                 |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
-            if schedule.cut.as_ref().is_none_or(is_due) {
-                match &flock.busy {
-                    None if idle::note(flocks, tx, (&flock, &mut schedule), None, now).await? => {
-                        schedule.cut = Some((now, None));
-                    }
-                    None if is_backed_up(flocks, tx, &schedule, now).await? => {}
-                    None => {
-                        schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?));
-                        // A job prunes when it lists its snapshot.
-                        if flock.busy.is_none() {
-                            prune(tx, &mut flock, &schedule, &flocks.name).await?;
-                        }
-                    }
-                    Some(holder) => is_overdue = is_scheduled(holder),
+            let is_due = schedule.cut.as_ref().is_none_or(is_due);
+            let retry = retry::pause(flocks, tx, &flock, &schedule, now).await?;
+            if leave != Leave::Copy && (is_due || retry == Some(Duration::ZERO)) {
+                put_off =
+                    cut_if_changed(flocks, tx, (&mut flock, &mut schedule), now, leave).await?;
+                if !is_due && put_off.is_none() {
+                    *schedule.retries.get_or_insert(0) += 1;
                 }
             }
             // It needed no job, or found the flock unchanged.
             if matches!(schedule.cut, Some((_, None))) {
                 schedule.failures.cut = None;
             }
-            let copy = copy(flocks, tx, &flock, &mut schedule, rule).await?;
-            let is_refused = was_refused_here(tx, &schedule).await?;
-            rest = (copy, Some(if is_refused { left.min(REFUSAL_PERIOD) } else { left }));
+            schedule.retries.take_if(|_| schedule.failures.cut.is_none());
+            // A copy of the snapshot before would hold up that of the next.
+            let cutting =
+                schedule.cut.as_ref().filter(|(_, job)| job.is_some() && *job == flock.busy);
+            let awaited = cutting.and_then(|(began, _)| left_of(CUT_PATIENCE, *began, now));
+            let may_begin = awaited.is_none() && put_off != Some(PutOff::Unplaced);
+            let copy = copy(flocks, tx, &flock, &mut schedule, rule, may_begin).await?;
+            let refused = was_refused_here(tx, &schedule).await?.then_some(REFUSAL_PERIOD);
+            let retry = retry.filter(|pause| !pause.is_zero());
+            rest = (copy, [Some(left), refused, awaited, retry].into_iter().flatten().min());
         }
     }
     if flock != before.0 {
@@ -273,9 +306,45 @@ pub(super) async fn act(
         flock,
         copy: rest.0,
         next_cut: rest.1,
-        is_overdue,
+        put_off,
         restored: schedule.plan.restored,
     }))
+}
+
+/// The turn of a schedule whose cut is due. A flock that another job has locked gets it afterwards.
+async fn cut_if_changed(
+    flocks: &Flocks,
+    tx: &Txn,
+    (flock, schedule): (&mut Flock, &mut Schedule),
+    now: Timestamp,
+    leave: Leave,
+) -> Result<Option<PutOff>> {
+    if let Some(holder) = &flock.busy {
+        return Ok(Some(if is_scheduled(holder) { PutOff::Cutting } else { PutOff::Locked }));
+    }
+    if idle::note(flocks, tx, (flock, schedule), None, now).await? {
+        schedule.cut = Some((now, None));
+        return Ok(None);
+    }
+    let may_wait = flocks.has_many_schedules.load(Relaxed)
+        && schedule.cut.as_ref().is_some_and(|(cut, _)| left_of(DEFERRAL_MAX, *cut, now).is_some());
+    if may_wait && queued_copy(tx, schedule).await?.is_some() {
+        return Ok(Some(PutOff::Queued));
+    }
+    if may_wait && leave == Leave::Wait {
+        return Ok(Some(PutOff::Unplaced));
+    }
+    schedule.cut = Some((now, cut(flocks, tx, flock).await?));
+    // A job prunes when it lists its snapshot.
+    if flock.busy.is_none() {
+        prune(tx, flock, schedule, &flocks.name).await?;
+    }
+    Ok(None)
+}
+
+/// What is left of a `time` that began at `since`. A clock that has been set either way ends it.
+pub(super) fn left_of(time: Duration, since: Timestamp, now: Timestamp) -> Option<Duration> {
+    time.checked_sub(now.duration_since(since).unsigned_abs())
 }
 
 /// Whether a move is sending the flock anyway, so that a cut could only delay it. One that is queued
@@ -291,24 +360,26 @@ async fn is_leaving(tx: &Txn, flock: &Flock) -> Result<bool> {
 /// many schedules may be one of a thousand.
 fn head_start(flocks: &Flocks, schedule: &Schedule, now: Timestamp) -> Option<Duration> {
     let promoted = schedule.promoted.filter(|_| flocks.has_many_schedules.load(Relaxed))?;
-    HEAD_START.checked_sub(now.duration_since(promoted).unsigned_abs())
+    left_of(HEAD_START, promoted, now)
 }
 
-/// Whether the last copy is still queued, so that a cut now would only add to the load that holds it up.
-async fn is_backed_up(
-    flocks: &Flocks,
-    tx: &Txn,
-    schedule: &Schedule,
-    now: Timestamp,
-) -> Result<bool> {
-    if flocks.has_many_schedules.load(Relaxed)
-        && let (Some((cut, _)), Some((_, copy))) = (&schedule.cut, &schedule.copy)
-        && now.duration_since(*cut).unsigned_abs() < DEFERRAL_MAX
+/// The job of the last copy, if that is still queued.
+async fn queued_copy(tx: &Txn, schedule: &Schedule) -> Result<Option<String>> {
+    if let Some((_, copy)) = &schedule.copy
         && tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none())
+        && tx.get::<Progress>(copy).await?.is_some_and(|it| it.waiting.is_some())
     {
-        return Ok(tx.get::<Progress>(copy).await?.is_some_and(|it| it.waiting.is_some()));
+        return Ok(Some(copy.clone()));
     }
-    Ok(false)
+    Ok(None)
+}
+
+/// A move brings a later state than such a copy would. If it comes to nothing, the copy gets another try.
+async fn drop_if_queued(tx: &Txn, schedule: &mut Schedule) -> Result<()> {
+    if let Some(id) = queued_copy(tx, schedule).await? {
+        schedule.is_owed |= transfer::call_off(tx, &id, Outcome::Cancelled).await?;
+    }
+    Ok(())
 }
 
 /// The number of the interval that `time` falls in, and how much of that interval is left. Each
@@ -382,6 +453,7 @@ async fn copy(
     flock: &Flock,
     schedule: &mut Schedule,
     rule: &Rule,
+    may_begin: bool,
 ) -> Result<Option<String>> {
     if let Some((snapshot, id)) = &schedule.copy
         && tx.get::<Job>(id).await?.is_some_and(|job| job.outcome.is_none())
@@ -392,7 +464,7 @@ async fn copy(
         outgoing::abandon(tx, id, Outcome::Failed(cause)).await?;
         interrupt(tx, id).await?;
     }
-    if rule.is_local() {
+    if rule.is_local() || !may_begin {
         return Ok(None);
     }
     let to = rule.standby(flock);
@@ -427,7 +499,9 @@ async fn copy(
         return Ok(None);
     }
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
-    job.task.is_unoffered = true;
+    // Among many, a letter for each that only asks whether the standby is there would be a waste.
+    job.task.is_unoffered =
+        !(flocks.has_many_schedules.load(Relaxed) && flocks.outages.has_just_answered(to));
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
     (schedule.copied_as, schedule.is_owed) = (idle::manner(flock), false);
     if let Some(refusal) = refusal {

@@ -35,6 +35,7 @@ rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
+        let flocks = flocks.errand();
         let (home, Check { flock, lineage, snapshot, unchanged }) =
             (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
@@ -97,6 +98,11 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
     let check =
         Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
+    // The standby has just said so, and the next copy will ask again.
+    let age = Timestamp::now().duration_since(copy.label.created).unsigned_abs();
+    if check.unchanged.is_none() && rule.every <= PERIOD && age < PERIOD {
+        return Ok(());
+    }
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
     *told = unchanged;
     let Some(whole) = answer else { return Ok(()) };

@@ -77,7 +77,9 @@ impl West {
         self.flocks.protect(&name("acme"), &name("shop"), request).await.unwrap();
         async move |hours| {
             let now = time() + SignedDuration::from_hours(hours);
-            let act = |tx| async move { scheduler::act(&self.flocks, &tx, "acme/shop", now).await };
+            let act = |tx| async move {
+                scheduler::act(&self.flocks, &tx, "acme/shop", now, scheduler::Leave::All).await
+            };
             self.flocks.transact(act).await.unwrap();
         }
     }
@@ -185,7 +187,9 @@ async fn among_many_schedules_only_a_change_or_a_failed_copy_makes_a_snapshot() 
         let last = west.shop().await.snapshots.pop().unwrap().label;
         catalog.put("acme/shop", &Schedule { cut: None, ..schedule().await }).await.unwrap();
         let (flocks, now) = (&west.flocks, last.created);
-        let act = |tx| async move { scheduler::act(flocks, &tx, "acme/shop", now).await };
+        let act = |tx| async move {
+            scheduler::act(flocks, &tx, "acme/shop", now, scheduler::Leave::All).await
+        };
         flocks.transact(act).await.unwrap();
         let is_noted = schedule().await.unchanged == Some((last.id.clone(), now));
         is_noted && west.shop().await.snapshots.pop().unwrap().label == last
@@ -349,4 +353,31 @@ async fn scheduled_snapshots_share_an_outline_for_as_long_as_one_has_it() {
     assert_eq!(step(0, None).await, 2);
     assert_eq!(read(earlier, 1).await, described(1, 20));
     assert_eq!([step(1, None).await, step(2, None).await], [1, 0]);
+}
+
+#[tokio::test]
+async fn a_schedule_without_a_place_in_the_backlog_neither_cuts_nor_copies_for_a_minute() {
+    let west = West::start().await;
+    west.flocks.has_many_schedules.store(true, std::sync::atomic::Ordering::Relaxed);
+    west.put(&home(term(0, "west")), &[], |_| {}).await;
+    west.protect_hourly().await(0).await;
+    let (flocks, catalog) = (&west.flocks, west.flocks.catalog());
+    let schedule = async || catalog.get::<Schedule>("acme/shop").await.unwrap().unwrap();
+    let hour = SignedDuration::from_hours(1);
+    let next = time() + scheduler::slot(&west.shop().await, hour.unsigned_abs(), time()).1;
+    // Returns whether it has cut the flock, and whether it has begun a copy.
+    let turn = async |late_s, leave| {
+        let before = schedule().await;
+        _ = flocks.job_cancel(None, &before.copy.as_ref().unwrap().1).await;
+        let cut = Some((next - SignedDuration::from_secs(1), None));
+        catalog.put("acme/shop", &Schedule { cut, is_owed: true, ..before.clone() }).await.unwrap();
+        let (now, count) =
+            (next + SignedDuration::from_secs(late_s), west.shop().await.snapshots.len());
+        let act = |tx| async move { scheduler::act(flocks, &tx, "acme/shop", now, leave).await };
+        flocks.transact(act).await.unwrap();
+        (west.shop().await.snapshots.len() > count, schedule().await.copy != before.copy)
+    };
+    assert_eq!(turn(0, scheduler::Leave::Wait).await, (false, false));
+    assert_eq!(turn(0, scheduler::Leave::All).await, (true, true));
+    assert_eq!(turn(61, scheduler::Leave::Wait).await, (true, true));
 }

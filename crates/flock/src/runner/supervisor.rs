@@ -10,7 +10,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Runner;
 use crate::flocks::heir;
-use crate::records::{LIMITS_KEY, Lane, Run};
+use crate::records::{LIMITS_KEY, Lane, Run, is_scheduled};
 use crate::{Flocks, Limits};
 
 /// A pass looks at every run, so passes are this far apart for each 250.
@@ -78,7 +78,7 @@ pub async fn supervise(flocks: Flocks) {
 fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
     let is_due = watch::Sender::new(is_due);
     let runner = Runner {
-        flocks: flocks.clone(),
+        flocks: if is_scheduled(id) { flocks.errand_from_known() } else { flocks.clone() },
         id: id.into(),
         fence: run.fence,
         is_due: is_due.subscribe(),
@@ -88,6 +88,7 @@ fn start(flocks: &Flocks, id: &str, run: &Run, is_due: bool) -> Supervised {
         stalled_since: Default::default(),
         awaits_site: Default::default(),
     };
+    crate::transfer::expect_reads(runner.flocks.catalog(), id);
     let task = match run.runner == flocks.me {
         true => tokio::spawn(runner.run()),
         false => tokio::spawn(runner.take_over()),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use catalog::{NodeState, Role, Txn};
+use futures::future::OptionFuture;
 use jiff::Timestamp;
 use link::Transfer;
 use site::Hold;
@@ -51,10 +52,19 @@ pub(super) async fn answer(
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
-    let mut horizon = None;
+    let small = asked.small.as_ref().map(|small| room::ample_for(flocks, small.added_bytes));
+    let (room, mut horizon) = (OptionFuture::from(small).await.flatten(), None);
     let job = loop {
         let cleared = horizon.as_ref();
-        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found, cleared).await };
+        let apply = |tx| async move {
+            let applied = apply(flocks, &tx, letter, asked, may_found, cleared).await?;
+            if let (Applied::Recorded(job), Some(small), Some(room)) =
+                (&applied, &asked.small, room)
+            {
+                Box::pin(room::admit_small(&tx, job, small, room)).await?;
+            }
+            Ok(applied)
+        };
         match flocks.transact(apply).await? {
             Applied::Recorded(job) => break job,
             Applied::InDoubt(behind) => {
@@ -72,8 +82,12 @@ pub(super) async fn answer(
             let before = catalog.get::<Progress>(id).await?;
             catalog.wait(id, |now| now != before.as_ref()).await
         };
+        let is_held_up = |now: Option<&Progress>| {
+            now.is_some_and(|it| it.stalled.is_some() || it.waiting.is_some())
+        };
         tokio::select! {
             _ = catalog.wait(id, is_over) => {}
+            _ = catalog.wait(id, is_held_up), if asked.until == Want::ClosedSoon => {}
             _ = Box::pin(progressed), if asked.until == Want::Closed => {}
             () = tokio::time::sleep(asked.until.patience()) => {}
         }
@@ -128,7 +142,7 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
                 job.part().is_some() || (task.round, task.reached) >= (asked.round, reached)
             }
             Want::Launched => task.launched.is_some(),
-            Want::Closed => false,
+            Want::Closed | Want::ClosedSoon => false,
         }
 }
 

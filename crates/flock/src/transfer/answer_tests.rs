@@ -120,6 +120,7 @@ impl West {
             stopped: None,
             priority: Default::default(),
             was_heard: false,
+            small: None,
             outcome: None,
             until: Want::Nothing,
         };
@@ -147,6 +148,7 @@ impl West {
             stopped: None,
             priority: Default::default(),
             was_heard: true,
+            small: None,
             outcome,
             until: Want::Nothing,
         };
@@ -213,6 +215,7 @@ async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
             stopped: None,
             priority: Default::default(),
             was_heard: false,
+            small: None,
             outcome: None,
             until,
         };

@@ -4,17 +4,88 @@
 //! random part hides what a chunk adds to a long one. A guess cannot be timed twice, since the first
 //! copy brings the chunk. See journal/timing-between-projects.md for what this leaves open.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use catalog::Txn;
+use parking_lot::Mutex;
+use rpc::Router;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::handover::Arrival;
 use crate::network::DEFAULT_PROJECT;
-use crate::records::{Cargo, Incoming, Job};
+use crate::records::{Cargo, Flock, Incoming, Job, Key, Run};
+use crate::{Flocks, Result};
 
 /// Several times what a small copy takes across an ocean.
 const ROUND_TIME_MIN: Duration = Duration::from_secs(2);
 const NOISE_MAX: Duration = Duration::from_secs(1);
+
+/// A failover then goes on with the snapshot before.
+const LIFTING_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// The rounds at this node that have all their data, and only wait to be committed. By job.
+#[derive(Default)]
+pub struct Veils(Mutex<HashMap<String, CancellationToken>>);
+
+struct Veil<'a>(&'a Veils, &'a str);
+
+impl Drop for Veil<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().remove(self.1);
+    }
+}
+
+impl Veils {
+    /// Runs `waiting` until it ends, or a failover [lifts](lift) the job's veil.
+    pub async fn wear(&self, job: &str, waiting: impl Future) {
+        let (lifted, _veil) = (CancellationToken::new(), Veil(self, job));
+        self.0.lock().insert(job.into(), lifted.clone());
+        lifted.run_until_cancelled(waiting).await;
+    }
+}
+
+/// Answers whether the job had a veil.
+#[derive(Serialize, Deserialize)]
+struct Lift(String);
+
+rpc::method!(Lift, "flock.lift-veil.v1" -> bool);
+
+pub fn serve(flocks: &Flocks, router: &Router) {
+    router.handle_with(flocks, |flocks, _, Lift(job)| async move {
+        flocks.veils.0.lock().get(&job).map(CancellationToken::cancel).is_some()
+    });
+}
+
+/// Has the flock's newest snapshot committed now, if all of it is here.
+///
+/// Only for a failover, which takes an admin. A project could time it to learn when the last chunk came.
+pub async fn lift(flocks: &Flocks, key: &Key) -> Result<()> {
+    let find = |tx: Txn| async move {
+        let newest = Flock::find(&tx, key).await?.and_then(|mut flock| flock.snapshots.pop());
+        let Some(transfer) = newest.and_then(|entry| entry.arriving) else { return Ok(None) };
+        Ok(tx.get::<Run>(&transfer.id).await?.map(|run| (transfer.id, run.runner)))
+    };
+    let (found, members) = (flocks.transact(find).await?, flocks.members());
+    let Some((job, node)) = found.and_then(|(job, node)| Some((job, members.get(&node)?.peer())))
+    else {
+        return Ok(());
+    };
+    let lifted = async {
+        let is_closed = |job: Option<&Job>| {
+            job.and_then(Job::narrow::<Incoming>).is_none_or(|job| job.task.transfer.is_none())
+        };
+        if let Ok(true) =
+            flocks.site.endpoint().call(&node, &Lift(job.clone()), LIFTING_TIME_MAX).await
+        {
+            _ = flocks.catalog().wait(&job, is_closed).await;
+        }
+    };
+    _ = timeout(LIFTING_TIME_MAX, lifted).await;
+    Ok(())
+}
 
 /// Waits before the commit of a round that `began` then, unless guests' pause depends on its time.
 pub async fn wait(job: &Job<Incoming>, cargo: &Cargo, began: Instant) {

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::forecast::Meter;
 use super::outgoing;
+use super::small::Unmeasured;
 use super::source::Event;
 use super::timing::between;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
@@ -88,6 +89,7 @@ pub async fn letter(
         until,
         was_heard: task.was_heard(),
         outcome: job.outcome.clone(),
+        small: None,
     };
     // Until the destination hears that a move is off, no census can settle where the flock lives.
     let is_off =
@@ -195,12 +197,16 @@ impl<'a> Exchange<'a> {
             }
             let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
             let want = job.want(mode, Timestamp::now());
-            Ok((letter(flocks, &tx, &job, None, want).await?, job.task))
+            let letter = letter(flocks, &tx, &job, None, want).await?;
+            Ok((Box::pin(Unmeasured::of(&tx, &job, &letter)).await?, letter, job.task))
         };
-        let (letter, task) = runner.update(write).await?;
+        let (unmeasured, mut letter, task) = runner.update(write).await?;
         if task.is_unoffered && task.ending.is_none() {
             // An offer that gets no answer may still have arrived, and would pin its data until that site returns.
             return Box::pin(self.knock()).await.map(|()| task.step);
+        }
+        if let Some(copy) = unmeasured {
+            Box::pin(copy.mark(flocks, &mut letter)).await;
         }
         let report = self.send(&letter, &task.to).await?;
         let report = &Box::pin(self.check_downtime(task.moving.as_ref(), report)).await;

@@ -17,7 +17,8 @@ use super::shortage::{self, Shortage};
 use super::{blur, dependents, hold, open_cuts, word};
 use crate::handover::Arrival;
 use crate::protect::pace::Pace;
-use crate::records::{Cargo, Incoming, Job, Progress, Reached};
+use crate::protect::scheduler;
+use crate::records::{Cargo, Incoming, Job, Progress, Reached, is_scheduled};
 use crate::runner::Runner;
 use crate::{Description, Error, Result};
 
@@ -158,11 +159,14 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     if job.task.arrival == Some(Arrival::Expected) {
         prewarm(runner, job, transfer, cargo).await;
     }
-    blur::wait(job, cargo, began).await;
-    if job.task.arrival.is_none() {
-        // Once a link heals, the last data can outrun the news that the copy was cancelled.
-        _ = Box::pin(word::ask(runner)).await;
-    }
+    let waiting = async {
+        blur::wait(job, cargo, began).await;
+        if job.task.arrival.is_none() {
+            // Once a link heals, the last data can outrun the news that the copy was cancelled.
+            _ = Box::pin(word::ask(runner)).await;
+        }
+    };
+    runner.flocks.veils.wear(&job.id, waiting).await;
     let (stats, mut is_first, mut comparison) = (figures::stats(runner).await, true, None);
     loop {
         let compared = comparison.as_ref();
@@ -177,7 +181,12 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             (progress.stalled, progress.bytes_remaining) = (None, Some(0));
             (progress.is_depended_on, progress.source_lacks) = (false, false);
             tx.put(&job.id, &progress);
-            Ok(Some((commit(&tx, job, cargo, is_first, compared).await?, progress)))
+            let (path, is_schedules) = (job.flock.path(), is_scheduled(&job.id));
+            let left = commit(&tx, job, cargo, is_first, compared).await?;
+            if is_schedules && left == Left::Nothing {
+                scheduler::follow_up(&runner.flocks, &tx, &path).await?;
+            }
+            Ok(Some((left, progress)))
         };
         let Some((left, progress)) = runner.update(record).await? else { return Ok(false) };
         runner.noted(progress).await;

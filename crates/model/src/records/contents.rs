@@ -38,6 +38,11 @@ pub struct Outline(Description);
 
 impl Record for Outline {
     const TABLE: &str = "snapshot_outline";
+
+    fn from_json(json: &[u8]) -> serde_json::Result<Self> {
+        static PARSED: catalog::Parsed<Outline> = catalog::Parsed::new();
+        PARSED.get(json)
+    }
 }
 
 impl Outline {

@@ -175,7 +175,9 @@ impl<'a> Destination<'_, 'a> {
             (Stage::Expecting | Stage::Copying, None, Ask::Offer) if let Some(cargo) = next => {
                 let has_runner = task.round > 0;
                 self.unload(cargo);
-                let lane = (cargo.snapshot.is_some() && !cargo.urgent).then_some(Lane::Copies);
+                let small = asked.small.as_ref().zip(self.flock.as_deref());
+                let passes = cargo.urgent || small.is_some_and(|(it, flock)| it.holds_for(flock));
+                let lane = (cargo.snapshot.is_some() && !passes).then_some(Lane::Copies);
                 self.effects.extend([Effect::Queue(lane), Effect::GiveWay]);
                 self.effects.extend(has_runner.then_some(Effect::Interrupt));
             }

@@ -90,13 +90,50 @@ pub async fn work(catalog: Catalog, history: Rc<RefCell<History>>, mut rng: StdR
                     history.borrow_mut().observe(length_before, seen);
                 }
             }
-            _ => append(&catalog, history, length_before).await,
+            _ => drop(append(&catalog, history, length_before).await),
         }
         tokio::time::sleep(Duration::from_millis(rng.random_range(0..150))).await;
     }
 }
 
-async fn append(catalog: &Catalog, history: &RefCell<History>, length_before: usize) {
+/// An errand's reads may miss others' later writes, but none that came before it, and none that it has seen.
+pub async fn run_errands(catalog: Catalog, history: Rc<RefCell<History>>, mut rng: StdRng) {
+    let history = &*history;
+    loop {
+        let (errand, mut known) = (catalog.errand(), history.borrow().writes.len());
+        for _ in 0..rng.random_range(1..12) {
+            let seen = match rng.random_range(0..8) {
+                0 => {
+                    let length_before = history.borrow().writes.len();
+                    append(&errand, history, length_before).await
+                }
+                1 => {
+                    known = history.borrow().writes.len();
+                    errand.catch_up();
+                    None
+                }
+                2 => {
+                    let has_grown = |list: Option<&List>| list.is_some_and(|it| it.0.len() > known);
+                    let grown =
+                        tokio::time::timeout(Duration::from_secs(1), errand.wait("a", has_grown));
+                    grown.await.ok().and_then(Result::ok).flatten()
+                }
+                _ => errand.transact(|tx| async move { read_both(&tx, history).await }).await.ok(),
+            };
+            if let Some(seen) = seen {
+                history.borrow_mut().observe(std::mem::replace(&mut known, seen.0.len()), seen);
+            }
+            let pause_ms = [0, 0, 5, 300][rng.random_range(0..4)];
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        }
+    }
+}
+
+async fn append(
+    catalog: &Catalog,
+    history: &RefCell<History>,
+    length_before: usize,
+) -> Option<List> {
     history.borrow_mut().begun += 1;
     let write = history.borrow().begun;
     let written = catalog.transact(|tx| async move {
@@ -106,11 +143,13 @@ async fn append(catalog: &Catalog, history: &RefCell<History>, length_before: us
         tx.put("b", &list);
         Ok(list)
     });
-    match written.await {
-        Ok(list) => history.borrow_mut().observe(length_before + 1, list),
+    let written = written.await;
+    match &written {
+        Ok(list) => history.borrow_mut().observe(length_before + 1, list.clone()),
         Err(CatalogError::Unknown) => {}
         Err(_) => drop(history.borrow_mut().refused.insert(write)),
     }
+    written.ok()
 }
 
 #[derive(Serialize, Deserialize)]

@@ -191,6 +191,12 @@ impl World {
             sim.client(name.clone(), async move {
                 catalog.heartbeat(Name::new(name)?, CancellationToken::new());
                 tokio::task::spawn_local(history::work(catalog.clone(), history.clone(), rng));
+                let errands = StdRng::seed_from_u64(seed ^ client as u64);
+                tokio::task::spawn_local(history::run_errands(
+                    catalog.clone(),
+                    history.clone(),
+                    errands,
+                ));
                 let crowd = [Priority::Guest, Priority::Ordinary, Priority::Background];
                 for (at, priority) in crowd.into_iter().enumerate().filter(|_| is_crowded) {
                     let (catalog, key) =
