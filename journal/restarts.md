@@ -65,3 +65,15 @@ The case `lost-hosts-vms-restart-by-themselves`, with a setting of 5 s, three st
 | Its rack is killed, with a voter and a link node | 6.7 | 1.7 |
 
 Of the longer ones, 4 s pass before the host shows as down, and 1.5 s in asking it. A real guest's old QEMU was gone 0.2 s after its host's cut was healed.
+
+[A larger run](restarts/rack.py) has 100 flocks of four VMs under `--disks-only`, with a setting of 30 s and a snapshot of each every 30 s. A rack of two hosts and a storage node is lost, with 133 VMs.
+The times are until each launch had ended, and every disk's last write was read back. One run each, side by side at a load of about 100. No guest booted.
+
+| The rack is | First flock | Last of high priority | Last |
+|---|--:|--:|--:|
+| Killed | 34.8 s | 34.9 s | 35.4 s |
+| Paused | 37.4 s | 37.5 s | 38.0 s |
+
+## A wrong guess
+
+The simulation first restored the catalog while other nodes failed at random. Three seeds of 24 failed because the machine that ran the restore was crashed under it. That part now runs after the faults have ended.
