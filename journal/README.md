@@ -26,6 +26,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
 | [Protection by default](protection-by-default.md) | A project's schedule is copied into its flocks' plans, and is borrowed after a failover |
 | [An hour of minutes](an-hour-of-minutes.md) | Scheduled snapshots share their outline, and a voter's file is compressed |
+| [Ready guests](ready-guests.md) | The guest's agent says when a port listens, and no job waits for that |
 | [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
 | [Counting the silence](counting-silence.md) | A failover of a site that has long been silent waits 2 s, and a return ends it |
 | [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |

@@ -46,6 +46,7 @@ pub fn vms(vms: &[VmView]) -> String {
     let rows = vms.iter().flat_map(|vm| {
         vm.disks.iter().map(|disk| {
             let (state, host) = (or_dash(vm.state.as_ref()), or_dash(vm.host.as_ref()));
+            let state = state + if vm.ready == Some(false) { ", not ready" } else { "" };
             let uri = or_dash(disk.nbd_uri.as_ref());
             [vm.name.clone(), state, host, disk.name.clone(), size(disk.size), uri]
         })

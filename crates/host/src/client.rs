@@ -302,7 +302,7 @@ pub(crate) fn describe(
     let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
     let console =
         runs_here.map(|facts| paths::console(&facts.consoles, &vm.id()).display().to_string());
-    let Report { state, awaits, has_lost_memory, is_unbegun, error, .. } = report;
+    let Report { state, awaits, has_lost_memory, is_unbegun, is_ready, error, .. } = report;
     let (name, host) = (vm.spec.name.clone(), vm.host.clone());
     VmStatus {
         name,
@@ -314,5 +314,6 @@ pub(crate) fn describe(
         awaits,
         has_lost_memory,
         is_unbegun,
+        is_ready,
     }
 }

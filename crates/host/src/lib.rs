@@ -48,7 +48,7 @@ pub use record::{
     Assignment, DiskLimit, Mode, after_restore, assign, assignments, flocks_on, may_linger, oust,
     revise, unassign, vm_counts,
 };
-pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
+pub use spec::{DiskSpec, Nic, ReadyTest, VmSpec, leaders, waves};
 pub use status::{
     Awaited, CutDisk, DiskStatus, ForeignDisk, HostError, MEMORY_LOST, Unsaved, VmState, VmStatus,
 };

@@ -32,10 +32,12 @@ impl Heard {
         self.of(vm).is_some_and(|report| report.outcome == Some(Ok(stage)))
     }
 
-    /// Lets each waiting VM run whose leaders have all begun. One that has no host holds up none.
+    /// Lets each waiting VM run whose leaders have all begun, and are ready if they say how. One that has no host holds up none.
     fn give_turns(&self, flock: &mut [Assignment]) {
         let has_turn = |leaders: &Vec<&Assignment>| {
-            leaders.iter().all(|vm| self.has_reached(vm, Stage::Begun))
+            leaders.iter().all(|vm| {
+                self.has_reached(vm, Stage::Begun) && self.of(vm).is_some_and(|it| !it.is_awaited)
+            })
         };
         let turns = Vec::from_iter(awaited(flock).iter().map(has_turn));
         for (vm, has_turn) in flock.iter_mut().zip(turns) {

@@ -1,6 +1,7 @@
 //! What a VM is, apart from the bytes on its disks. Stored with each snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
 
 use format::{Name, Root};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,9 @@ pub struct VmSpec {
     /// The guest runs QEMU's guest agent, which freezes its file systems for each snapshot.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub freeze: bool,
+    /// What the VMs that come after it wait for, beyond its start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ready: Option<ReadyTest>,
     /// What SMBIOS tells the guest that its machine is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub uuid: Option<Uuid>,
@@ -64,6 +68,19 @@ pub struct DiskSpec {
     pub size: u64,
 }
 
+/// A guest is ready once its QEMU guest agent answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadyTest {
+    /// The agent must also show that this TCP port listens.
+    pub port: Option<NonZeroU16>,
+    /// After this long, the others start all the same.
+    pub timeout_s: u32,
+}
+
+impl ReadyTest {
+    pub const DEFAULT_TIMEOUT_S: u32 = 300;
+}
+
 /// A network card.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nic {
@@ -75,6 +92,11 @@ pub struct Nic {
 impl VmSpec {
     pub const DEFAULT_CPUS: u32 = 1;
     pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+
+    /// Whether it has a channel for QEMU's guest agent.
+    pub fn has_agent(&self) -> bool {
+        self.freeze || self.ready.is_some()
+    }
 
     /// A VM of the default size with nothing but disks.
     pub fn new(name: Name, disks: Vec<DiskSpec>) -> Self {
@@ -95,6 +117,7 @@ impl VmSpec {
             nics: Vec::new(),
             files: BTreeMap::new(),
             freeze: false,
+            ready: None,
             uuid: None,
             generation: None,
         }

@@ -27,13 +27,15 @@ pub struct VmStatus {
     pub has_lost_memory: bool,
     /// Its host knows that it has no guest yet. One that is `Starting` may have a guest that waits for its disks.
     pub is_unbegun: bool,
+    /// For a guest that runs and has a [test](crate::ReadyTest).
+    pub is_ready: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Awaited {
     #[error("it boots once the first sectors of its disks can be read")]
     Sectors,
-    #[error("it boots once the VMs that it comes after have")]
+    #[error("it boots once the VMs that it comes after have, and any with `ready` is so")]
     Turn,
 }
 

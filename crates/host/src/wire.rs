@@ -132,6 +132,9 @@ pub struct Report {
     pub awaits: Option<Awaited>,
     pub has_lost_memory: bool,
     pub is_unbegun: bool,
+    pub is_ready: Option<bool>,
+    /// The VMs that come after it must wait for it to be ready.
+    pub is_awaited: bool,
     pub error: Option<String>,
     /// Of the shut-down that is wanted.
     pub time_left: Option<Duration>,

@@ -1,6 +1,7 @@
 //! The TOML file that describes a flock and names its images.
 
 use std::io::Read;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
 use format::{BLOCK_BYTES, Name};
@@ -18,6 +19,30 @@ pub struct FlockFile {
     pub vms: Vec<VmEntry>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "`ready` takes \"agent\", or a port from 1 to 65535")]
+pub enum Ready {
+    Port(NonZeroU16),
+    Word(ReadyWord),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadyWord {
+    Agent,
+}
+
+impl Ready {
+    pub fn of(test: host::ReadyTest) -> Self {
+        test.port.map_or(Self::Word(ReadyWord::Agent), Self::Port)
+    }
+
+    pub fn test(self, timeout_s: Option<u32>) -> host::ReadyTest {
+        let port = if let Self::Port(port) = self { Some(port) } else { None };
+        host::ReadyTest { port, timeout_s: timeout_s.unwrap_or(host::ReadyTest::DEFAULT_TIMEOUT_S) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct VmEntry {
@@ -28,6 +53,10 @@ pub struct VmEntry {
     pub memory: Option<Size>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub after: Vec<Name>,
+    /// What the VMs that come after it wait for.
+    pub ready: Option<Ready>,
+    /// For how many seconds they do.
+    pub ready_timeout: Option<u32>,
     pub kernel: Option<PathBuf>,
     pub initrd: Option<PathBuf>,
     pub cmdline: Option<String>,

@@ -181,6 +181,10 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.initrd = vm.initrd.as_ref().map(|_| root());
         spec.cmdline = vm.cmdline.clone();
         spec.freeze = vm.freeze;
+        spec.ready = vm.ready.map(|ready| ready.test(vm.ready_timeout));
+        if vm.ready.is_none() && vm.ready_timeout.is_some() {
+            return Err(Error::Invalid(format!("{}: ready_timeout needs `ready`", vm.name)));
+        }
         spec.uuid = vm.uuid;
         spec.firmware_vars = firmware_vars;
         for disk in &vm.disks {

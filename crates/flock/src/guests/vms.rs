@@ -703,6 +703,7 @@ pub fn view(status: VmStatus) -> VmView {
         name: status.name.to_string(),
         host: Some(status.host.to_string()),
         state: Some(status.state.as_str().into()),
+        ready: status.is_ready,
         console: status.console,
         error: status.error,
         disks: status.disks.into_iter().map(disk).collect(),

@@ -85,6 +85,12 @@ impl Freezer {
         }
     }
 
+    /// Runs other `work` with the guest's agent, while no freeze or thaw is talking to that.
+    pub async fn between_freezes<F: Future>(&self, work: F) -> F::Output {
+        let _turn = self.turn.lock().await;
+        work.await
+    }
+
     /// False if the guest is overdue for a thaw, and still is after the time that one takes.
     pub async fn thaws_in_time(&self) -> bool {
         let thawed = async {

@@ -253,6 +253,7 @@ impl Agent {
             () = vm.reconcile() => false,
             () = vm.keep_served() => false,
             () = vm.freezer.tend() => false,
+            () = vm.test_readiness() => false,
             () = vm.record_power_off() => false,
             () = vm.announce_boot() => false,
             () = vm.follow_grants() => false,

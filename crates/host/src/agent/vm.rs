@@ -3,13 +3,14 @@
 mod arrival;
 mod machine;
 mod network;
+mod readiness;
 mod report;
 mod state;
 mod steered;
 mod task;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use catalog::Txn;
 use disk::LiveDisk;
@@ -80,6 +81,8 @@ pub struct Vm {
     is_cut_off: AtomicBool,
     announced: Notify,
     warning: Mutex<Option<String>>,
+    /// The last guest to be tested, and how that stands.
+    tested: Mutex<(Weak<Guest>, readiness::Readiness)>,
     network_fault: Mutex<Option<String>>,
     ports: Mutex<Option<network::Ports>>,
     /// Held while disks are attached or given to QEMU.
@@ -151,6 +154,7 @@ impl Vm {
             is_cut_off: AtomicBool::new(false),
             announced: Notify::new(),
             warning: Mutex::default(),
+            tested: Mutex::default(),
             network_fault: Mutex::default(),
             ports: Mutex::default(),
             serving: tokio::sync::Mutex::default(),
@@ -354,6 +358,11 @@ impl Vm {
     /// The guest, unless it has gone.
     pub fn guest(&self) -> Option<Arc<Guest>> {
         self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
+    }
+
+    /// Whether the guest came with its memory, and has not booted since.
+    fn has_moved_in(&self) -> bool {
+        self.assignment.guest.is_some() && !self.has_spawned.load(Relaxed)
     }
 
     /// The process of a guest that an agent has started, whether or not its monitor answers.

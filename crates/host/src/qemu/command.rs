@@ -122,7 +122,7 @@ impl Machine<'_> {
             });
             add("-device", device.to_string());
         }
-        if spec.freeze {
+        if spec.has_agent() {
             add("-chardev", format!("socket,id=agent,server=on,wait=off,fd={}", self.agent_fd()));
             // QEMU makes what is not given in JSON first, which moves each disk up a slot. Running
             // guests have it so, except where the last disk would land on the first card.

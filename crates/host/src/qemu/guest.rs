@@ -78,7 +78,7 @@ impl Guest {
             let tap = open_tap(&config.bridge_helper, &nic.bridge, &senders).await;
             inherited.push(FdMapping { parent_fd: tap.map_err(io::Error::other)?, child_fd });
         }
-        if machine.spec.freeze {
+        if machine.spec.has_agent() {
             let listener = crate::bind(&dir.guest_agent_socket())?.into_std()?;
             inherited.push(FdMapping { parent_fd: listener.into(), child_fd: machine.agent_fd() });
         }

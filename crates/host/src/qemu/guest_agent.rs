@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Take};
 use tokio::net::UnixStream;
@@ -69,6 +70,17 @@ impl GuestAgent {
             return Ok(!was_thawed && error.to_string().contains("fsfreeze hook"));
         }
         Err(error)
+    }
+
+    /// The start of one of the guest's files.
+    pub async fn read_file(&mut self, path: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
+        let handle = self.call("guest-file-open", json!({"path": path})).await?;
+        let read =
+            self.call("guest-file-read", json!({"handle": handle, "count": bytes_max})).await;
+        self.call("guest-file-close", json!({"handle": handle})).await?;
+        BASE64_STANDARD
+            .decode(read?["buf-b64"].as_str().unwrap_or_default())
+            .map_err(io::Error::other)
     }
 
     pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {

@@ -56,6 +56,8 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
         kernel: spec.kernel.map(|root| add("kernel", root, Format::Raw)),
         initrd: spec.initrd.map(|root| add("initrd", root, Format::Raw)),
         cmdline: spec.cmdline.clone(),
+        ready: spec.ready.map(crate::flock_file::Ready::of),
+        ready_timeout: spec.ready.map(|test| test.timeout_s),
         freeze: spec.freeze,
         firmware_vars: None,
         disks: Vec::new(),

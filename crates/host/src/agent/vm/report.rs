@@ -6,6 +6,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Vm;
 use super::machine::{GRACE, LOOKS, Machine};
+use super::readiness::Readiness;
 use super::state::{LATE_POWER_OFF, Life};
 use crate::agent::freezer::Presence;
 use crate::hypervisor::{Doubt, Seen};
@@ -155,6 +156,7 @@ impl Vm {
             _ => None,
         };
         let last_words = if let Some(Phase::Gone(fault)) = self.phase() { fault } else { None };
+        let readiness = self.readiness();
         let has_failed =
             known.life == Life::Failed || (known.life == Life::Ended && known.has_died);
         let error = (last_words.or(machine.disk_fault.clone()).or(machine.fault.clone()))
@@ -163,6 +165,7 @@ impl Vm {
             .or_else(|| self.foreign_disk_warning(state))
             .or(self.network_fault.lock().clone())
             .or(self.warning.lock().clone())
+            .or(readiness.as_ref().and_then(Readiness::complaint))
             .or(known.has_lost_memory.then(|| MEMORY_LOST.into()))
             .or_else(|| self.advice().filter(|_| !known.is_shut));
         let stop = known.stop.filter(|(serial, _)| *serial == want.serial);
@@ -180,6 +183,8 @@ impl Vm {
             awaits,
             has_lost_memory,
             is_unbegun,
+            is_ready: readiness.as_ref().map(|it| *it == Readiness::Ready),
+            is_awaited: readiness == Some(Readiness::Awaited) && !self.has_moved_in(),
             error,
             time_left,
             outcome: None,

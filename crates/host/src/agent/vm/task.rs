@@ -1,7 +1,6 @@
 //! The one task that changes a guest's power. It feeds the [`Machine`], and does as that says.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::Txn;
@@ -152,7 +151,7 @@ impl Vm {
         }
         self.hypervisor.start(&self.revised()).await.map_err(|error| self.did_not_start(error))?;
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
-        if self.assignment.guest.is_some() && !self.has_spawned.load(Relaxed) {
+        if self.has_moved_in() {
             tokio::spawn(
                 self.ended.clone().run_until_cancelled_owned(self.clone().welcome(guest.clone())),
             );
