@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use site::{Hold, HoldRecord, Loss, Pin};
 
 use crate::journal::Chain;
+use crate::named::fresh_floor;
 use crate::{DiskError, DiskId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -205,6 +206,17 @@ fn fold_hold_id(id: &str) -> String {
 pub(crate) async fn open_fold_hold(tx: &Txn, id: &str) -> Result<Hold, CatalogError> {
     close_fold_hold(tx, id);
     Hold::open(tx, &fold_hold_id(id), "fold").await
+}
+
+/// A hold with no record, which costs no commit. It lasts for as long as [`is_floor_fresh`].
+pub(crate) async fn unrecorded_fold_hold(tx: &Txn, id: &str) -> Result<Hold, DiskError> {
+    Ok(Hold { id: fold_hold_id(id), floor: fresh_floor(tx).await? })
+}
+
+/// Whether the generation is still the one in which the hold began. Then it needs no record: the cycles so far
+/// sweep only under its floor, and later ones will see what this transaction pins.
+pub(crate) async fn is_floor_fresh(tx: &Txn, hold: &Hold) -> Result<bool, DiskError> {
+    Ok(hold.floor == fresh_floor(tx).await?)
 }
 
 pub(crate) fn close_fold_hold(tx: &Txn, id: &str) {

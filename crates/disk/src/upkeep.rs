@@ -7,7 +7,8 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Root;
 use futures::FutureExt;
-use site::Hold;
+use futures::future::OptionFuture;
+use site::{Hold, HoldError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
@@ -19,13 +20,15 @@ use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::live::{Attached, State};
 use crate::pace::Share;
-use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
+use crate::record::{
+    DiskRecord, Kept, close_fold_hold, is_floor_fresh, open_fold_hold, unrecorded_fold_hold,
+};
 use crate::runs::Effort;
 
-/// A fold starts at [its size](Share::fold_bytes) or at this age, which frees an idle disk's memory. Each costs two catalog writes.
+/// A fold starts at [its size](Share::fold_bytes) or at this age, which frees an idle disk's memory. Each costs a catalog write.
 const FOLD_AGE: Duration = Duration::from_secs(30);
 /// Separate writes are drafted ahead of the fold once they would take about this many chunks. That needs
-/// no catalog write of its own, and leaves a cut little to do.
+/// one catalog write for each fold, and leaves a cut little to do.
 const DRAFT_STRETCHES: usize = 128;
 
 #[derive(Clone, Copy)]
@@ -34,6 +37,12 @@ pub(crate) enum Goal<'a> {
     Checkpoint,
     Cut { position: u64, hold: &'a Hold },
     Detach,
+}
+
+impl Goal<'_> {
+    fn is_under(&self, hold: &Hold) -> bool {
+        matches!(self, Self::Cut { hold: own, .. } if *own == hold)
+    }
 }
 
 pub(crate) struct Folded {
@@ -53,6 +62,8 @@ pub(crate) struct Folding {
     awaited: watch::Sender<usize>,
     /// Set while folds in the background are being tried again because a chunk was missing.
     has_met_loss: AtomicBool,
+    /// The next hold is to be recorded, so that its work outlasts the start of a collection.
+    needs_lasting_hold: AtomicBool,
     profiled_at: parking_lot::Mutex<Option<Instant>>,
 }
 
@@ -214,7 +225,10 @@ impl Attached {
         let extend = async {
             let mut begun = match turn.clone().filter(|begun| self.is_current(begun)) {
                 Some(begun) => begun,
-                None => self.begin(Goal::Background, true).await?,
+                None => {
+                    self.folding.needs_lasting_hold.store(true, Relaxed);
+                    self.begin(Goal::Background, true).await?
+                }
             };
             // Kept even if it stays empty, so that its hold is opened only once.
             *turn = Some(begun.clone());
@@ -237,6 +251,8 @@ impl Attached {
             let edition = self.state.lock().edition;
             match self.try_fold(goal).await {
                 Err(_) if self.state.lock().edition != edition => {}
+                Err(DiskError::Unavailable(_)) if self.folding.needs_lasting_hold.load(Relaxed) => {
+                }
                 folded => return folded,
             }
         }
@@ -289,14 +305,18 @@ impl Attached {
 
     /// Starts from the catalog's root.
     async fn begin(&self, goal: Goal<'_>, has_work: bool) -> Result<Begun, DiskError> {
+        let (id, must_last) =
+            (&self.lease.disk, self.folding.needs_lasting_hold.swap(false, Relaxed));
         let begin = |tx| async move {
-            let record = self.lease.load(&tx).await?;
-            let hold = match goal {
-                Goal::Cut { hold, .. } => Some(hold.clone()),
-                _ if has_work => Some(open_fold_hold(&tx, &self.lease.disk).await?),
-                _ => None,
+            let hold = async {
+                Ok::<_, DiskError>(match goal {
+                    Goal::Cut { hold, .. } => Some(hold.clone()),
+                    _ if !has_work => None,
+                    _ if must_last => Some(open_fold_hold(&tx, id).await?),
+                    _ => Some(unrecorded_fold_hold(&tx, id).await?),
+                })
             };
-            Ok::<_, DiskError>((record, hold))
+            futures::try_join!(self.lease.load(&tx), hold)
         };
         let (parent, hold) = self.shared.catalog.transact(begin).await?;
         self.adopt(&parent);
@@ -402,15 +422,20 @@ impl Attached {
         goal: Goal<'_>,
         outcome: &Outcome,
     ) -> Result<(DiskRecord, crate::journal::Chain), DiskError> {
-        let mut record = self.lease.load(&tx).await?;
+        let is_fresh = OptionFuture::from(outcome.hold.as_ref().map(|it| is_floor_fresh(&tx, it)));
+        let (record, is_fresh) = futures::join!(self.lease.load(&tx), is_fresh);
+        let mut record = record?;
         record.require_edition(outcome.edition).inspect_err(|_| self.adopt(&record))?;
         let before = record.journal.clone();
         if before.folded != outcome.parent_position {
             return Err(DiskError::Unavailable("an earlier fold committed late; try again".into()));
         }
         record.require_length(outcome.root)?;
-        if let Some(hold) = &outcome.hold {
-            hold.require(&tx).await?;
+        if let (Some(hold), Some(false)) = (&outcome.hold, is_fresh.transpose()?) {
+            let held = hold.require(&tx).await;
+            let is_gone = matches!(held, Err(HoldError::Gone(_)));
+            self.folding.needs_lasting_hold.fetch_or(is_gone && !goal.is_under(hold), Relaxed);
+            held?;
         }
         self.keep_idle_cuts(&tx, &mut record).await?;
         if outcome.advances {

@@ -6,7 +6,7 @@
 //!
 //! A transfer brings `ROOT` from the top, trusting seals. An import builds it from the bottom, and
 //! pins each page as it goes. A fold replaces `ROOT` by `FOLDED`, which inherits `LEAF` unchecked and
-//! is not sealed. Pins are deleted, holds are closed or overtaken under their owners, writes miss a
+//! is not sealed. It needs no hold if the generation has not changed. Pins are deleted, holds are closed or overtaken under their owners, writes miss a
 //! node, cycles die or miss a node, sweeps run arbitrarily late, a disk is wiped or rolled back, and
 //! every copy of a chunk is lost. A node that catches up may be full for any length of time, and then
 //! copies stamps but only some chunks. A fold's or a transfer's page may be out of reach,
@@ -36,6 +36,7 @@ enum Break {
     MarkOnlyBelowSeals,
     FoldAnUnpinnedParent,
     CommitWithoutTheHold,
+    CommitAGenerationLate,
     CommitThoughOvertaken,
     SkipArrivingPins,
     ResealArrivingPages,
@@ -422,6 +423,7 @@ fn each_guard_is_needed() {
         (Break::MarkOnlyBelowSeals, PLAIN),
         (Break::FoldAnUnpinnedParent, PLAIN),
         (Break::CommitWithoutTheHold, PLAIN),
+        (Break::CommitAGenerationLate, PLAIN),
         (Break::CommitThoughOvertaken, OVERTAKEN),
         (Break::SkipArrivingPins, OVERTAKEN),
         (Break::ResealArrivingPages, OVERTAKEN),

@@ -181,9 +181,12 @@ impl Limits {
     }
 
     fn commit_fold(&self, state: &mut State, index: usize) {
-        let is_held = state.writers.remove(index).is_held;
+        let Writer { is_held, floor, .. } = state.writers.remove(index);
+        // Most folds record no hold, which is as if it were closed as soon as it was opened.
+        let slack = u64::from(self.breaks(Break::CommitAGenerationLate));
+        let is_fresh = state.generation <= u64::from(floor) + 1 + slack;
         let parent = state.pin.filter(|(top, _)| *top == ROOT);
-        if (is_held || self.breaks(Break::CommitWithoutTheHold))
+        if (is_held || is_fresh || self.breaks(Break::CommitWithoutTheHold))
             && (parent.is_some()
                 || (state.pin.is_none() && self.breaks(Break::FoldAnUnpinnedParent)))
         {

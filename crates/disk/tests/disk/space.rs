@@ -28,6 +28,30 @@ async fn collect_garbage(cluster: &Cluster) -> u64 {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_fold_records_no_hold_and_begins_again_if_collection_passes_it() {
+    let cluster = collecting(None).await;
+    let (site, block) = (cluster.site(), noise(1, 4096));
+    testing::create(&site, "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, block.clone(), true).await.unwrap();
+    let chunk = [format::Chunk::data(block.clone()).id()];
+    let is_stored = async || site.have(&chunk, 0).await.unwrap() == [true];
+
+    // It is left unpolled between storing its chunk and committing.
+    let mut fold = Box::pin(disk.checkpoint());
+    while !is_stored().await {
+        assert!(futures::poll!(&mut fold).is_pending());
+    }
+    assert!(site.catalog().list::<site::HoldRecord>("").await.unwrap().is_empty());
+    collect_garbage(&cluster).await;
+    assert!(!is_stored().await);
+
+    let root = fold.await.unwrap().root;
+    collect_garbage(&cluster).await;
+    assert_same(&tree::read_blob(&site, root).await.unwrap(), &block, "the folded disk");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn collection_spares_a_live_disk_and_its_uncommitted_cut() {
     let cluster = collecting(None).await;
     let (site, mut model) = (cluster.site(), noise(1, 8 * MIB).to_vec());
