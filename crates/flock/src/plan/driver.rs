@@ -13,10 +13,11 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::order::{Next, Order, doom};
+use super::lot::{self, Scales};
+use super::order::{HeldBack, Lot, Next, Order, doom};
 use super::record::{Closure, End, Item, Newcomer, PlanTask, Purpose};
 use super::turn::{Tenure, Turn};
-use super::{foresight, report, site, take_over};
+use super::{report, site, take_over};
 use crate::records::{Job, Outcome, Progress, Run};
 use crate::repair::needs;
 use crate::runner::Runner;
@@ -28,7 +29,7 @@ const BATCH_TIME: Duration = Duration::from_millis(250);
 const LOOK_PAUSE: Duration = Duration::from_secs(1);
 /// A wait for a time of day is cut into such pieces, since the clock may be set meanwhile.
 const CLOCK_TRUST: Duration = Duration::from_secs(60);
-/// A plan that cannot tell sooner which flocks will fit begins without knowing.
+/// If a destination takes longer to say which flocks of a lot will fit, they begin without that being known.
 const FORESIGHT_TIME_MAX: Duration = Duration::from_secs(20);
 
 struct Driver<'a> {
@@ -37,6 +38,11 @@ struct Driver<'a> {
     items: Vec<Item>,
     order: Order,
     turns: JoinSet<(usize, Item)>,
+    /// At most one lot, which has the `scales` meanwhile.
+    weighing: JoinSet<(Lot, HeldBack, Scales)>,
+    scales: Scales,
+    /// Some flock has begun since all were last weighed anew.
+    has_begun: bool,
     ups: UnboundedSender<usize>,
     unsaved: Vec<usize>,
     save_at: Option<Instant>,
@@ -93,11 +99,21 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
     let (ups, mut risen) = unbounded_channel();
     let mut order = Order::default();
     items.iter().enumerate().for_each(|(index, item)| order.add(index, item));
-    let (turns, unsaved) = (JoinSet::new(), Vec::new());
-    let mut driver =
-        Driver { runner, plan: plan.clone(), items, order, turns, ups, unsaved, save_at: None };
+    let mut driver = Driver {
+        runner,
+        plan: plan.clone(),
+        items,
+        order,
+        turns: JoinSet::new(),
+        weighing: JoinSet::new(),
+        scales: Scales::default(),
+        has_begun: false,
+        ups,
+        unsaved: Vec::new(),
+        save_at: None,
+    };
     if plan.task.ending.is_none() {
-        driver.weigh().await;
+        driver.weigh_anew().await;
     }
     let takes_all = plan.task.purpose != Purpose::List && plan.task.ending.is_none();
     let empties = takes_all && plan.task.each.is_some();
@@ -110,10 +126,12 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
     let mut newcomer = Box::pin(watch(seen.clone()));
     loop {
         driver.begin_due();
-        if driver.turns.is_empty() {
+        driver.weigh_next_lot();
+        if driver.is_idle() {
             driver.save().await?;
             driver.begin_deferred().await;
         }
+        let is_idle = driver.is_idle();
         let drained = async {
             if empties {
                 // In this order, since a job that ends may leave a need.
@@ -130,13 +148,18 @@ async fn drive(runner: &Runner, plan: Arc<Tenure>, items: Vec<Item>) -> Result<(
                 Ok((index, item)) => driver.end(index, item),
                 Err(error) => return Err(Error::Unavailable(error.to_string())),
             },
+            Some(weighed) = driver.weighing.join_next() => {
+                let (lot, found, scales) = weighed.map_err(|it| Error::Unavailable(it.to_string()))?;
+                driver.order.weighed(&driver.items, &lot, &found);
+                driver.scales = scales;
+            }
             () = at(driver.order.wake_at()) => {}
             changed = &mut newcomer, if empties => {
                 changed?;
                 seen = driver.look_for_newcomers().await?;
                 newcomer.set(watch(seen.clone()));
             }
-            drained = drained, if driver.turns.is_empty() => {
+            drained = drained, if is_idle => {
                 drained?;
                 // A look passes over a flock that has taken the name of one whose turn is not over.
                 if takes_all {
@@ -158,11 +181,32 @@ async fn at(time: Option<Instant>) {
     }
 }
 
+async fn unless_late(found: impl Future<Output = Result<HeldBack>>) -> HeldBack {
+    timeout(FORESIGHT_TIME_MAX, found).await.ok().and_then(Result::ok).unwrap_or_default()
+}
+
 impl Driver<'_> {
-    async fn weigh(&mut self) {
-        let found = Box::pin(foresight::held_back(&self.plan.flocks, &self.plan.task, &self.items));
-        let found = timeout(FORESIGHT_TIME_MAX, found).await.ok().and_then(Result::ok);
-        self.order.held_back = found.unwrap_or_default();
+    fn is_idle(&self) -> bool {
+        self.turns.is_empty() && self.weighing.is_empty()
+    }
+
+    async fn weigh_anew(&mut self) {
+        let found = Box::pin(lot::at_first(&self.plan.flocks, &self.plan.task, &self.items));
+        (self.order.held_back, self.has_begun) = (unless_late(found).await, false);
+    }
+
+    fn weigh_next_lot(&mut self) {
+        if self.weighing.is_empty()
+            && let Some(lot) = self.order.next_lot(&self.items)
+        {
+            let (plan, mut scales) = (self.plan.clone(), std::mem::take(&mut self.scales));
+            scales.keep(|path| self.order.is_ahead(path));
+            let items = Vec::from_iter(lot.indexes.iter().map(|index| self.items[*index].clone()));
+            self.weighing.spawn(async move {
+                let found = Box::pin(scales.add(&plan.flocks, &plan.task, &items));
+                (lot, unless_late(found).await, scales)
+            });
+        }
     }
 
     /// Call it while no flock is under way. What the deferred ones share has crossed by then.
@@ -170,13 +214,13 @@ impl Driver<'_> {
         if self.order.held_back.deferred.is_empty() {
             return;
         }
-        self.weigh().await;
-        self.begin_due();
-        // Those that may begin all come `after` one that is deferred.
-        if self.turns.is_empty() {
-            self.order.held_back.deferred.clear();
-            self.begin_due();
+        match self.has_begun {
+            true => self.weigh_anew().await,
+            // Those that may begin all come `after` one that is deferred.
+            false => self.order.held_back.deferred.clear(),
         }
+        self.begin_due();
+        self.weigh_next_lot();
     }
 
     fn begin_due(&mut self) {
@@ -191,6 +235,7 @@ impl Driver<'_> {
                 }
                 (Next::Begin(index), _) => {
                     let (item, ups) = (self.items[index].clone().into(), self.ups.clone());
+                    self.has_begun = true;
                     self.turns.spawn(Turn { plan: self.plan.clone(), index, item, ups }.take());
                     continue;
                 }

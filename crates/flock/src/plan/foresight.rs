@@ -1,7 +1,7 @@
 //! Which of a plan's flocks do not fit beside those before them.
 //!
-//! A dry run names them. The real run asks the same question, and holds them back until the others are
-//! through, so that those are the ones that fail.
+//! A dry run names them. The real run asks the same question, of one [lot](super::lot) of flocks at a time,
+//! and holds them back until the others are through, so that those are the ones that fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,12 +9,10 @@ use format::Name;
 use futures::{StreamExt, stream};
 use host::Mode;
 
-use super::intake::{self, Applicant, Glance, Scarce};
-use super::order::HeldBack;
+use super::intake::{self, Applicant};
 use super::record::{Action, Item, PlanTask, Purpose};
 use super::send;
-use crate::protect::admission::{self, Data, Demand, Hindrance, Verdict};
-use crate::protect::{candidates, readiness};
+use crate::protect::admission::{self, Data, Demand, Verdict};
 use crate::records::Flock;
 use crate::{Error, EstimateRequest, Estimated, Flocks, Result, Usage};
 
@@ -31,9 +29,9 @@ pub enum Costs {
 
 /// A move or a copy, tried by itself.
 pub struct Rehearsed {
-    flock: Flock,
-    to: Name,
-    applicant: Applicant,
+    pub(super) flock: Flock,
+    pub(super) to: Name,
+    pub(super) applicant: Applicant,
     /// At its source.
     gain: Usage,
     pub cost: Option<Estimated>,
@@ -108,7 +106,7 @@ async fn require_hosts(flocks: &Flocks, flock: &Flock, is_move: bool) -> Result<
 }
 
 /// Holds them against this site's quotas, and then against their destinations. See [`intake::ask`].
-pub async fn admit(flocks: &Flocks, all: &[Rehearsed]) -> Result<Verdict> {
+pub async fn admit(flocks: &Flocks, all: &[&Rehearsed]) -> Result<Verdict> {
     let here = Vec::from_iter(all.iter().map(|Rehearsed { flock, gain, .. }| Demand {
         flock,
         gain: *gain,
@@ -126,39 +124,4 @@ pub async fn admit(flocks: &Flocks, all: &[Rehearsed]) -> Result<Verdict> {
         verdict.add(intake::ask(flocks, to, &applicants).await?);
     }
     Ok(verdict)
-}
-
-/// The flocks that could take a quota or room from one before them. Where neither can run short, finding out
-/// costs one round trip.
-pub async fn held_back(flocks: &Flocks, task: &PlanTask, items: &[Item]) -> Result<HeldBack> {
-    let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
-    if open.len() < 2 || open.iter().all(|item| item.attempts > 0) {
-        return Ok(HeldBack::default());
-    }
-    let paths = &Vec::from_iter(open.iter().map(|item| item.flock.path()));
-    let projects = open.iter().map(|item| item.flock.project.clone()).collect();
-    let (mut glance, mut verdict) = (Glance { projects, bytes: 0 }, Verdict::default());
-    let mut scarce = glance.here(flocks).await?;
-    if task.purpose != Purpose::Failover {
-        let all = flocks.transact(|tx| async move { Ok(tx.get_many::<Flock>(paths).await?) });
-        let sizes = all.await?.into_iter().flatten().map(|flock| flock.usage().disk_bytes);
-        glance.bytes = sizes.fold(0, u64::saturating_add);
-        for to in BTreeSet::from_iter(open.iter().filter_map(|item| item.action.destination())) {
-            scarce = scarce.max(glance.at(flocks, &Name::new(to)?).await?);
-        }
-        if let Some(scarce) = scarce {
-            let costs = if scarce == Scarce::Room { Costs::Shown } else { Costs::Unasked };
-            let tried = rehearse(flocks, task, items, costs).await;
-            let sound = Vec::from_iter(tried.into_iter().flatten().flatten());
-            verdict = admit(flocks, &sound).await?;
-        }
-    } else if scarce.is_some() {
-        let mut listed = candidates::of(flocks, &task.from, &task.scope).await?.all;
-        let paths = BTreeSet::from_iter(paths);
-        listed.retain(|it| paths.contains(&it.key.path()));
-        verdict.refused = readiness::check(flocks, &listed).await?;
-    }
-    let Verdict { mut refused, deferred } = verdict;
-    refused.retain(|it| matches!(it.kind, Hindrance::Quota | Hindrance::Room));
-    Ok(HeldBack { deferred, crowded_out: refused.into_iter().map(|it| it.flock).collect() })
 }

@@ -13,6 +13,8 @@ use crate::{Error, Priority};
 pub const PLACES: usize = 128;
 /// One that takes longer goes on without its place, so that what is stuck holds up nothing for long.
 pub const PLACE_TIME_MAX: Duration = Duration::from_secs(10);
+/// The flocks of the first lot. Each later one has as many more as are under way, up to [`PLACES`].
+const LOT_MIN: usize = 32;
 
 #[derive(Debug, PartialEq)]
 pub enum Next {
@@ -31,15 +33,27 @@ pub struct Order {
     /// Those that have begun and not ended.
     open: BTreeSet<usize>,
     pub held_back: HeldBack,
+    /// A lot did not all fit beside flocks that were not up yet, which may have been counted twice.
+    awaits_ups: bool,
 }
 
 /// By their paths.
 #[derive(Default)]
 pub struct HeldBack {
+    /// They wait for their [lot](Order::next_lot).
+    pub unweighed: BTreeSet<String>,
     /// They fit only after the others, and wait until they are weighed again.
     pub deferred: BTreeSet<String>,
     /// They wait while any other is open or deferred, since they would take its quota or room.
     pub crowded_out: BTreeSet<String>,
+}
+
+/// Flocks to be weighed together, by rank.
+#[derive(Debug, PartialEq)]
+pub struct Lot {
+    pub indexes: Vec<usize>,
+    /// Some flock has begun and is not up, so its destination may or may not have counted it.
+    is_beside_others: bool,
 }
 
 /// Of a flock that comes after the one with this path.
@@ -76,6 +90,7 @@ impl Order {
     pub fn end(&mut self, index: usize, item: &Item) {
         self.places.remove(&index);
         self.open.remove(&index);
+        self.held_back.unweighed.remove(&item.flock.path());
         self.is_up.insert(item.flock.path(), item.end.as_ref().is_some_and(|end| end.is_good()));
     }
 
@@ -85,14 +100,18 @@ impl Order {
         if self.places.len() >= PLACES && !is_ending {
             return None;
         }
-        let HeldBack { deferred, crowded_out } = &self.held_back;
+        let HeldBack { unweighed, deferred, crowded_out } = &self.held_back;
         let is_among = |paths: &BTreeSet<String>, index: usize| {
             items[index].attempts == 0 && !is_ending && paths.contains(&items[index].flock.path())
         };
         let is_late = |index: usize| is_among(crowded_out, index);
-        let holds_back = !deferred.is_empty() || self.open.iter().any(|index| !is_late(*index));
+        let holds_back = !deferred.is_empty()
+            || !unweighed.is_empty()
+            || self.open.iter().any(|index| !is_late(*index));
         let late = self.waiting.iter().filter(|(_, index)| !holds_back && is_late(*index));
-        let is_free = |index: usize| !is_late(index) && !is_among(deferred, index);
+        let is_free = |index: usize| {
+            [crowded_out, deferred, unweighed].iter().all(|paths| !is_among(paths, index))
+        };
         let mut free = self.waiting.iter().filter(|(_, index)| is_free(*index)).chain(late);
         let (entry, next) = free.find_map(|entry @ &(_, index)| {
             let item = &items[index];
@@ -111,6 +130,50 @@ impl Order {
         self.open.insert(index);
         self.places.insert(index, (now + PLACE_TIME_MAX, priority));
         Some(next)
+    }
+
+    /// Whether a flock that was weighed must still be counted beside a new lot.
+    pub fn is_ahead(&self, path: &String) -> bool {
+        let HeldBack { unweighed, crowded_out, .. } = &self.held_back;
+        !self.is_up.contains_key(path) && !unweighed.contains(path) && !crowded_out.contains(path)
+    }
+
+    /// The flocks to weigh now, if few of those that have been weighed are left to begin.
+    pub fn next_lot(&mut self, items: &[Item]) -> Option<Lot> {
+        let HeldBack { unweighed, deferred, .. } = &self.held_back;
+        if unweighed.is_empty() || deferred.len() >= PLACES {
+            return None;
+        }
+        let path = |index: &usize| items[*index].flock.path();
+        let under_way = self.open.iter().filter(|it| !self.is_up.contains_key(&path(it))).count();
+        self.awaits_ups &= under_way > 0;
+        let waiting = self.waiting.iter().map(|(_, index)| *index);
+        let is_ready = |index: &usize| {
+            let are_needs_up = items[*index].after.iter().all(|it| self.is_up.contains_key(it));
+            let path = &path(index);
+            are_needs_up && self.is_ahead(path) && !deferred.contains(path)
+        };
+        if self.awaits_ups || waiting.clone().filter(is_ready).nth(LOT_MIN).is_some() {
+            return None;
+        }
+        let lot = waiting.filter(|index| unweighed.contains(&path(index)));
+        let indexes = Vec::from_iter(lot.take(PLACES.min(LOT_MIN + under_way)));
+        Some(Lot { indexes, is_beside_others: under_way > 0 })
+    }
+
+    /// Takes in what was `found` of a lot. Beside others only good news counts, and the rest is weighed again.
+    pub fn weighed(&mut self, items: &[Item], lot: &Lot, found: &HeldBack) {
+        for path in lot.indexes.iter().map(|index| items[*index].flock.path()) {
+            let (is_deferred, is_crowded_out) =
+                (found.deferred.contains(&path), found.crowded_out.contains(&path));
+            if lot.is_beside_others && (is_deferred || is_crowded_out) {
+                self.awaits_ups = true;
+                return;
+            }
+            self.held_back.unweighed.remove(&path);
+            self.held_back.deferred.extend(is_deferred.then(|| path.clone()));
+            self.held_back.crowded_out.extend(is_crowded_out.then_some(path));
+        }
     }
 
     /// When [`Self::next`] may have more to say though nothing else has happened.
@@ -189,6 +252,47 @@ pub mod tests {
         assert_eq!(due(order, &items, now), []);
         order.held_back.deferred.clear();
         assert_eq!(due(order, &items, now), [Next::Begin(2)]);
+    }
+
+    fn unweighed(count: usize) -> (Vec<Item>, Order) {
+        let items = (0..count).map(|index| item(&format!("f{index}"), Priority::Normal, &[]));
+        let items = Vec::from_iter(items);
+        let mut order = order(&items);
+        order.held_back.unweighed = items.iter().map(|item| item.flock.path()).collect();
+        (items, order)
+    }
+
+    #[test]
+    fn a_lot_begins_before_the_next_is_weighed_and_none_is_weighed_long_before_its_turn() {
+        let ((items, mut order), now) = (unweighed(1000), Instant::now());
+        let mut sizes = Vec::new();
+        assert_eq!(due(&mut order, &items, now), []);
+        while let Some(lot) = order.next_lot(&items) {
+            order.weighed(&items, &lot, &HeldBack::default());
+            sizes.push((lot.indexes.len(), due(&mut order, &items, now).len()));
+        }
+        assert_eq!(sizes, [(32, 32), (64, 64), (128, 32)]);
+    }
+
+    #[test]
+    fn a_flock_is_crowded_out_only_by_a_count_that_has_no_flock_twice() {
+        let ((items, mut order), now) = (unweighed(LOT_MIN + 3), Instant::now());
+        let first = order.next_lot(&items).unwrap();
+        order.weighed(&items, &first, &HeldBack::default());
+        assert_eq!(due(&mut order, &items, now).len(), LOT_MIN);
+
+        let crowded_out = BTreeSet::from([items[LOT_MIN + 1].flock.path()]);
+        let found = HeldBack { crowded_out, ..HeldBack::default() };
+        let second = order.next_lot(&items).unwrap();
+        order.weighed(&items, &second, &found);
+        assert_eq!(due(&mut order, &items, now), [Next::Begin(LOT_MIN)]);
+        assert_eq!(order.next_lot(&items), None);
+
+        (0..=LOT_MIN).for_each(|index| order.up(index, &items[index]));
+        let third = order.next_lot(&items).unwrap();
+        assert_eq!(third.indexes, [LOT_MIN + 1, LOT_MIN + 2]);
+        order.weighed(&items, &third, &found);
+        assert_eq!(due(&mut order, &items, now), [Next::Begin(LOT_MIN + 2)]);
     }
 
     #[test]

@@ -86,7 +86,8 @@ impl Flocks {
                 _ => {
                     let costs = if shows_costs { Costs::Shown } else { Costs::Hidden };
                     sent = Box::pin(try_each(self, task, &mut items, costs)).await?;
-                    let refused = Box::pin(foresight::admit(self, &sent)).await?.refused;
+                    let refused =
+                        Box::pin(foresight::admit(self, &Vec::from_iter(&sent))).await?.refused;
                     refused.into_iter().map(|it| (it.flock, it.cause)).collect()
                 }
             };

@@ -13,7 +13,7 @@ use site::{Hold, HoldRecord};
 use super::vm::Vm;
 use super::{Agent, ability};
 use crate::brake::Slow;
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Checkpoint, Unfolded};
 use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
@@ -139,6 +139,13 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             Ok(())
         };
         all(agent.open(&ids).await?.into_iter().map(fold)).await
+    });
+    router.handle_with(agent, |agent, _, Unfolded(ids)| async move {
+        let unfolded = |vm: &Arc<Vm>| {
+            let disks = vm.disks().unwrap_or_default();
+            disks.iter().map(|(_, disk)| disk.unfolded_bytes()).sum()
+        };
+        Ok(agent.open(&ids).await?.iter().map(unfolded).collect())
     });
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
 }
