@@ -31,6 +31,7 @@ pub fn start(
     wiring.spawn(runner::supervise);
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
+    wiring.spawn(commands::health::partners::keep_asking);
     guests::start(&wiring);
     pairing::start(&wiring);
     repair::start(&wiring);

@@ -80,10 +80,12 @@ fn describe(status: &api::Status) -> String {
     }));
     for pair in &link.paired {
         let trip = or_dash(link.round_trip_ms.map(|ms| format!("{ms:.0} ms")));
+        let age = setbacks.partner_age_s.get(&pair.site).filter(|age| **age >= 1.);
         lines.push(format!(
-            "Link:   to {}, round trip {trip}, {}",
+            "Link:   to {}, round trip {trip}, {}{}",
             pair.site,
-            describe_cap(pair.cap_bits_per_s)
+            describe_cap(pair.cap_bits_per_s),
+            age.map(|age| format!("; last heard {age:.1} s ago")).unwrap_or_default()
         ));
     }
     lines.extend(link.classes.iter().filter(|_| !link.paired.is_empty()).map(|class| {

@@ -1,5 +1,6 @@
 //! What `status` says of flocks, beside what it says of nodes.
 
+pub mod partners;
 pub mod setbacks;
 mod unprotected;
 
@@ -7,7 +8,6 @@ use std::collections::BTreeSet;
 
 use catalog::Txn;
 use format::Name;
-use futures::future::join_all;
 use link::PairedSite;
 use site::{Damage, Health, Loss, State, Trouble};
 
@@ -88,22 +88,14 @@ impl Flocks {
         self.name_disks(&mut health.problems).await?;
 
         health.degrade(self.describe_holes().await?);
-        health.degrade(self.jobs_held_up(&setbacks.cut_off_sites).await?);
+        health.degrade(self.jobs_held_up(setbacks).await?);
         health.degrade(lost_routes.iter().map(describe_route));
         Ok(())
     }
 
-    async fn jobs_held_up(&self, cut_off: &BTreeSet<String>) -> Result<Vec<Trouble>> {
+    async fn jobs_held_up(&self, setbacks: &Setbacks) -> Result<Vec<Trouble>> {
         let all = self.board.jobs().await?;
         let jobs = Vec::from_iter(all.running().map(|job| (all.progress(job).stalled, job)));
-        // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
-        let waiting = jobs.iter().filter(|(stalled, _)| stalled.is_none());
-        let mut silent = BTreeSet::from_iter(waiting.filter_map(|(_, job)| partner(job)));
-        let is_silent =
-            async |site: &Name| cut_off.contains(site.as_str()) || !self.is_answered_by(site).await;
-        let mut answers =
-            join_all(Vec::from_iter(silent.iter().copied().map(is_silent))).await.into_iter();
-        silent.retain(|_| answers.next() == Some(true));
 
         let (mut problems, mut causes) = (Vec::new(), Vec::new());
         for (stalled, job) in &jobs {
@@ -111,7 +103,9 @@ impl Flocks {
                 problems.push(Trouble::of("stranded", &job.id, stranded));
                 continue;
             }
-            let silence = partner(job).filter(|site| silent.contains(site));
+            // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
+            let silence =
+                partner(job).filter(|site| !setbacks.partner_age_s.contains_key(site.as_str()));
             let Some(cause) = stalled.clone().or(silence.map(describe_silence)) else { continue };
             if self.has_vms_waiting(job).await? {
                 let (id, flock) = (&job.id, job.flock.path());

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use format::Name;
 use futures::future::join_all;
-use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const SECOND_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// By `PROJECT/FLOCK`.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Faults {
     /// Why the last snapshot or copy failed.
     pub failing: BTreeMap<String, String>,
@@ -37,11 +36,10 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
 }
 
-/// Those that this site knows of and that its partners tell in time, and the partners that do not.
-pub async fn all(flocks: &Flocks) -> Result<(Faults, Vec<Name>)> {
-    let partners = flocks.catalog().list::<PairedSite>("").await?.into_iter();
+/// Those that this site knows of and that these partners tell in time, and the partners that do not.
+pub async fn all(flocks: &Flocks, partners: &[Name]) -> Result<(Faults, Vec<Name>)> {
     let (mut silent, near): (Vec<_>, _) =
-        partners.map(|(_, site)| site.name).partition(|site| flocks.link.is_cut(site));
+        partners.iter().cloned().partition(|site| flocks.link.is_cut(site));
     let mut faults = Faults::default();
     let (own, slow) = tokio::join!(own(flocks, None), faults.ask(flocks, near, TIMEOUT));
     faults.add(own?);
@@ -55,19 +53,23 @@ impl Faults {
         self.ask(flocks, sites, SECOND_TIMEOUT).await
     }
 
+    pub async fn told_by(flocks: &Flocks, site: &Name, timeout: Duration) -> Option<Self> {
+        flocks.link.call(site, &ListFaults, timeout).await.ok()?.ok()
+    }
+
     async fn ask(&mut self, flocks: &Flocks, sites: Vec<Name>, timeout: Duration) -> Vec<Name> {
-        let asks = sites.iter().map(|site| flocks.link.call(site, &ListFaults, timeout));
+        let asks = sites.iter().map(|site| Self::told_by(flocks, site, timeout));
         let (answers, mut silent) = (join_all(Vec::from_iter(asks)).await, Vec::new());
         for (site, answer) in sites.into_iter().zip(answers) {
             match answer {
-                Ok(Ok(theirs)) => self.add(theirs),
-                _ => silent.push(site),
+                Some(theirs) => self.add(theirs),
+                None => silent.push(site),
             }
         }
         silent
     }
 
-    fn add(&mut self, Self { failing, outrunning }: Self) {
+    pub fn add(&mut self, Self { failing, outrunning }: Self) {
         // This site has no record of a flock whose first copy it refused.
         self.failing.extend(failing.into_iter().filter(|(path, _)| is_path(path)));
         self.outrunning.extend(outrunning.into_iter().filter(|path| is_path(path)));

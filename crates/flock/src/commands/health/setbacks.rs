@@ -7,9 +7,10 @@ use futures::future::join_all;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
 use site::Trouble;
+use tokio::time::Instant;
 use utoipa::ToSchema;
 
-use super::{describe_silence, unprotected};
+use super::{describe_silence, partners, unprotected};
 use crate::protect::admission::Unready;
 use crate::protect::faults::{self, Faults};
 use crate::protect::{lateness, readiness};
@@ -39,23 +40,30 @@ pub struct Setbacks {
     pub unready: Vec<Unready>,
     /// Paired sites that none of this site's link nodes reaches.
     pub cut_off_sites: BTreeSet<String>,
+    /// No setback: for each paired site that answers, at most how old its part of this report is.
+    pub partner_age_s: BTreeMap<String, f64>,
 }
 
 impl Flocks {
     /// With the problems that name them.
     #[rpc::boxed]
     pub async fn setbacks(&self) -> Result<(Setbacks, Vec<Trouble>)> {
+        let (paired, heard) =
+            tokio::join!(self.catalog().list::<PairedSite>(""), partners::lately_heard(self));
+        let paired = Vec::from_iter(paired?.into_iter().map(|(_, site)| site.name));
+        let (heard, asked) = (heard?, Instant::now());
+        let due = Vec::from_iter(paired.iter().filter(|it| !heard.contains_key(*it)).cloned());
         let (stalled, lost, (late_flocks, mut silent), cut_off, faults, unready, gaps, unfrozen) = tokio::join!(
             host::stalled_disks(self.catalog()),
             host::lost_hosts(self.catalog()),
             lateness::late(self),
-            self.cut_off_sites(),
-            Box::pin(faults::all(self)),
+            self.cut_off_sites(&due),
+            Box::pin(faults::all(self, &due)),
             readiness::kept(self),
-            Box::pin(unprotected::find(self)),
+            Box::pin(unprotected::find(self, &paired, &heard)),
             Box::pin(unprotected::unfrozen(self))
         );
-        let (lost, cut_off, members) = (lost?, cut_off?, self.members());
+        let (lost, members) = (lost?, self.members());
         silent.extend(stalled.iter().filter(|it| it.1.is_none()).map(|(host, _)| host.clone()));
         let disks = Vec::from_iter(stalled.into_iter().flat_map(|(_, disks)| disks).flatten());
         let stalled_flocks = self.flocks_of(&disks).await?;
@@ -98,7 +106,14 @@ impl Flocks {
         }
         let ((mut faults, mut unheard), unready) = (faults?, unready?);
         unheard.retain(|site| !cut_off.contains(site));
-        problems.extend(faults.insist(self, unheard).await.iter().map(|site| {
+        let unheard = faults.insist(self, unheard).await;
+        let mut partner_age_s = BTreeMap::new();
+        for site in paired.iter().filter(|it| !unheard.contains(it) && !cut_off.contains(it)) {
+            let kept = heard.get(site).inspect(|it| faults.add(it.faults.clone()));
+            let age = kept.map_or(asked, |it| it.asked).elapsed();
+            partner_age_s.insert(site.to_string(), age.as_secs_f64());
+        }
+        problems.extend(unheard.iter().map(|site| {
             let text = format!(
                 "site {site} did not say in time how its schedules fare; check the link, and `status` there"
             );
@@ -153,18 +168,18 @@ impl Flocks {
             unfrozen_flocks,
             unready,
             cut_off_sites: cut_off.iter().map(Name::to_string).collect(),
+            partner_age_s,
         };
         Ok((setbacks, problems))
     }
 
-    async fn cut_off_sites(&self) -> Result<Vec<Name>> {
-        let ask = async |(_, site): (String, PairedSite)| {
+    async fn cut_off_sites(&self, sites: &[Name]) -> Vec<Name> {
+        let ask = async |site: &Name| {
             // A prober is asking it all the time.
-            let is_known = self.link.is_cut(&site.name) && self.outages.includes(&site.name);
-            (is_known || !self.link.answers(&site.name).await).then_some(site.name)
+            let is_known = self.link.is_cut(site) && self.outages.includes(site);
+            (is_known || !self.link.answers(site).await).then(|| site.clone())
         };
-        let asks = Vec::from_iter(self.catalog().list("").await?.into_iter().map(ask));
-        Ok(join_all(asks).await.into_iter().flatten().collect())
+        join_all(Vec::from_iter(sites.iter().map(ask))).await.into_iter().flatten().collect()
     }
 
     async fn flocks_of(&self, disks: &[disk::DiskId]) -> Result<BTreeSet<String>> {
@@ -178,10 +193,10 @@ impl Flocks {
     /// The flocks, by what comes before `/VM/DISK` in the ids of their disks.
     pub(super) async fn disk_owners(&self) -> Result<BTreeMap<String, String>> {
         let mut owners = BTreeMap::new();
-        for (path, flock) in self.catalog().list::<Flock>("").await? {
-            let Some(disks) = flock.disks else { continue };
-            let ids = disks.later_ids.into_values().chain([disks.id]);
-            owners.extend(ids.map(|id| (id, path.clone())));
+        for (path, flock) in self.catalog().table::<Flock>().await?.iter() {
+            let Some(disks) = &flock.disks else { continue };
+            let ids = disks.later_ids.values().chain([&disks.id]);
+            owners.extend(ids.map(|id| (id.clone(), path.clone())));
         }
         Ok(owners)
     }

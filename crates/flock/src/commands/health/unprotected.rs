@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use format::Name;
 use futures::future::try_join_all;
-use link::PairedSite;
 use model::failover::Need;
 use site::Trouble;
 
+use super::partners::Hearings;
 use super::setbacks::list;
 use crate::protect::{candidates, inventory, lack};
 use crate::records::Flock;
@@ -55,11 +55,14 @@ impl Gaps {
     }
 }
 
-/// With the problems that name them.
-pub async fn find(flocks: &Flocks) -> Result<(BTreeSet<String>, Vec<Trouble>)> {
-    let partners = flocks.catalog().list::<PairedSite>("").await?;
-    let partners = Vec::from_iter(partners.into_iter().map(|(_, site)| site.name));
-    let theirs = try_join_all(Vec::from_iter(partners.iter().map(|site| at_partner(flocks, site))));
+/// With the problems that name them. The partners that have not been `heard` are asked.
+pub async fn find(
+    flocks: &Flocks,
+    partners: &[Name],
+    heard: &Hearings,
+) -> Result<(BTreeSet<String>, Vec<Trouble>)> {
+    let theirs = partners.iter().map(|site| at_partner(flocks, site, heard.contains_key(site)));
+    let theirs = try_join_all(Vec::from_iter(theirs));
     let (theirs, own) = tokio::try_join!(theirs, here(flocks))?;
     let (mut paths, mut problems) = (BTreeSet::new(), Vec::new());
     for (home, gaps) in [(&flocks.name, own)].into_iter().chain(partners.iter().zip(theirs)) {
@@ -81,8 +84,10 @@ async fn here(flocks: &Flocks) -> Result<Gaps> {
     Ok(gaps)
 }
 
-async fn at_partner(flocks: &Flocks, home: &Name) -> Result<Gaps> {
-    inventory::try_refresh(flocks, home).await;
+async fn at_partner(flocks: &Flocks, home: &Name, is_fresh: bool) -> Result<Gaps> {
+    if !is_fresh {
+        inventory::try_refresh(flocks, home).await;
+    }
     let mut gaps = Gaps::default();
     for it in candidates::of(flocks, home, &Scope::default()).await?.all {
         let is_meant = match &it.need {
