@@ -4,6 +4,7 @@
 //! it. Every transaction checks the job's fencing number, so a runner that was given up for dead
 //! can change nothing when it wakes.
 
+mod neighbour;
 mod supervisor;
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

@@ -15,7 +15,7 @@ use crate::Flocks;
 use crate::records::{Flock, Label, Stamp};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a silent node may hold up a snapshot or a restore.
+/// How long a silent node may hold up a snapshot, a restore or the news of a launch.
 const PATIENCE: Duration = Duration::from_millis(400);
 
 #[derive(Serialize, Deserialize)]
@@ -62,7 +62,13 @@ impl Flocks {
 
     /// The least by which the clock of `node` is ahead of this one's, or behind it.
     pub(crate) async fn clock_lead(&self, node: &Name) -> Option<SignedDuration> {
-        Some(self.ask_time(self.members().get(node)?).await?.lead)
+        let members = self.members();
+        Some(timeout(PATIENCE, self.ask_time(members.get(node)?)).await.ok()??.lead)
+    }
+
+    /// Whether a link node neither answers nor refuses within `time`.
+    pub(crate) async fn lets_a_call_hang(&self, node: &Node, time: Duration) -> bool {
+        timeout(time, self.ask_time(node)).await.is_err()
     }
 
     /// The clock that dates the site's snapshots, or this node's while that one is silent.

@@ -5,6 +5,7 @@
 //! cannot disturb VMs that were launched after it.
 
 mod power;
+mod silence;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -109,7 +110,16 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
         }
         let bootable = withdraw_unbootable(runner, &mut assigned).await?;
         let flock = if bootable.is_ok() { flock } else { current(runner).await?.2 };
-        let started = hosts.start_in_order(runner, flock, &assigned).await?;
+        let is_new = |vm: &&Assignment| vm.guest.is_none() && !earlier.contains(&vm.launch);
+        let new = Vec::from_iter(assigned.iter().filter(is_new).cloned());
+        let started = tokio::select! {
+            biased;
+            started = hosts.start_in_order(runner, flock, &assigned) => started?,
+            withdrawn = Box::pin(silence::withdraw_unused(runner, &new)) => {
+                withdrawn?;
+                continue;
+            }
+        };
         let error = match started.and_then(|statuses| bootable.map(|()| statuses)) {
             Ok(mut statuses) => {
                 for status in statuses.iter_mut().filter(|vm| rebooted.contains(&vm.name)) {

@@ -30,6 +30,9 @@ pub async fn supervise(flocks: Flocks) {
         catalog.mirror::<Limits>(""),
         catalog.members_loaded()
     );
+    let (watcher, watched) = (flocks.clone(), runs.clone());
+    let watch = async move { super::neighbour::watch(&watcher, watched).await };
+    let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
     let mut tasks: BTreeMap<String, Supervised> = BTreeMap::new();
     loop {
         let (now, up) = (runs.borrow_and_update().clone(), members.borrow_and_update().clone());

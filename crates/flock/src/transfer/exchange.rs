@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use format::Name;
+use futures::FutureExt;
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::Mutex;
+use tokio::time::sleep;
 
 use super::forecast::Meter;
 use super::outgoing;
@@ -27,6 +29,8 @@ use crate::{Error, Flocks, Result};
 pub const HEARD_AGE_MAX: Duration = Duration::from_secs(1);
 /// How long a job that someone is waiting for tries to reach its destination for the first time.
 const OFFER_PATIENCE: Duration = Duration::from_secs(25);
+/// A letter that stopped guests wait for is sent again after this time, and then passes over a silent link node.
+const REPEAT_AFTER: Duration = Duration::from_secs(1);
 /// More than an answer takes to come back.
 const UNEXPLAINED_S: f64 = 1.0;
 /// A better figure is not worth a longer wait for the news that the guests run.
@@ -155,13 +159,28 @@ impl<'a> Exchange<'a> {
     /// Whether the destination has just said that it expects the flock, or says so in time.
     pub async fn is_expected(&self) -> bool {
         let has_said = self.runner.expected.lock().is_some_and(|at| at.elapsed() <= HEARD_AGE_MAX);
-        let says = async {
+        let says = async || {
             let (letter, task) = self.write(None).await.ok()?;
             let left = task.moving.and_then(|it| it.pause_left(jiff::Timestamp::now()));
             let sent = self.send(&letter, &task.to);
             tokio::time::timeout(left.unwrap_or(Duration::MAX), sent).await.ok()?.ok()?.arrival
         };
-        has_said || says.await == Some(Arrival::Expected)
+        let hedged = async {
+            tokio::select! {
+                biased;
+                said = Box::pin(says()) => said,
+                Some(said) = sleep(REPEAT_AFTER).then(|()| Box::pin(says())) => Some(said),
+            }
+        };
+        has_said || hedged.await == Some(Arrival::Expected)
+    }
+
+    /// Repeats the letter that is under way, and records nothing. Never returns.
+    pub async fn keep_repeating<T>(&self) -> T {
+        loop {
+            sleep(REPEAT_AFTER).await;
+            _ = self.ask().await;
+        }
     }
 
     async fn write(&self, ask: Option<Ask>) -> Result<(Letter, Outgoing)> {

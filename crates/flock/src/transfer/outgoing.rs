@@ -15,6 +15,7 @@ use super::wire::Report;
 use super::{begin, live};
 use crate::guests::stop::end_if_folded;
 use crate::guests::{memory, vms};
+use crate::handover::Departure;
 use crate::homes::take_back;
 use crate::project::giving_way;
 use crate::records::{
@@ -84,6 +85,15 @@ async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
             Err(error) if error.is_transient() => Err(error),
             resumed => tell(runner, Event::Restarted(resumed)).await,
         },
+        (Step::Following, Some(Move { live: None, departure: Departure::Given(_), .. }))
+            if task.ending.is_none() =>
+        {
+            tokio::select! {
+                biased;
+                talked = exchange.talk() => talked.map(drop),
+                never = Box::pin(exchange.keep_repeating()) => never,
+            }
+        }
         (Step::Parting, _) => {
             exchange.part().await?;
             leave(runner).await

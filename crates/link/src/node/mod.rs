@@ -256,8 +256,8 @@ impl LinkNode {
         })?;
         let mut tries = pairing.remotes.len().min(2);
         let (remote, connection) = loop {
-            let remote =
-                pairing.remote().map_err(|error| RpcError::Unreachable(error.to_string()))?;
+            let remote = pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok);
+            let remote = remote.map_err(|error| RpcError::Unreachable(error.to_string()))?;
             match remote.shared().await {
                 Ok(connection) => break (remote, connection),
                 Err(_) if tries > 1 => tries -= 1,
