@@ -22,7 +22,7 @@ use crate::entry::Entry;
 use crate::journal::{Nodes, Unreadable, recover};
 use crate::notices::Notices;
 use crate::pace::HostBudget;
-use crate::record::{Arriving, DiskRecord, close_fold_hold};
+use crate::record::{Arriving, DiskRecord};
 use crate::stalls::Stalls;
 use crate::{DiskError, DiskId, LiveDisk, boot};
 
@@ -208,23 +208,31 @@ impl Disks {
         G: Fn(Txn) -> F + Sync,
         F: Future<Output = Result<bool, CatalogError>> + Send,
     {
+        self.attach_with(id, None, guard).await
+    }
+
+    /// As [`Self::attach_if`], with no commit if the disk has been [attached for](crate::attach_for) this `token`.
+    pub async fn attach_with<G, F>(
+        &self,
+        id: &str,
+        token: Option<u64>,
+        guard: G,
+    ) -> Result<Arc<LiveDisk>, DiskError>
+    where
+        G: Fn(Txn) -> F + Sync,
+        F: Future<Output = Result<bool, CatalogError>> + Send,
+    {
         let guard = &guard;
         let take = |tx: Txn| async move {
-            let (allowed, record, least) =
+            let (allowed, record, _read_early) =
                 futures::join!(guard(tx.clone()), DiskRecord::require(&tx, id), tx.next_number(0));
             if !allowed? {
                 return Err(DiskError::Refused(id.to_owned()));
             }
             let mut record = record?;
-            record.attachment = least?.max(record.attachment + 1);
-            record.tell_holder(&tx, id);
-            record.holder = Some(self.me.clone());
-            record.journal.ticket = rand::random();
-            if record.journal.segments.is_empty() {
-                record.set_floor(&tx, id, None);
+            if token.is_none() || record.attached_for != token || record.holder.is_none() {
+                record.attach(&tx, id, &self.me, None).await?;
             }
-            record.save(&tx, id);
-            close_fold_hold(&tx, id);
             Ok(record)
         };
         let Shared { catalog, notices, .. } = &*self.shared;

@@ -56,8 +56,8 @@ pub use left_out::{complete_cut, cut_when_late};
 pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
 pub use record::{
-    Age, DiskState, after_restore, create, feed, had_journal, had_left_out, has_journal, remove,
-    state,
+    Age, DiskState, after_restore, attach_for, create, feed, had_journal, had_left_out,
+    has_journal, remove, state,
 };
 pub use replace::{ask_for_rest, replace_root};
 pub use repoll::repolling;

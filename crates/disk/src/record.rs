@@ -17,6 +17,9 @@ pub(crate) struct DiskRecord {
     pub attachment: u64,
     /// The one host that may write. `None` once it has detached or been fenced.
     pub holder: Option<Name>,
+    /// Names the one process that may take up the present attachment with no commit. See [`attach_for`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attached_for: Option<u64>,
     pub root: Root,
     /// See [`crate::replace`].
     #[serde(default, skip_serializing_if = "is_first")]
@@ -183,6 +186,26 @@ impl DiskRecord {
         Ok(catalog.get::<Self>(id).await?.is_some_and(|now| now.journal == self.journal))
     }
 
+    /// Makes `host` the one writer, and saves the record.
+    pub async fn attach(
+        &mut self,
+        tx: &Txn,
+        id: &str,
+        host: &Name,
+        process: Option<u64>,
+    ) -> Result<(), CatalogError> {
+        self.attachment = tx.next_number(self.attachment).await?;
+        self.tell_holder(tx, id);
+        (self.holder, self.attached_for) = (Some(host.clone()), process);
+        self.journal.ticket = rand::random();
+        if self.journal.segments.is_empty() {
+            self.set_floor(tx, id, None);
+        }
+        self.save(tx, id);
+        close_fold_hold(tx, id);
+        Ok(())
+    }
+
     pub fn lease(&self, id: &str) -> Lease {
         Lease { disk: id.to_owned(), incarnation: self.incarnation, attachment: self.attachment }
     }
@@ -271,6 +294,7 @@ pub async fn create(
         incarnation: rand::random(),
         attachment: replaced.map_or(0, |replaced| replaced.attachment + 1),
         holder: None,
+        attached_for: None,
         root,
         edition: 0,
         rest: None,
@@ -286,6 +310,17 @@ pub async fn create(
     };
     record.save(tx, id);
     Ok(())
+}
+
+/// Attaches a disk that has no writer and no journal on behalf of a host, so that many hosts' disks share one
+/// commit. Only one process must know the `token`, and it must [use](crate::Disks::attach_with) that only once.
+pub async fn attach_for(tx: &Txn, id: &str, host: &Name, token: u64) -> Result<(), CatalogError> {
+    match DiskRecord::load(tx, id).await? {
+        Some(mut record) if !record.state().journal_open => {
+            record.attach(tx, id, host, Some(token)).await
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Deletes a disk, if it exists. Its journal's nodes notice by themselves.

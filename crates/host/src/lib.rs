@@ -45,8 +45,8 @@ pub use moving::{Route, Sent};
 pub use placement::{NoRoom, Room};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, flocks_on, may_linger, oust,
-    revise, unassign, vm_counts,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, attach_disks, flocks_on,
+    may_linger, oust, revise, unassign, vm_counts,
 };
 pub use spec::{DiskSpec, Nic, ReadyTest, VmSpec, leaders, waves};
 pub use status::{

@@ -10,6 +10,7 @@ use std::time::Duration;
 use catalog::{Catalog, CatalogError, Dump, Record, Txn};
 use disk::DiskId;
 use format::Name;
+use futures::future::try_join_all;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,9 @@ use crate::paths::RunDir;
 use crate::spec::is_zero;
 use crate::strays::Strays;
 use crate::{Author, Nic, VmSpec, Waiting, Want};
+
+/// Keeps a launch's transaction small.
+const ATTACHED_AT_ONCE_MAX: usize = 512;
 
 /// One VM that a host should be serving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,6 +151,9 @@ pub(crate) struct HostFacts {
     pub stamped_in: Option<String>,
     #[serde(default)]
     pub lacks_qemu_hook: bool,
+    /// Drawn by each agent as it starts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agent: Option<u64>,
 }
 
 impl Record for HostFacts {
@@ -175,6 +182,11 @@ impl Assignment {
     /// Those that the agent connects.
     pub(crate) fn cards(&self) -> &[Nic] {
         if self.mode == (Mode::Qemu { network: true }) { &self.spec.nics } else { &[] }
+    }
+
+    /// Lets one agent take up the attachments that were made with this launch.
+    pub(crate) fn token(&self, agent: u64) -> u64 {
+        agent ^ format::Fingerprint::of_data(self.launch.as_bytes()).prefix()
     }
 
     pub(crate) fn guest_id(&self) -> VmId {
@@ -209,6 +221,20 @@ pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogE
     vm.sockets = vec![vm.guest_id().launch];
     vm.save(tx);
     Ok(vm)
+}
+
+/// Attaches the disks of VMs that this transaction has assigned, which spares each of their hosts a commit.
+/// A host attaches any others itself.
+#[rpc::boxed]
+pub async fn attach_disks(tx: &Txn, vms: &[Assignment]) -> Result<(), CatalogError> {
+    let attach = async |(vm, id): (&Assignment, &DiskId)| {
+        let (facts, _read_early) =
+            tokio::join!(tx.get::<HostFacts>(&vm.host), disk::has_journal(tx, id));
+        let Some(agent) = facts?.and_then(|it| it.agent) else { return Ok(()) };
+        disk::attach_for(tx, id, &vm.host, vm.token(agent)).await
+    };
+    let disks = vms.iter().flat_map(|vm| vm.disks.iter().map(move |id| (vm, id)));
+    try_join_all(Vec::from_iter(disks.take(ATTACHED_AT_ONCE_MAX).map(attach))).await.map(drop)
 }
 
 /// Records that an assignment which was read in this transaction has more disks or longer ones. Its

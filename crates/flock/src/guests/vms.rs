@@ -399,7 +399,10 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             assigning
                 .push(host::assign(&tx, transit.into_iter().fold(vm, |vm, b| b.launch(&tx, vm))));
         }
-        try_join_all(assigning).await?;
+        let new = try_join_all(assigning).await?;
+        if transits.is_empty() {
+            host::attach_disks(&tx, &new).await?;
+        }
         flock.save(&tx);
         Ok(read(&tx, &job).await?.2)
     };

@@ -99,6 +99,7 @@ pub async fn start(
     }
     let host = Host {
         began: (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()),
+        agent: rand::random(),
         tickets: TicketsByLaunch::default(),
         unplugged: data_dir.join(UNPLUGGED),
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
@@ -199,6 +200,8 @@ struct Host {
     began: (Duration, Instant),
     config: Config,
     me: Name,
+    /// See [`HostFacts::agent`].
+    agent: u64,
     site: Site,
     link: Link,
     may_attach: MayAttach,
@@ -290,6 +293,7 @@ impl Host {
             stops_guests: self.config.stops_guests(),
             stamped_in: Some(paths::boot()),
             lacks_qemu_hook: self.config.qemu_hook.is_none(),
+            agent: Some(self.agent),
         };
         self.site.catalog().put(&self.me, facts).await
     }

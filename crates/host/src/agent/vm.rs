@@ -54,6 +54,8 @@ pub struct Vm {
     shown: watch::Sender<Option<Machine>>,
     /// The launch has been served before, by an earlier agent or until a fence.
     is_inherited: bool,
+    /// Or has tried to.
+    has_attached: AtomicBool,
     /// It was then open to someone else's hypervisor.
     was_foreign: bool,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
@@ -136,6 +138,7 @@ impl Vm {
             wants: watch::Sender::new(assignment.want),
             shown: watch::Sender::new(None),
             is_inherited,
+            has_attached: AtomicBool::new(false),
             was_foreign,
             exported: Arc::default(),
             assignment,
@@ -294,7 +297,9 @@ impl Vm {
             }
         }
         let assigned = |tx: Txn| async move { self.assignment.stands(&tx).await };
-        let attach = |id| self.host.disks.attach_if(id, assigned);
+        let is_first = !self.is_inherited && !self.has_attached.swap(true, Relaxed);
+        let token = is_first.then(|| self.assignment.token(self.host.agent));
+        let attach = |id| self.host.disks.attach_with(id, token, assigned);
         let attaching = Vec::from_iter(revised.disks[disks.len()..].iter().map(|id| attach(id)));
         let attached = join_all(attaching).await;
         for (spec, disk) in revised.spec.disks[disks.len()..].iter().zip(attached) {
