@@ -184,6 +184,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Waiting jobs](waiting-jobs.md) | One prober for each site wakes the jobs that need it |
 | [Many schedules](many-schedules.md) | An idle flock's turn notes only the time |
 | [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
+| [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
+| [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
+| [Silent nodes while guests are stopped](silent-nodes.md) | A paused host costs 4 s instead of 24. A link node's cost came from its silence, not its death |
 | [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
 
 ## Live moves
