@@ -32,3 +32,73 @@ In the first row the whole gain is the destination's, from 21.9 to 10.6. **The a
 | Figures only in the runner's memory | Every reader would wait for a link node that is paused, and figures would go back when one dies |
 | Figures only at each 2% | A transfer of ten hours would show nothing for twelve minutes |
 | No first cut of an idle flock | The cut also stores the boot profiles |
+
+## Again at 0.10.0
+
+A move with its boots took 144 commits, of which most were for single disks, and the aim was 40. Only one host's transactions share a commit, so the count grows with the hosts.
+Counted by their closures, a move of 40 written disks made 40 transactions each for its first cut, its last folds and its attachments, and about 29 for all else.
+
+### A fold's hold
+
+| Option | Outcome |
+|---|---|
+| One standing hold for each host | Not built. It must give way to collection and be renewed, and a dead host leaves one behind |
+| **No record, if the fold commits in the generation in which it began** | Chosen. Such a fold is as safe as one whose hold opened and closed between two cycles. One that a cycle passes begins again with a record |
+| The same for folds that are drafted ahead | Not built. They last up to 30 s, so each cycle would make every busy disk store its draft twice |
+
+The collector's model needed no new state: a hold that is never recorded is one that is closed at once. It finds the loss if one more generation is allowed.
+
+### Attachments
+
+The transaction that assigns the VMs now attaches their disks, and each host only reads that. Two agents of one name must never share an attachment, so it names the agent's process and the launch, and is taken up once.
+A disk with a journal or a holder, and any second try, goes the old way.
+
+### Reservations
+
+Shards had ended the conflicts only for disks that are small beside the room. A thin flock reserved its full size, passed its shard's share, and so read every reservation and rewrote the allowance.
+One such transaction took 3.6 s, while its move held a place in the queue. The source now sends what the maps hold, and the move reserves twice that and 64 MiB, if that is less.
+
+### Figures
+
+Flocks of 40 disks on 40 hosts a site, each disk written just before. The counts are for each flock, over both sites, with no boots and with the sites' idle work. Single runs at a load of 50 to 200, with every disk read back.
+
+| | bc1f6946 | With the holds and reservations | And the attachments |
+|---|--:|--:|--:|
+| Commits, one flock alone | 156 | 160 | 122 |
+| Commits, 40 at once | 127 | 119 | 90 |
+| Conflicts, 40 at once | 2.4 | Under 1 | Under 1 |
+
+The holds gain nothing in the first row, since its first cut left the last folds nothing to store. They save one commit of two in each fold that has writes, which was not counted apart. No change in time could be seen at that load.
+
+**The aim is missed.** The first cut and the last folds still cost a commit for each host, and a boot adds one for each journal and each later fold.
+A flock's own commit for its last roots would remove one of those four. It needs hosts to hand their folds' results to the job, and was not built.
+A node that merges many hosts' commits would remove them all, but the leader already logs them together, so that only moves its calls elsewhere. At 4,000 to 9,000 transactions a second, 1,000 moves on 1,000 hosts keep each leader busy for 10 to 30 s.
+
+### Commits are not the bottleneck on 16 hosts
+
+A flock's move made about 2,600 calls, and no function had 3% of the processor time outside the kernel's wake-ups.
+
+| Calls for a flock of 40 disks, at bc1f6946 | |
+|---|--:|
+| Questions about chunks, mostly the destination's walk of each disk | 986 |
+| Reads of the catalog, and the heartbeats and appends behind them | 730 |
+| The walk's tasks, and its requests over the link | 300 |
+| Deleting journals | 120 |
+| Commits | 64 |
+
+A site of under 20 nodes sends each question at once. [Letting them wait](commits-of-a-move/linger.patch) as on 30 nodes cut those calls from 1,054 and 1,078 to 686 and 687, in four runs of 48 flocks.
+The processor time went only from 1,195 and 1,126 ms to 1,112 and 1,111, and the cost to a fast link was not measured, so it was left out. Walking a flock's small disks together is the next thing to try.
+
+### The critical path of a repeat move
+
+Counted from a trace and the code, for guests that stop at once. No time was measured for it.
+
+| Until the guests start | Trips of 40 ms | Commits in turn |
+|---|--:|--:|
+| Record the job, lock, cut, and record the round and its offer | | 7 |
+| The offer, its record, the reservation, and the answer | 2 | 3 |
+| Lock, ask the guests, withdraw them, fold, and hand over | | 5 |
+| The hand-over, its record, and the assignment with the attachments | 1 | 2 |
+
+The attachments were an eighteenth. At 5 ms a commit that is 0.21 s, of which the link's 0.12 s cannot go, and about eight commits are needed by the protocol. So merging commits can gain about 45 ms.
+[A repeat move ran](cost-of-0.10.0.md) after 1.0 to 1.2 s, which this path does not explain. The rest must be its cut, its folds and its boot's reads. The 0.2 s between the two releases lies within their ranges, and was not looked into.

@@ -19,8 +19,9 @@ def trial(sites: Sites, control: bool) -> tuple[bool, str]:
     sites.run("site", "pair", "east", "west")
     sites.load("east", "seed", {"vm": b"seed".ljust(8192)})
     names = [f"{'go' if number < MOVED else 'stay'}{number:03}" for number in range(CLONES)]
+    clone = "launch", "east:seed", "--disks-only", "--as"
     with ThreadPoolExecutor(4) as pool:
-        list(pool.map(lambda it: sites.run("launch", "east:seed", "--as", it, "--disks-only"), names))
+        list(pool.map(lambda name: sites.run(*clone, name), names))
     sites.run("project", "set", "west", "default", "--cpus", MOVED if control else ROOM)
 
     command = "site", "evacuate", "east", "west", "--match", "go*"
