@@ -53,8 +53,11 @@ async fn withdraw_unwritten(runner: &Runner, vms: &[Assignment]) -> Result<bool>
             try_join_all(each).await.map(|each| each.contains(&true))
         };
         let written = try_join_all(Vec::from_iter(assigned.iter().map(has_written))).await?;
-        let unwritten = assigned.iter().zip(&written).filter(|(_, has_written)| !**has_written);
-        unwritten.for_each(|(vm, _)| host::unassign(&tx, vm));
+        for (vm, has_written) in assigned.iter().zip(&written) {
+            if !has_written {
+                host::oust(&tx, vm).await?;
+            }
+        }
         Ok(written.contains(&false))
     };
     runner.update(withdraw).await
