@@ -37,4 +37,5 @@ The first row would have been about 1.6 GB of memory and 5 GB of file at 1,000 f
 
 A flock's record lists its snapshots, at 416 bytes each, and every transaction on the flock carries it. Four flocks of 40 disks, one of them busy, were cut each second,
 with about 2.8 cuts for each copy. Keeping 100 and not 3 changed no count of commits, reads or calls. It raised the bytes of calls from 2.1 to 5.3 MB a copy, and
-processor time from 499 to 540 ms, in one run each. The cure is a record of its own for the older entries. That was not built, since every rule reads the list with no I/O.
+processor time from 499 to 540 ms, in one run each. With the mended scheduler, `bench/turns.py --flocks 4 --every 1 --keep 100 --settle 115 --seconds 25 --hosts 2 --nodes 3`
+gave 3.5 MB and 414 ms, against 1.6 MB and 411 ms with `--keep 3`. Those times are mostly the idle cluster's, so they hide a few milliseconds. The cure is a record of its own for the older entries. That was not built, since every rule reads the list with no I/O.

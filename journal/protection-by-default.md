@@ -18,6 +18,9 @@ One pure function says whether a flock is owed its project's plan. A new flock g
 without. That costs one read. All others get it from a pass that the command runs, and that one link node repeats whenever a flock may have come.
 The pass keeps no state but the project's record, so it finishes a command that was cut off. Hand-overs and promotions do not wait for it.
 
+With 300 stopped flocks of one 1 MiB disk, all alike, `project set --protect` returned in 3.6 s, and every first copy was complete after 5.6 s. Narrowing
+the rules, with both sites counted, took 2.0 s. That was one run of the developers' build on a busy machine, with three nodes a site and 80 ms between them.
+
 ## Who may lose what
 
 A project's rule reaches flocks that nobody was asked about: one that moves in, or comes back. So the record lists the flocks that the command counted, until it has reached them.
