@@ -27,7 +27,7 @@ While the disk is slow, the crew grows to its bound, about one wake-up at a time
 | Repair and comparisons | none | 16 |
 | Taking in marks | none | 1 |
 
-Bulk work that makes way for guests has as many again, at a low priority.
+Bulk work that makes way for guests has as many again, at a low priority. A host's folds still take a thread for each piece that they cut.
 
 ## Gain
 
@@ -40,6 +40,26 @@ Two sites of 30 storage nodes and 4 hosts, with 100 disks written for 12 s, and 
 | 200 | 2,085 | 1,548 | 17 | 19 |
 
 In runs that were made in turn, the median node that only stores had 23 to 29 threads before, and 15 to 19 after.
+
+Two sites of 300 were tried at a load of 300 to 400, and given up after four minutes of forming. Their first 507 processes had 6,020 threads.
+
+## Small requests
+
+An append's reply now leaves from the thread that wrote it, and no task waits for a turn. Three runs of 3 s, both builds at once, with data in memory at a load of 100 to 140.
+The later build also has [pacing](pacing-writers.md) and skips a copy of each append.
+
+| On the host and three nodes | Before | After |
+|---|--:|--:|
+| Context switches for a lone 4 KiB write | 21.2, 21.3, 21.2 | 14.7, 14.2, 16.2 |
+| Processor µs, with the client's | 1,008, 1,085, 1,059 | 943, 929, 975 |
+| Context switches with a flush | 33.8, 34.8, 34.3 | 31.1, 32.3, 32.0 |
+| Processor µs | 1,497, 1,544, 1,532 | 1,553, 1,585, 1,514 |
+
+The target of 120 µs for a lone write is not met, and could not be timed on that machine. A model's prototype appended on the connection's own task, and
+was 1.49 times as fast as 0.9.0, but a stalled disk would stop the node's pings. Two safe forms of that are not built:
+
+- Move a journal's connection to a thread of its own after its first append. Its socket would have to change runtimes.
+- Let one worker at a time append in place, and have a watchdog wake another if that takes 10 ms. Tokio does not promise that the other then polls the sockets.
 
 ## A wrong turn
 

@@ -37,7 +37,8 @@ def kinds(machines: bool, seconds: float) -> list[str]:
 def damage(files: str, start: float, share: float) -> str:
     """A script that overwrites that share of each file, and at least 64 bytes, with noise."""
     return (
-        f'for f in {files}; do [ -s "$f" ] || continue; n=$(($(stat -c %s "$f") / 64));'
+        f'for f in {files}; do [ -f "$f" ] && [ -s "$f" ] || continue;'
+        'n=$(($(stat -c %s "$f") / 64));'
         f"head -c $((64 + n * {share * 1000:.0f} / 1000 * 64)) /dev/urandom |"
         f'dd of="$f" bs=64 conv=notrunc seek=$((n * {start * 1000:.0f} / 1000)) 2> /dev/null; done'
     )
@@ -141,7 +142,7 @@ class Saboteur:
         if kind == "roll back":
             node, fault.node = self._copied, self._copied.name
         if kind == "damage":
-            files = "store/packs/* store/marks/* journal/* catalog/catalog.redb"
+            files = "store/packs/* store/marks/* journal/* journal/*/* catalog/catalog.redb"
             first = damage(files, self.random.uniform(0, 0.9), self.random.choice((0, 0.05)))
             first += self.random.choice(("", "; rm -rf store/index"))
         async with self.cluster.killed([node], first):

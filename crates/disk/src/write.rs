@@ -68,9 +68,9 @@ impl Attached {
     async fn await_budget(&self, cost: u32) -> Result<Option<OwnedSemaphorePermit>, DiskError> {
         let mut site_full = self.site_full.subscribe();
         let wait = async {
-            if site_full.borrow().is_none() {
-                self.pacer.admit(cost, || self.rate()).await;
-            }
+            // Nothing is gained by making the rest last while folds fail.
+            let rate = || self.rate().filter(|_| self.site_full.borrow().is_none());
+            self.pacer.admit(cost, rate).await;
             tokio::select! {
                 biased;
                 budget = self.budget.clone().acquire_many_owned(cost) => Ok(budget.ok()),

@@ -80,9 +80,10 @@ async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
     excess.await.unwrap();
     assert_ne!(testing::state(&site, "d").await.root, blank);
 
-    let first = crate::segments(&cluster, 0).pop().unwrap();
+    // A segment ends once it holds 256 MiB, and holds only what was synced.
+    let first = testing::journal_files(&cluster, "d").await.pop().unwrap();
     for _ in 0..64 {
-        disk.write(0, data.clone(), false).await.unwrap();
+        disk.write(0, data.clone(), true).await.unwrap();
     }
     eventually("a folded segment is deleted", async || !first.exists()).await;
     let root = disk.detach().await.unwrap().root;

@@ -113,7 +113,10 @@ async fn a_stream_is_on_three_nodes_when_it_is_answered_and_opens_no_hold() {
         let data = noise(at as u64, 2 * MIB);
         disk.write(at as u64, data.clone(), false).await.unwrap();
         for node in 0..3 {
-            let files = segments(&cluster, node).into_iter().flat_map(std::fs::read);
+            // The parts first, since a sync moves their entries to the segment's file.
+            let paths = segments(&cluster, node);
+            let parts = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
+            let files = parts.map(|part| part.path()).chain(paths.clone()).flat_map(std::fs::read);
             let kept = Vec::from_iter(files).concat();
             assert!(data.chunks(MIB).all(|entry| kept.windows(MIB).rev().any(|it| it == entry)));
         }
