@@ -139,6 +139,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Overload](catalog-overload.md) | Windows, priorities and fates by client. At three times its peak the catalog goes on working, where it fell to nothing |
 | [What a transaction costs](catalog-speed.md) | Shared entries and checkpoints with no copy nearly halve it. It is still four times the roofline |
 | [Joined reads](joined-reads.md) | A transaction's joined reads share one request, which halves the move of a flock of 6,656 disks |
+| [Errands](errands.md) | The transactions of one letter or turn share a round of heartbeats, and fetch only what has changed |
 | [A voter with an old or empty disk](voter-recovery.md) | It polls its peers before it votes, and doubts those that did not answer. Three simpler rules lose data in the model |
 | [Restored catalogs](restored-catalogs.md) | Every node keeps the paired sites' names, and a restore waits for a majority's lists |
 | [Returning voters](returning-voters.md) | Every node keeps the latest restore, and the first leader after an outage asks them all |
@@ -183,6 +184,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Changing a flock in place](changing-a-flock.md) | Each change is one transaction, and a running VM's host catches up with it |
 | [Waiting jobs](waiting-jobs.md) | One prober for each site wakes the jobs that need it |
 | [Many schedules](many-schedules.md) | An idle flock's turn notes only the time |
+| [Fresh copies of a thousand flocks](fresh-copies.md) | Small copies take no place, and a backlog waits uncut. A turn has half the calls, which is far from enough: what waves should be |
 | [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
 | [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
 | [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
