@@ -1,7 +1,7 @@
 //! Whether a site has been silent for long enough to be failed over. The rules alone, with no I/O and no clock.
 //!
-//! West asks east twice a second, from the moment that it finds east cut off. East dies at noon, and the operator
-//! fails it over at 12:10. West has its [`PATIENCE`] of silence by then, and only gives east a [`LAST_CHANCE`].
+//! All of the silence must follow the command. East may only have been cut off before that, and then it has not been
+//! down for long enough to notice. See journal/counting-silence.md.
 //!
 //! The operator's [`Word`] is about one [outage](crate::outage). If east comes back and asks which flocks west has
 //! taken, it runs the others. So that question ends the word, even if west's own questions never get through.
@@ -10,8 +10,6 @@ use std::time::Duration;
 
 /// Outlasts an election there, and the finding that one of its link nodes is silent.
 pub const PATIENCE: Duration = Duration::from_secs(8);
-/// So much of the silence must follow the word. It outlasts a new connection and a question.
-pub const LAST_CHANCE: Duration = Duration::from_secs(2);
 pub const ASK_PAUSE: Duration = Duration::from_millis(500);
 /// A longer gap between two answers of this site's catalog breaks the silence, which may be this node's own.
 pub const GAP_MAX: Duration = Duration::from_secs(2);
@@ -63,21 +61,16 @@ impl Silence {
         *self = Self { able: self.able.max(Some(asked)), returns: self.returns, ..Self::new(now) };
     }
 
-    pub fn is_able_since(&self, time: Time) -> bool {
-        self.able >= Some(time)
-    }
-
     pub fn is_down(&self, word: Word, now: Time) -> bool {
         self.returns == word.returns
-            && self.to >= self.from + PATIENCE
-            && word.given.is_none_or(|given| self.to >= given + LAST_CHANCE)
+            && self.to >= self.from.max(word.given.unwrap_or_default()) + PATIENCE
             && now <= self.to + GAP_MAX
     }
 
     /// For a caller that has waited since `began`. `None` if it must wait on.
     pub fn judge(&self, word: Word, began: Time, now: Time) -> Option<Finding> {
         match () {
-            () if self.is_able_since(began) => Some(Finding::Able),
+            () if self.able >= Some(began) => Some(Finding::Able),
             () if self.returns > word.returns => Some(Finding::Returned),
             () => self.is_down(word, now).then_some(Finding::Down),
         }

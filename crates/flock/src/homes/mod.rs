@@ -23,7 +23,6 @@ pub(crate) fn start(wiring: &Wiring) {
     terms::serve(wiring.flocks, wiring.wan);
     homeless::serve(wiring.flocks, wiring.wan);
     wiring.spawn(terms::run);
-    wiring.spawn(vigil::watch_silent_partners);
     wiring.spawn(comeback::beat);
     wiring.spawn(comeback::ask_partners);
 }
@@ -31,8 +30,6 @@ pub(crate) fn start(wiring: &Wiring) {
 /// For `status`, which has found these partners `cut_off`.
 #[rpc::boxed]
 pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
-    // An idle link would take up to a minute to notice.
-    cut_off.iter().for_each(|site| vigil::begin(flocks, site));
     let (held_back, uncompared, homeless) = tokio::try_join!(
         comeback::problems(flocks, cut_off),
         terms::problems(flocks, cut_off),

@@ -1,6 +1,6 @@
 //! Whether the site that a failover names is still down, by the rules of [`model::silence`].
 //!
-//! One watcher for each such site asks it without a break, while it is cut off or anyone wants to know.
+//! One watcher for each such site asks it without a break, for as long as anyone wants to know.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,10 +19,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::probe;
 use crate::{Error, Flocks, GoneSite, Result};
 
-/// Unless its site has answered, a watcher outlasts its last reader by this long. So a failover goes on with the
-/// watch that admitted it.
+/// A watcher outlasts its last reader by this long, so that a failover goes on with the watch that admitted it.
 const LINGER: Duration = Duration::from_secs(10);
-const LOOK_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
@@ -50,23 +48,6 @@ pub async fn returns(flocks: &Flocks, site: &Name) -> Result<u64> {
     Ok(flocks.catalog().get::<Returns>(site).await?.unwrap_or_default().0)
 }
 
-/// Watches each partner that is cut off, so that a failover finds its silence at hand.
-pub async fn watch_silent_partners(flocks: Flocks) {
-    let mut paired = flocks.catalog().mirror::<PairedSite>("").await;
-    while paired.wait_for(|all| !all.is_empty()).await.is_ok() {
-        let sites = Vec::from_iter(paired.borrow().values().map(|site| site.name.clone()));
-        for site in sites.iter().filter(|it| flocks.link.is_cut(it)) {
-            begin(&flocks, site);
-        }
-        sleep(LOOK_PAUSE).await;
-    }
-}
-
-/// Has the site watched for a while. Its failed questions also tell every link node that it is cut off.
-pub fn begin(flocks: &Flocks, site: &Name) {
-    drop(watcher(flocks, site));
-}
-
 fn watcher(flocks: &Flocks, site: &Name) -> watch::Receiver<Seen> {
     let mut all = flocks.vigils.0.lock();
     let seen = all.entry(site.clone()).or_insert_with(|| {
@@ -74,14 +55,9 @@ fn watcher(flocks: &Flocks, site: &Name) -> watch::Receiver<Seen> {
             origin: Instant::now(),
             silence: Silence::new(Time::ZERO),
             other_protocol: None,
-            wanted: Time::ZERO,
         });
         tokio::spawn(keep(flocks.clone(), site.clone(), seen.clone()));
         seen
-    });
-    seen.send_if_modified(|seen| {
-        seen.wanted = seen.now();
-        false
     });
     seen.subscribe()
 }
@@ -91,8 +67,6 @@ struct Seen {
     silence: Silence,
     /// Its last answer was that of another release, which may be well.
     other_protocol: Option<OtherProtocol>,
-    /// When it last had a reader.
-    wanted: Time,
 }
 
 impl Seen {
@@ -196,24 +170,18 @@ impl Vigil {
 }
 
 async fn keep(flocks: Flocks, site: Name, seen: watch::Sender<Seen>) {
-    let mut questions = JoinSet::new();
+    let (mut questions, mut wanted) = (JoinSet::new(), Instant::now());
     loop {
         while questions.try_join_next().is_some() {}
         questions.spawn(ask(flocks.clone(), site.clone(), seen.clone()));
         let (read, ()) = tokio::join!(timeout(GAP_MAX, returns(&flocks, &site)), sleep(ASK_PAUSE));
-        let (mut all, mut is_over) = (flocks.vigils.0.lock(), false);
-        let has_readers = !seen.is_closed();
-        seen.send_modify(|seen| {
-            let now = seen.now();
-            if let Ok(Ok(returns)) = read {
-                seen.silence.reach_own_site(now, returns);
-            }
-            if has_readers {
-                seen.wanted = now;
-            }
-            is_over = now > seen.wanted + LINGER || seen.silence.is_able_since(seen.wanted);
-        });
-        if is_over && !has_readers {
+        if let Ok(Ok(returns)) = read {
+            seen.send_modify(|seen| seen.silence.reach_own_site(seen.now(), returns));
+        }
+        let mut all = flocks.vigils.0.lock();
+        if !seen.is_closed() {
+            wanted = Instant::now();
+        } else if wanted.elapsed() > LINGER {
             all.remove(&site);
             return;
         }

@@ -23,6 +23,8 @@ enum Without {
     EndingTheWord,
     /// West counts the time in which it was paused itself.
     OwnGaps,
+    /// It counts silence from before the word.
+    WaitingAfterTheWord,
 }
 
 /// At most so many of each.
@@ -54,7 +56,7 @@ struct World {
     returns: u64,
     word: Option<Word>,
     is_promoted: bool,
-    /// East has been back within that gap since the word, which no rule covers behind a cut.
+    /// East has been back within that gap, between the word and the promotion, which no rule covers behind a cut.
     was_brief: bool,
 }
 
@@ -64,7 +66,10 @@ impl World {
         let events: [fn(Self, Time) -> Option<Self>; 6] = [
             |mut it, _| {
                 match it.east_down.take() {
-                    Some(time) => it.was_brief |= it.word.is_some() && time < outage::GAP_MAX,
+                    Some(time) => {
+                        it.was_brief |=
+                            it.word.is_some() && !it.is_promoted && time < outage::GAP_MAX
+                    }
                     None => it.east_down = Some(Duration::ZERO),
                 }
                 it.left.outages = it.left.outages.checked_sub(it.east_down.is_some().into())?;
@@ -123,11 +128,12 @@ impl World {
         if self.is_west_paused {
             return false;
         }
-        // An answer takes a while, so the site can have come back since the last.
         let word = self.word.map(|word| match without {
             Without::EndingTheWord => Word { returns: self.returns, ..word },
+            Without::WaitingAfterTheWord => Word { given: None, ..word },
             _ => word,
         });
+        // An answer takes a while, so the site can have come back since the last.
         let is_down = word.is_some_and(|word| silence.is_down(word, now));
         if self.east_down.is_none() && self.link == Link::Open {
             silence.hear_able(Time::ZERO, now);
@@ -139,7 +145,7 @@ impl World {
 #[derive(Default)]
 struct Found {
     has_two_writers: bool,
-    has_two_after_long_outage: bool,
+    has_two_unexcused: bool,
     /// From the word to a promotion.
     least_wait: Option<Duration>,
 }
@@ -163,7 +169,7 @@ fn search(left: Faults, without: Without) -> Found {
         for mut world in std::mem::take(&mut worlds).into_iter().flat_map(|it| it.choices(now)) {
             if world.run_east(now, partners) && world.is_promoted {
                 found.has_two_writers = true;
-                found.has_two_after_long_outage |= !world.was_brief;
+                found.has_two_unexcused |= !world.was_brief;
                 continue;
             }
             if !world.is_promoted && world.run_west(now, without) {
@@ -179,13 +185,15 @@ fn search(left: Faults, without: Without) -> Found {
 }
 
 #[test]
-fn a_site_that_was_down_for_a_whole_gap_never_writes_beside_its_standby_whatever_the_link_does() {
+fn a_site_that_stays_down_for_its_failover_or_a_whole_gap_never_writes_beside_its_standby() {
     let faults = Faults { outages: 1, cuts: 1, pauses: 0 };
     let found = search(faults, Without::Nothing);
-    assert!(!found.has_two_after_long_outage);
+    assert!(!found.has_two_unexcused);
     assert!(found.has_two_writers, "the manual's limit of a brief outage behind a cut has gone");
-    assert_eq!(found.least_wait, Some(LAST_CHANCE));
-    assert!(search(faults, Without::EndingTheWord).has_two_after_long_outage);
+    assert_eq!(found.least_wait, Some(PATIENCE));
+    for without in [Without::EndingTheWord, Without::WaitingAfterTheWord] {
+        assert!(search(faults, without).has_two_unexcused, "{without:?}");
+    }
 }
 
 #[test]

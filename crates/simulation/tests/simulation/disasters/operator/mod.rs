@@ -50,7 +50,8 @@ pub struct Operator<'a> {
     falsely_given_up: BTreeSet<SiteName>,
     /// Failovers that may yet take a flock: where each runs, and the site that it calls lost.
     open_failovers: BTreeSet<(SiteName, SiteName)>,
-    outages: BTreeMap<SiteName, outages::Outage>,
+    /// When each site that is down went down, and the flocks that have been taken from it without a wait.
+    outages: BTreeMap<SiteName, (Instant, Vec<FlockName>)>,
     failed_over: BTreeSet<SiteName>,
     restored: BTreeSet<SiteName>,
     /// Whether a site has lost or given up anything, so that data may be missing at another.

@@ -10,21 +10,12 @@ use tokio::time::Instant;
 use super::{Operator, Outcome, done};
 use crate::datacenter::Datacenter;
 use crate::disasters::FLOCKS;
-use crate::disasters::ledger::{FlockName, SiteName};
 use crate::machine::Machine;
 use crate::world::Event;
 
 /// A failover takes this much silence for a loss. `--even-if-up` and `promote --force` do not wait, so
 /// their word is false of a site that is back sooner.
 const OUTAGE_MIN: Duration = Duration::from_secs(8);
-
-pub struct Outage {
-    began: Instant,
-    /// The sites that it was cut off from by then. Their failovers count that silence, and do not wait either.
-    pub silent_to: Vec<SiteName>,
-    /// The flocks that have been taken from it without a wait.
-    pub taken: Vec<FlockName>,
-}
 
 impl Operator<'_> {
     /// Restores on one machine. If it is to be `alone`, the site's others are lost first.
@@ -72,9 +63,7 @@ impl Operator<'_> {
         join_all(self.machines(what).iter().map(|it| it.stop(self.stage, how))).await;
         let site = self.site(what);
         if !site.is_up() {
-            let cuts = self.cuts.iter().filter(|ends| ends.contains(&site.name));
-            let (began, silent_to) = (Instant::now(), cuts.flatten().copied().collect());
-            self.outages.entry(site.name).or_insert(Outage { began, silent_to, taken: Vec::new() });
+            self.outages.entry(site.name).or_insert((Instant::now(), Vec::new()));
         }
     }
 
@@ -86,8 +75,8 @@ impl Operator<'_> {
         if self.open_failovers.iter().any(|(_, lost)| *lost == site.name) {
             self.belie(&FLOCKS, site.name);
         }
-        let brief = self.outages.remove(site.name).filter(|it| it.began.elapsed() < OUTAGE_MIN);
-        for flock in brief.into_iter().flat_map(|it| it.taken) {
+        let brief = self.outages.remove(site.name).filter(|it| it.0.elapsed() < OUTAGE_MIN);
+        for flock in brief.into_iter().flat_map(|(_, taken)| taken) {
             self.belie(&[flock], site.name);
         }
         if self.failed_over.remove(site.name) {

@@ -35,7 +35,7 @@ impl Operator<'_> {
         for rival in self.rivals(at, flock).into_iter().filter(|_| force) {
             self.belie(&[flock], rival);
         }
-        self.outages.values_mut().filter(|_| force).for_each(|it| it.taken.push(flock));
+        self.outages.values_mut().filter(|_| force).for_each(|(_, taken)| taken.push(flock));
         let done = self.command(at, flock, "promote", json!({"force": force})).await?;
         self.stage.note(if force { "forced promotions" } else { "promotions" }, at);
         Ok(done)
@@ -53,10 +53,8 @@ impl Operator<'_> {
         let before = self.ledger.borrow().belied.clone();
         if lost.is_up() {
             self.belie(&FLOCKS, lost.name);
-        } else if let Some(outage) = self.outages.get_mut(lost.name)
-            && (even_if_up || standbys.iter().any(|at| outage.silent_to.contains(&at.name)))
-        {
-            outage.taken.extend(FLOCKS);
+        } else if let Some((_, taken)) = self.outages.get_mut(lost.name).filter(|_| even_if_up) {
+            taken.extend(FLOCKS);
         }
         let homes = |this: &Self| {
             FLOCKS.map(|flock| {
