@@ -266,9 +266,9 @@ pub(super) async fn act(
             rest = (None, Some(left));
         } else if is_here {
             schedule.failures = failure::read(tx, &schedule).await?;
+            let cuts = [schedule.cut.as_ref().map(|it| it.0), moved_at(flocks, &flock, rule)];
             let is_due =
-                |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
-            let is_due = schedule.cut.as_ref().is_none_or(is_due);
+                cuts.into_iter().flatten().all(|at| self::slot(&flock, rule.every, at).0 != slot);
             let retry = retry::pause(flocks, tx, &flock, &schedule, now).await?;
             if leave != Leave::Copy && (is_due || retry == Some(Duration::ZERO)) {
                 put_off =
@@ -354,6 +354,14 @@ async fn is_leaving(tx: &Txn, flock: &Flock) -> Result<bool> {
     let (job, progress) = tokio::join!(Job::<Outgoing>::find(tx, id), tx.get::<Progress>(id));
     let Progress { waiting, stalled, .. } = progress?.unwrap_or_default();
     Ok(job?.is_some_and(|job| job.task.round_heard > 0) && waiting.or(stalled).is_none())
+}
+
+/// When the flock was cut for a move, if that is its newest copy. Among many schedules it counts as its
+/// interval's, or each of an evacuation's arrivals would be copied straight back.
+fn moved_at(flocks: &Flocks, flock: &Flock, rule: &Rule) -> Option<Timestamp> {
+    let may_count = flocks.has_many_schedules.load(Relaxed) && !rule.is_local();
+    let newest = rule.newest_copy(flock, &Damage::default(), &flocks.name).filter(|_| may_count)?;
+    newest.label.is_of_move().then_some(newest.label.created)
 }
 
 /// What is left of the time that launches have to themselves after a promotion, which at a site with

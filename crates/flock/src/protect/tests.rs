@@ -176,6 +176,21 @@ async fn a_schedule_goes_on_while_a_move_is_queued() {
 }
 
 #[tokio::test]
+async fn among_many_schedules_a_move_from_the_standby_counts_as_its_intervals_copy() {
+    for (source, cuts_at_once) in [("east", 0), ("north", 1)] {
+        let (west, shop) = (West::start().await, home(term(0, "west")));
+        west.flocks.has_many_schedules.store(true, std::sync::atomic::Ordering::Relaxed);
+        let from = |flock: &mut Flock| flock.snapshots[0].shared = [name(source)].into();
+        west.put(&shop, &[shop.label_at(time(), None, "move")], from).await;
+        let take_turn = west.protect_hourly().await;
+        take_turn(0).await;
+        assert_eq!(west.shop().await.snapshots.len(), 1 + cuts_at_once, "from {source}");
+        take_turn(1).await;
+        assert!(west.shop().await.snapshots.iter().any(|entry| entry.label.is_scheduled()));
+    }
+}
+
+#[tokio::test]
 async fn among_many_schedules_only_a_change_or_a_failed_copy_makes_a_snapshot() {
     let west = West::start().await;
     west.flocks.has_many_schedules.store(true, std::sync::atomic::Ordering::Relaxed);
