@@ -13,6 +13,7 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **The catalog.** Two storage nodes can stop a site in which only three or four nodes can vote. So can a rack and one more node, in a site of under five racks.
 - **Restores.** A backup from before the site grew can fill its nodes, until the newer ones have joined again. Until the first `gc`, a schedule can pass its quota.
 - **At scale,** not run on this release. With 1,000 flocks, an evacuation that lost a rack took minutes longer, and protecting them all again took two of their periods. After another, a hundredth of guests' writes took 36 s. A move's largest node can take 40% more memory than in 0.7.0.
+- **Full storage nodes.** Writers take them for silent, and [move thousands of journals a second](where-the-time-goes.md#the-evacuation-did-not-finish), which keeps them full. An evacuation was incomplete after ten minutes.
 - **Checks.** The system check's closing `demo` fails on its two emulated cores. On a loaded machine `bench estate` can fail to evacuate, and [cases with time limits](starved-cases.md), the checker and [the test of killed receivers](bugs/flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md) can fail.
 - **Seen once, under heavy load, and unexplained.** A libvirt guest booted one time too many in [the system check](runbooks.md). A bounded move gave up on a forecast of 1,208 s for one short burst. A live move over a link that delivered in steps fell to 120 kB/s. Boots stalled after a restart of 1,000 flocks on one machine. A cancelled job left 117 kB for three cycles, and 31 chunks crossed for 29. A live move took 117 s to fail after an agent's restart. On 0.6.0, reads stalled for 9 s in a storm of boots, and one export may have hung.
 - **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.

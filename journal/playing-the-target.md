@@ -37,4 +37,4 @@ One machine, shared with builds, could not finish [an evacuation of 1,000 flocks
 4. At the full count of flocks with few bytes, what is left of the evacuation's time when no node is starved?
 
 The smallest cluster for that has about 140 cores a site: 50 for storage nodes, 48 for hosts, 24 for link nodes and 16 for voters. That is about what [the sizing rules](../docs/scale.md#sizing) ask for.
-Several nodes share each machine, so that their count is a true quarter. At 280 cores, 25 minutes cost 117 core-hours, and the full size would cost about 470.
+Several nodes share each machine, so that their count is a true quarter. At 280 cores, 25 minutes cost 117 core-hours, and the full size would cost about 470. [The answers](where-the-time-goes.md#a-quarter-of-the-target-on-89-machines) showed that the storage machines were too small, and that the steps need 40 minutes.
