@@ -11,6 +11,7 @@ Guests fetch half the chunks, each coded alone and over QUIC, and the share vari
 | Level 9 for guests' reads on a crowded link | By `zstd -b` on 64 KiB blocks, 0.2% of such data and 6% of a program. Not built |
 | No packages in the disks | 1.113 to 1.136 in 12 runs, so as noisy |
 
-**The test is replaced.** It now counts what its name says: the chunks that cross may pass the distinct ones by 1%, which is what the old limit left on average. In 12 runs they were equal. The bound on bytes is looser, at 1.17.
+**The test is replaced.** It now counts what its name says: the chunks that cross may pass the distinct ones by 1%, which is what the old limit left on average. In 12 runs they were equal. With racing reads the bound on bytes is looser, at 1.17.
+A model that had not written this judged that weaker, so as it proposed, the same moves also run with the reads made afterwards, under 1.15.
 
 <!-- area: moves -->

@@ -86,6 +86,16 @@ async fn a_snapshot_that_west_holds_costs_under_100_kb() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_moves_at_once_send_their_shared_base_once() -> Result<()> {
+    two_moves(false, 115).await
+}
+
+/// What guests fetch is coded alone, so the bytes vary with who wins the race.
+#[tokio::test(flavor = "multi_thread")]
+async fn guests_that_race_two_moves_make_no_chunk_cross_twice() -> Result<()> {
+    two_moves(true, 117).await
+}
+
+async fn two_moves(reads_race: bool, bytes_percent_max: u64) -> Result<()> {
     let lab = up("50mbit").await?;
     let world = World { bases: 1, packages: 0.05, own: 0.05, ..World::new(2, 48 * MB) };
     let flocks = [world.flock(0, 2, 1), world.flock(1, 2, 1)];
@@ -97,9 +107,12 @@ async fn two_moves_at_once_send_their_shared_base_once() -> Result<()> {
         async |flock: &Flock| lab.json(&["move", &flock.at("east"), "west", "--disks-only"]).await;
     let moves = tokio::try_join!(start(&flocks[0]), start(&flocks[1]))?;
     for (flock, moved) in flocks.iter().zip([moves.0, moves.1]) {
-        // These reads race with both jobs for the same chunks.
+        let job = moved["job"].as_str().context("no job")?;
+        if !reads_race {
+            finish(&lab, job).await?;
+        }
         flock.check(&nbd_uris(&moved)?).await?;
-        finish(&lab, moved["job"].as_str().context("no job")?).await?;
+        finish(&lab, job).await?;
     }
     let carried = lab.link_bytes().await? - before;
     let status = lab.json(&["status", "east"]).await?;
@@ -108,8 +121,7 @@ async fn two_moves_at_once_send_their_shared_base_once() -> Result<()> {
     let crossed = counted(&lab, Side::West, "chunks_total").await?;
     eprintln!("{crossed} chunks crossed for {distinct}, and {carried} bytes for {together}");
     ensure!(crossed > distinct * 9 / 10 && crossed <= distinct * 101 / 100);
-    // What guests fetch is coded alone, so the bytes vary with who wins the race.
-    ensure!(carried < together * 117 / 100);
+    ensure!(carried < together * bytes_percent_max / 100);
     Ok(())
 }
 
