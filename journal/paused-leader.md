@@ -35,3 +35,8 @@ A site of 30 storage nodes and 4 hosts had 100 disks written for 12 s, with no f
 | 323 | 6 | 0 |
 
 An election takes two of those among three voters, and three among these five.
+
+## Left open
+
+Hosts also leave sound storage nodes that miss a ping, and each move adds to their load. On saturated machines that fed itself, in
+[an evacuation](where-the-time-goes.md). It needs a brake, such as a budget of moves for each host.

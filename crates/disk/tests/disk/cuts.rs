@@ -80,6 +80,17 @@ async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
     excess.await.unwrap();
     assert_ne!(testing::state(&site, "d").await.root, blank);
 
+    for _ in 0..64 {
+        disk.write(0, data.clone(), false).await.unwrap();
+    }
+    let kept_bytes = || {
+        let paths = crate::segments(&cluster, 0);
+        let parts = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
+        let files = parts.map(|part| part.path()).chain(paths.clone()).flat_map(std::fs::metadata);
+        files.map(|file| std::os::unix::fs::MetadataExt::blocks(&file) * 512).sum::<u64>()
+    };
+    eventually("a folded stream is freed", async || kept_bytes() < 256 << 20).await;
+
     // A segment ends once it holds 256 MiB, and holds only what was synced.
     let first = testing::journal_files(&cluster, "d").await.pop().unwrap();
     for _ in 0..64 {
