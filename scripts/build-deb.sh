@@ -28,6 +28,8 @@ put 755 packaging/prerm.sh DEBIAN/prerm
 "$binary" completions fish | put 644 /dev/stdin usr/share/fish/vendor_completions.d/flockshift.fish
 mkdir -p "$root/usr/share/man/man1" "$root/usr/share/doc" target
 "$binary" man "$root/usr/share/man/man1" >/dev/null
+# A long choice of options needs places to break at.
+sed -i 's/\\fR|\\fB/\\fR | \\fB/g' "$root"/usr/share/man/man1/*
 gzip -9n "$root"/usr/share/man/man1/*
 cp -r docs "$root/usr/share/doc/flockshift"
 gzip -9n <CHANGELOG.md | put 644 /dev/stdin usr/share/doc/flockshift/NEWS.md.gz
