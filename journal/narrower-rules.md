@@ -19,6 +19,9 @@ A spared snapshot stops being the schedule's, like those that `--off` leaves, an
 **A first try spared too few.** It took only those that the new rules did not keep at that moment. Of seven snapshots under `--keep-last 2`, five were spared,
 and the move's case still lost one, which the next snapshot displaced. The old rules would have kept it for 28 more. Now a site that nobody counted spares all that it has.
 
+**The second try compared only the keep rules.** A flock that came to a project with the same `--keep-last` and a shorter interval lost days in seconds, which a tester (a model) showed.
+A shorter interval that no command gave this flock now counts as narrower.
+
 An agreement is dropped by default: only a command writes it, for the sites that it counted, and carries it on while the rules keep no less and the site is still the home or the standby.
 Without that, a change of priority behind a cut link would have undone a `--yes`.
 

@@ -1,4 +1,3 @@
-# Expected to fail: A flock that comes to a site whose project has a shorter interval loses its history at both sites, unasked.
 """A project's schedule deletes none of an arriving flock's snapshots sooner than the flock's own would have.
 
 Both projects keep the last four. East's takes one a day and west's one a second, so after a move west's displaces four

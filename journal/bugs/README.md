@@ -1264,7 +1264,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
 - [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
-- [A project's shorter interval displaces an arriving flock's history](loss-projects-shorter-interval-displaces-arriving-flocks-history.md) (open)
+- [A project's shorter interval displaced an arriving flock's history](loss-projects-shorter-interval-displaces-arriving-flocks-history.md)
 - [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
 - [A restored site deleted a locked copy that had come and lost a chunk](loss-restore-deletes-locked-copy-that-came-and-lost-a-chunk.md)
 - [A project's lock must keep what a move brought after the backup](loss-restore-deletes-move-that-came-under-projects-lock.md)

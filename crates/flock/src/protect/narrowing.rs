@@ -76,7 +76,7 @@ pub async fn spare(
         return Ok(());
     };
     let spared = match known.and_then(|it| it.plan.rule.as_ref()) {
-        Some(old) if rule.keep.covers(old.keep) => {
+        Some(old) if rule.keep.covers(old.keep) && !hastens(old, rule) => {
             given_up(tx, flock, known, rule.keep, me).await?
         }
         _ => {
@@ -88,6 +88,11 @@ pub async fn spare(
         flock.save(tx);
     }
     Ok(())
+}
+
+/// A shorter interval deletes nothing at once, but pushes the older snapshots out sooner.
+fn hastens(old: &Rule, new: &Rule) -> bool {
+    new.every < old.every
 }
 
 async fn count(flocks: &Flocks, all: &[Asked]) -> Result<usize> {
@@ -116,7 +121,10 @@ impl Change<'_> {
     /// where the change is harmless, since the standby may not have heard of it yet.
     pub fn agreed(&self, is_accepted: bool) -> BTreeSet<Name> {
         let home = &self.flock.standing.term.home;
+        let known = self.known.and_then(|it| it.plan.rule.as_ref());
+        let is_hastened = known.is_some_and(|old| hastens(old, self.rule));
         let is_agreed = |site: &&Name| match self.is_harmless_at(site) {
+            true if is_hastened => is_accepted,
             true => self.known.is_some_and(|it| it.plan.agreed.contains(*site)),
             false => is_accepted || (*site != home && self.standby_at_risk().is_none()),
         };
