@@ -42,7 +42,8 @@ impl Rm {
 
 /// Delete the snapshots that no rule keeps
 #[derive(clap::Args)]
-#[command(mut_group("Rules", |rules| rules.required(true)))]
+// As a required group, the rules would be one word too long for a line of the man page.
+#[command(mut_arg("keep_last", |last| last.required_unless_present("Rules")))]
 pub struct Prune {
     #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
     target: Target,
