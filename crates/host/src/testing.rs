@@ -34,7 +34,7 @@ pub fn agent(node: &Node, link: Link, config: Config) {
         &dir,
         name,
         (site, link),
-        |_, _| Box::pin(async { Ok(()) }),
+        |_, _, _| Box::pin(async { Ok(()) }),
         &node.router,
         stop,
     )

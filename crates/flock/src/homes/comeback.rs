@@ -18,7 +18,7 @@ use model::outage::{BEAT_PERIOD, GAP_MAX, Pulse};
 use serde::{Deserialize, Serialize};
 use site::Trouble;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{retraction, terms};
 use crate::flocks::Once;
@@ -321,7 +321,8 @@ pub async fn refuse_launch(flocks: &Flocks, key: &Key, once: &Once) -> Result<()
         return Ok(());
     }
     let is_current = |_: &Pulse| is_fresh(&flocks.pulse.borrow());
-    let cause = Box::pin(await_answers(flocks.catalog(), &key.path(), is_current)).await?;
+    let (path, deadline) = (&key.path(), Instant::now() + PATIENCE);
+    let cause = Box::pin(await_answers(flocks.catalog(), path, deadline, is_current)).await?;
     match cause {
         // Any other flock gets its own refusal.
         Some(cause) if flocks.flock(key).await?.live().is_ok() => Err(Error::Conflict(cause)),
@@ -330,25 +331,40 @@ pub async fn refuse_launch(flocks: &Flocks, key: &Key, once: &Once) -> Result<()
 }
 
 /// What a host asks before it serves a launch that it has found at its start.
-pub fn may_attach(catalog: Catalog, path: String) -> BoxFuture<'static, Result<(), String>> {
-    async move {
-        let first = catalog.get::<Pulse>(Pulse::KEY).await.map_err(|error| error.to_string())?;
+pub fn may_attach(
+    catalog: Catalog,
+    path: String,
+    has_guest: bool,
+) -> BoxFuture<'static, Result<(), String>> {
+    let ask = async move {
+        let deadline = Instant::now() + PATIENCE;
+        // All of the host's VMs share this read.
+        let Some(first) = catalog.table::<Pulse>().await?.get(Pulse::KEY).cloned() else {
+            return Ok(None);
+        };
         // The host's clock may be wrong.
-        let has_beaten = |pulse: &Pulse| first.as_ref().is_none_or(|first| first.at != pulse.at);
-        let is_current = |pulse: &Pulse| pulse.is_recent(Timestamp::now()) || has_beaten(pulse);
-        let cause = await_answers(&catalog, &path, is_current).await;
-        cause.map_err(|error| error.to_string())?.map_or(Ok(()), Err)
-    }
-    .boxed()
+        let is_current = |pulse: &Pulse| pulse.is_recent(Timestamp::now()) || pulse.at != first.at;
+        let is_heard = |pulse: &Pulse| is_current(pulse) && pulse.unheard.is_empty();
+        // If every VM of the site read its flock meanwhile, that would hold the answers up.
+        let answers = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_none_or(is_heard));
+        if is_heard(&first)
+            || (!has_guest && matches!(timeout_at(deadline, answers).await, Ok(Ok(_))))
+        {
+            return Ok(None);
+        }
+        await_answers(&catalog, &path, deadline, is_current).await
+    };
+    ask.map(|cause| cause.map_err(|error| error.to_string())?.map_or(Ok(()), Err)).boxed()
 }
 
-/// Gives the partners a little time. Returns the [`doubt`] that is then left.
+/// Gives the partners until the `deadline`. Returns the [`doubt`] that is then left.
 async fn await_answers(
     catalog: &Catalog,
     path: &str,
+    deadline: Instant,
     is_current: impl Fn(&Pulse) -> bool + Sync,
 ) -> Result<Option<String>> {
-    let (is_current, deadline) = (&is_current, Instant::now() + PATIENCE);
+    let is_current = &is_current;
     let look = |tx: Txn| async move {
         let pulse = tx.get::<Pulse>(Pulse::KEY).await?;
         let Some(pulse) = pulse.filter(|it| !is_current(it) || !it.unheard.is_empty()) else {
@@ -366,7 +382,7 @@ async fn await_answers(
         // Every VM of the site may be waiting, so a mere beat wakes none.
         let is_news = |now: &Pulse| now.unheard != seen.unheard || (!was_current && *now != seen);
         let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_none_or(is_news));
-        if tokio::time::timeout_at(deadline, news).await.is_err() {
+        if Instant::now() >= deadline || timeout_at(deadline, news).await.is_err() {
             return Ok(Some(cause));
         }
     }

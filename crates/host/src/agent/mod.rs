@@ -60,7 +60,8 @@ const SERVE_WAIT: Duration = Duration::from_secs(3);
 const UNPLUGGED: &str = "unplugged";
 
 /// Says why the disks of a flock may not be attached again for now, since another site may have taken it.
-pub type MayAttach = fn(catalog::Catalog, String) -> BoxFuture<'static, Result<(), String>>;
+/// The flag says that a guest is waiting for them.
+pub type MayAttach = fn(catalog::Catalog, String, bool) -> BoxFuture<'static, Result<(), String>>;
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
 ///

@@ -324,10 +324,9 @@ impl Vm {
     /// goes on if nobody can say, as it would behind a cut link.
     async fn require_still_home(&self) -> Result<(), HostError> {
         let Host { may_attach, site, .. } = &*self.host;
-        match may_attach(site.catalog().clone(), self.assignment.flock.clone()).await {
-            Err(cause) if !self.has_qemu() && !self.gate.tickets.has_user() => {
-                Err(HostError::Unavailable(cause))
-            }
+        let has_guest = || self.has_qemu() || self.gate.tickets.has_user();
+        match may_attach(site.catalog().clone(), self.assignment.flock.clone(), has_guest()).await {
+            Err(cause) if !has_guest() => Err(HostError::Unavailable(cause)),
             _ => Ok(()),
         }
     }
