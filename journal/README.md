@@ -29,6 +29,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Ready guests](ready-guests.md) | The guest's agent says when a port listens, and no job waits for that |
 | [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
 | [Counting the silence](counting-silence.md) | A wait of 2 s for a site that had long been silent was built, and withdrawn as unsafe |
+| [A site's return](returning-site.md) | Its hosts neither serve nor read the flocks that were taken |
 | [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |
 | [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
 | [A backup is no identity](backup-is-no-identity.md) | A rebuilt machine needs one `node admit` |
