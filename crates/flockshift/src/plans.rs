@@ -51,6 +51,9 @@ pub enum SiteCommand {
         /// Go ahead though SITE says that it could be evacuated
         #[arg(long)]
         even_if_up: bool,
+        /// Take each flock's last snapshot before a time such as 2027-01-31T22:00Z, or 2h for that long ago
+        #[arg(long, value_name = "TIME", value_parser = args::typed(crate::moment::past))]
+        before: Option<Typed<Timestamp>>,
         #[command(flatten)]
         common: Common,
     },
@@ -142,10 +145,18 @@ impl SiteCommand {
         match self {
             Self::Evacuate(moves) => moves.run(session, "/v1/site/evacuate").await,
             Self::Failback(moves) => moves.run(session, "/v1/site/failback").await,
-            Self::Failover { site, site2, force, even_if_up, common } => {
+            Self::Failover { site, site2, force, even_if_up, before, common } => {
                 let (from, pattern) = (site.to_string(), common.pattern.clone());
-                let request =
-                    FailoverRequest { from, force, even_if_up, pattern, request_id: None };
+                let (before, typed_times) = before.map(|it| (it.value, it.text)).unzip();
+                let request = FailoverRequest {
+                    from,
+                    force,
+                    even_if_up,
+                    before,
+                    typed_times,
+                    pattern,
+                    request_id: None,
+                };
                 common.run(session, &site2, "/v1/site/failover", &request).await
             }
         }

@@ -29,8 +29,8 @@ pub enum Awaited {
     Commit,
 }
 
-/// What a restore goes back to.
-pub(super) enum Moment {
+/// What a restore or a failover goes back to.
+pub(crate) enum Moment {
     Named(Name),
     Before(Timestamp, Clocks),
 }

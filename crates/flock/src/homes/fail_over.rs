@@ -12,12 +12,13 @@ use link::PairedSite;
 use model::failover::{Need, Parties};
 
 use crate::census::{Age, Claim, Trace, Verdict};
+use crate::commands::snapshot::Moment;
 use crate::commands::unfolded::Unfoldable;
 use crate::homes::inquiry::{self, Finding, Inquiry};
 use crate::homes::terms;
 use crate::homes::vigil::Vigil;
 use crate::pairing::unpair::parting;
-use crate::records::{Flock, Key, Schedule};
+use crate::records::{Flock, Key, Label, Schedule};
 use crate::{Error, Flocks, GoneSite, Result};
 
 /// Longer than a census usually takes.
@@ -43,10 +44,18 @@ pub enum Decision {
 
 /// What [`promote`] needs. A dry run's is good for nothing.
 pub struct Permit {
+    /// If the newest will not do.
+    pub earlier: Option<Earlier>,
     lost: Name,
     vigil: Option<Vigil>,
     finding: Option<Finding<Verdict>>,
     unfoldable: Unfoldable,
+}
+
+pub struct Earlier {
+    pub snapshot: Name,
+    /// As in [`Promoted`].
+    pub as_of: Option<Timestamp>,
 }
 
 impl Permit {
@@ -63,11 +72,13 @@ pub async fn may_take(
     flocks: &Flocks,
     key: &Key,
     lost: &Name,
+    before: Option<Timestamp>,
     attempt: Attempt,
 ) -> Result<Decision> {
     // One that is neither paired nor given up would not ask this site when it came back.
     Vigil::require_possible(flocks, lost).await?;
     let mut permit = Permit {
+        earlier: None,
         lost: lost.clone(),
         vigil: None,
         finding: None,
@@ -96,9 +107,35 @@ pub async fn may_take(
         verdict
     };
     Ok(match verdict {
-        Verdict::Take(_) => Decision::Take(Box::new(permit)),
+        Verdict::Take(_) => {
+            if let Some(time) = before {
+                permit.earlier = Some(Box::pin(last_before(flocks, key, time)).await?);
+            }
+            Decision::Take(Box::new(permit))
+        }
         Verdict::GiveWay(term) => Decision::LivesAt(term.home),
     })
+}
+
+/// The snapshot that `restore --before` would choose.
+async fn last_before(flocks: &Flocks, key: &Key, time: Timestamp) -> Result<Earlier> {
+    let moment = &Moment::of(flocks, &key.project, "", Some(time)).await?;
+    let find = |tx: Txn| async move {
+        let copy = Flock::load(&tx, key).await?;
+        let label = &moment.find(&copy, &copy.damage(&tx).await?)?.entry.label;
+        Ok(Earlier { snapshot: label.name.clone(), as_of: as_of(flocks, &tx, &copy, label).await? })
+    };
+    flocks.transact(find).await
+}
+
+async fn as_of(
+    flocks: &Flocks,
+    tx: &Txn,
+    copy: &Flock,
+    label: &Label,
+) -> Result<Option<Timestamp>> {
+    let unchanged = Schedule::find(tx, copy).await?.and_then(|it| it.unchanged);
+    Ok(copy.has_work_until(label, unchanged.as_ref(), &flocks.name))
 }
 
 pub async fn parties(tx: &Txn, lost: &Name, me: &Name) -> Result<Parties> {
@@ -144,15 +181,9 @@ pub struct Promoted {
     pub note: Option<String>,
 }
 
-/// Promotes the `snapshot`, or else the newest complete one. Call it before the transaction changes anything.
-pub async fn promote(
-    flocks: &Flocks,
-    tx: &Txn,
-    copy: Flock,
-    snapshot: Option<&Name>,
-    permit: &Permit,
-) -> Result<Promoted> {
-    let Permit { lost, vigil, finding, unfoldable } = permit;
+/// Promotes the permit's snapshot, or else the newest complete one. Call it before the transaction changes anything.
+pub async fn promote(flocks: &Flocks, tx: &Txn, copy: Flock, permit: &Permit) -> Result<Promoted> {
+    let Permit { earlier, lost, vigil, finding, unfoldable } = permit;
     // It would have nobody to ask when it came back.
     parting::require_not_begun(tx, lost).await?;
     if let Some(vigil) = vigil {
@@ -162,11 +193,15 @@ pub async fn promote(
     let term = Box::pin(finding.verdict(tx, &copy.key, &copy.lineage)).await?.term().clone();
     let displaced_from = copy.displacement().taken_from(lost);
     let owed_there = copy.bulletin.as_ref().map(|it| it.owed_vms.clone()).unwrap_or_default();
-    let unchanged = tx.get::<Schedule>(&copy.key.path()).await?.and_then(|it| it.unchanged);
-    let taken = Box::pin(flocks.take_flock(tx, copy.clone(), term, snapshot, unfoldable)).await?;
+    // First, since the promotion renews the schedule.
+    let newest = copy.promotable(&copy.damage(tx).await?).map(|it| &it.entry.label);
+    let as_of = match (earlier, newest) {
+        (None, Some(label)) => as_of(flocks, tx, &copy, label).await?,
+        _ => earlier.as_ref().and_then(|it| it.as_of),
+    };
+    let name = earlier.as_ref().map(|it| &it.snapshot);
+    let taken = Box::pin(flocks.take_flock(tx, copy.clone(), term, name, unfoldable)).await?;
     let snapshot = Name::new(taken.snapshot)?;
-    let as_of =
-        copy.has_work_until(&copy.entry(&snapshot)?.label, unchanged.as_ref(), &flocks.name);
 
     let mut flock = Flock::load(tx, &copy.key).await?;
     let note = if flock.before_promotion.is_none() {

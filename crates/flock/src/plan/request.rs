@@ -126,6 +126,13 @@ pub struct FailoverRequest {
     /// Goes ahead though that site says that it could be evacuated.
     #[serde(default)]
     pub even_if_up: bool,
+    /// Takes each flock's last sound snapshot from before then, in place of its newest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub before: Option<Timestamp>,
+    /// The words that `before` was worked out from, such as `2h`. A repeat is then known by these, and not by the time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub typed_times: Option<String>,
     /// Only the flocks whose name, or `PROJECT/NAME`, fits this. It may hold `*` and `?`.
     #[serde(default, rename = "match")]
     pub pattern: Option<String>,

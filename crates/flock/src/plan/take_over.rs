@@ -32,7 +32,7 @@ impl Flocks {
             return Err(Error::Invalid(format!("this is site {from}; name the one that is lost")));
         }
         let scope = Scope { project: project.cloned(), pattern: request.pattern.clone() };
-        let FailoverRequest { force, even_if_up, .. } = *request;
+        let FailoverRequest { force, even_if_up, before, .. } = *request;
         let returns = vigil::returns(self, from).await?;
         comeback::give_partners_time(self).await?;
         let mut found = candidates::of(self, from, &scope).await?;
@@ -57,7 +57,7 @@ impl Flocks {
         }
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
         let (returns, is_unlisted) = (Some(returns), found.is_unlisted);
-        let task = PlanTask { even_if_up, returns, asked, is_unlisted, ..task };
+        let task = PlanTask { even_if_up, before, returns, asked, is_unlisted, ..task };
         let mut items = items(&found.all);
         // The turn of a flock that can be taken comes first, and the last look reports its namesake.
         items.sort_by_cached_key(|item| (item.flock.path(), weight(item)));
@@ -171,7 +171,8 @@ async fn call_off(turn: &Turn, id: &str) -> Result<Option<End>> {
 
 /// Meets the `need`, if it is still the flock's.
 async fn begin(turn: &Turn, need: &Need) -> Result<()> {
-    let (flocks, PlanTask { from, even_if_up, returns, .. }) = (turn.flocks(), &turn.plan.task);
+    let (flocks, PlanTask { from, even_if_up, before, returns, .. }) =
+        (turn.flocks(), &turn.plan.task);
     let mut permit = None;
     if *need == Need::Promotion {
         // Any other has watched the site for longer than a copy waits.
@@ -179,7 +180,7 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
             transfer::blur::lift(flocks, &turn.item().flock).await?;
         }
         let attempt = Attempt::Run { even_if_up: *even_if_up, returns: returns.unwrap_or(0) };
-        match fail_over::may_take(flocks, &turn.item().flock, from, attempt).await? {
+        match fail_over::may_take(flocks, &turn.item().flock, from, *before, attempt).await? {
             Decision::Take(it) => permit = Some(it),
             Decision::LivesAt(home) => {
                 return Err(Error::Conflict(format!("it lives at site {home} by now")));
@@ -229,9 +230,12 @@ async fn act(
         return Err(Error::Unavailable("it has just changed".into()));
     };
     if let Some(permit) = permit {
-        let promoted = fail_over::promote(flocks, tx, flock, None, permit).await?;
+        let promoted = fail_over::promote(flocks, tx, flock, permit).await?;
         let age_s = promoted.as_of.map(|it| asked(turn).duration_since(it).as_secs_f64().max(0.));
         (item.figures.snapshot, item.figures.work_lost_s) = (Some(promoted.snapshot), age_s);
+        if permit.earlier.is_some() {
+            item.figures.age_s = age_s;
+        }
         (flock, item.note) = (promoted.flock, promoted.note);
     }
     let job = flocks.launch_unstarted(tx, flock).await?;

@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 use super::foresight::{self, Costs, Rehearsed};
 use super::record::{End, Item, PlanTask, Purpose};
 use super::{Draft, PlanCommand, order, report, resume};
-use crate::homes::fail_over::{self, Attempt, Decision};
+use crate::homes::fail_over::{self, Attempt, Decision, Earlier};
 use crate::homes::vigil::Vigil;
 use crate::protect::candidates::{self, Candidate};
 use crate::protect::{inventory, readiness};
@@ -207,20 +207,30 @@ async fn try_failover(
     }
     let ask = |it: &Candidate| {
         let key = it.key.clone();
-        async move { fail_over::may_take(flocks, &key, lost, Attempt::DryRun).await }
+        async move { fail_over::may_take(flocks, &key, lost, task.before, Attempt::DryRun).await }
     };
     let (decisions, mut doubts) =
         (join_all(Vec::from_iter(open.iter().map(ask))).await, Vec::new());
     let mut taken = Vec::new();
-    for (candidate, decision) in open.into_iter().zip(decisions) {
-        if let Ok(Decision::LivesAt(home)) = &decision {
-            let item = items.iter_mut().find(|item| item.flock == candidate.key);
-            let end = End::Skipped(format!("it lives at site {home} by now"));
-            item.expect("it was opened for its item").end = Some(end);
-        } else {
-            doubts.extend(decision.err().map(|cause| (candidate.key.path(), cause.to_string())));
-            taken.push(candidate);
+    for (mut candidate, decision) in open.into_iter().zip(decisions) {
+        let item = items.iter_mut().find(|item| item.flock == candidate.key);
+        let item = item.expect("it was opened for its item");
+        match decision {
+            Ok(Decision::LivesAt(home)) => {
+                item.end = Some(End::Skipped(format!("it lives at site {home} by now")));
+                continue;
+            }
+            Ok(Decision::Take(permit)) => {
+                if let Some(Earlier { snapshot, as_of }) = permit.earlier {
+                    let age = as_of.map(|it| Timestamp::now().duration_since(it));
+                    item.figures.age_s = age.map(|it| it.as_secs_f64().max(0.));
+                    item.note = Some(format!("it would go back to {snapshot}"));
+                    candidate.snapshot = Some(snapshot);
+                }
+            }
+            Err(cause) => doubts.push((candidate.key.path(), cause.to_string())),
         }
+        taken.push(candidate);
     }
     found
         .extend(readiness::check(flocks, &taken).await?.into_iter().map(|it| (it.flock, it.cause)));

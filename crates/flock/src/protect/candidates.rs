@@ -27,7 +27,9 @@ pub struct Candidate {
     pub schedule: Option<Arc<Schedule>>,
     /// Whether this site has a snapshot to promote.
     pub has_copy: bool,
-    /// How much work that snapshot lacks, if that is known.
+    /// The one to promote, if that is not the newest.
+    pub snapshot: Option<Name>,
+    /// How much work the newest lacks, if that is known.
     pub age_s: Option<f64>,
 }
 
@@ -83,6 +85,7 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
             flock: Some(flock.clone()),
             schedule: schedules.get(path).cloned(),
             has_copy: copy.is_some(),
+            snapshot: None,
             age_s: age_s.filter(|age_s| *age_s >= -super::CLOCK_SKEW_S_MAX).map(|it| it.max(0.)),
         });
     }
@@ -104,6 +107,7 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
                 flock,
                 schedule,
                 has_copy,
+                snapshot: None,
                 age_s,
             });
         }

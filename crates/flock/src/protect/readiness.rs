@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use catalog::{Record, Txn};
+use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
 use host::Mode;
 use jiff::Timestamp;
@@ -50,19 +51,23 @@ pub async fn check(flocks: &Flocks, candidates: &[Candidate]) -> Result<Vec<Unre
     for candidate in candidates.iter().filter(|it| it.need == Need::Promotion) {
         let Some(flock) = candidate.flock.as_deref() else { continue };
         let (key, damage) = (&flock.key, damage.of(&flock.key.path()));
+        copies.push((flock, candidate.snapshot.as_ref()));
+        if candidate.snapshot.is_some() {
+            continue;
+        }
         found.extend(lateness(flocks, candidate, damage).map(|it| Hindrance::Late.of(key, it)));
         if flock.promotable(damage).is_some_and(|it| it.entry.missing_bytes > 0) {
             found.push(Hindrance::Late.of(key, "each of its copies here has holes"));
         }
-        copies.push(flock);
     }
-    copies.sort_by_key(|flock| flock.priority);
+    copies.sort_by_key(|(flock, _)| flock.priority);
 
-    let read = |flock| flocks.transact(move |tx| async move { demand(&tx, flock).await });
+    let read =
+        |(flock, name)| flocks.transact(move |tx| async move { demand(&tx, flock, name).await });
     let reads = stream::iter(Vec::from_iter(copies.iter().copied().map(read)));
     let read: Vec<_> = reads.buffered(READ_AT_ONCE).try_collect().await?;
     let mut demands = Vec::new();
-    for (flock, demand) in copies.iter().zip(read) {
+    for ((flock, _), demand) in copies.iter().zip(read) {
         let cause = "this site has no complete copy that is undamaged; see `job ls`";
         match demand {
             Some(demand) => demands.push(demand),
@@ -91,12 +96,16 @@ fn lateness(flocks: &Flocks, candidate: &Candidate, damage: &Damage) -> Option<S
 }
 
 /// `None` if there is no snapshot to promote.
-async fn demand<'a>(tx: &Txn, flock: &'a Flock) -> Result<Option<Demand<'a>>> {
+async fn demand<'a>(tx: &Txn, flock: &'a Flock, name: Option<&Name>) -> Result<Option<Demand<'a>>> {
     // Its schedule may have pruned the listed snapshots since.
     let now = Flock::find_of(tx, &flock.key, &flock.lineage).await?;
     let Some(now) = now else { return Ok(None) };
-    let Some(choice) = now.promotable(&now.damage(tx).await?) else { return Ok(None) };
-    let description = now.contents(tx, choice.entry).await?;
+    let entry = match name {
+        Some(name) => now.entry(name).ok(),
+        None => now.promotable(&now.damage(tx).await?).map(|it| it.entry),
+    };
+    let Some(entry) = entry else { return Ok(None) };
+    let description = now.contents(tx, entry).await?;
     let mode =
         if now.is_disks_only() { Mode::DisksOnly } else { Mode::Qemu { network: !now.isolated } };
     let manner = now.manner();

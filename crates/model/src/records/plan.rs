@@ -24,6 +24,9 @@ pub struct PlanTask {
     /// A failover goes on though its site could be evacuated.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub even_if_up: bool,
+    /// A failover takes snapshots from before then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub before: Option<Timestamp>,
     /// The [`Word::returns`](crate::silence::Word::returns) of a failover.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub returns: Option<u64>,
@@ -71,6 +74,7 @@ impl PlanTask {
             by: None,
             ending: None,
             even_if_up: false,
+            before: None,
             returns: None,
             asked: None,
             is_unlisted: false,

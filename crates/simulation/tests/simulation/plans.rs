@@ -72,6 +72,7 @@ pub fn failover(lost: &Side, request_id: Option<String>) -> PlanCommand {
         even_if_up: true,
         pattern,
         request_id,
+        ..FailoverRequest::default()
     })
 }
 
