@@ -42,8 +42,7 @@ impl Rm {
 
 /// Delete the snapshots that no rule keeps
 #[derive(clap::Args)]
-// As a required group, the rules would be one word too long for a line of the man page.
-#[command(mut_arg("keep_last", |last| last.required_unless_present("Rules")))]
+#[command(mut_group("Rules", |rules| rules.required(true)))]
 pub struct Prune {
     #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
     target: Target,
