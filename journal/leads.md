@@ -18,6 +18,7 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **Seen once, under heavy load, and unexplained.** A libvirt guest booted one time too many in [the system check](runbooks.md). A bounded move gave up on a forecast of 1,208 s for one short burst. A live move over a link that delivered in steps fell to 120 kB/s. Boots stalled after a restart of 1,000 flocks on one machine. A cancelled job left 117 kB for three cycles, and 31 chunks crossed for 29. A live move took 117 s to fail after an agent's restart. On 0.6.0, reads stalled for 9 s in a storm of boots, and one export may have hung.
 - **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.
 - **Hosts that wake.** An old host whose VM had been restarted elsewhere answered one queued read with stale data. It refused the write.
+- **Keep rules** that 0.9.0 narrowed can still prune a former standby after a move there.
 - **Salvage.** Unchanged blocks in chunks that 0.9.0 joined in a compaction can still become holes.
 - **Flocks with no home** are named only by the site that knows of their move, and not by the restored site or its failback.
 - **The simulation** reads the real free space of `TMPDIR`, so on a nearly full disk a seed does not replay.
