@@ -5,14 +5,15 @@ A sparse disk of 4 TiB is salvaged before its map has come. Its source is back s
 
 import os
 import time
+from contextlib import closing
 
 from nbd import NbdError
 from salvaged import MIB, clone_early, connect
-from sites_by_hand import Sites, main
-from verdict import need, until
+from sites_by_hand import Sites
+from verdict import CONTROL, SetUpFailed, conclude, need, until
 
 
-def trial(s: Sites, control: bool) -> tuple[bool, str]:
+def trial(s: Sites, control: bool) -> tuple[bool, str] | None:
     def reads() -> bool:
         try:
             with connect(s, "west:clone") as disk:
@@ -33,7 +34,8 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     clone_early(s, "east:shop", "west:clone")
     s.stop("e1")
     s.run("salvage", "west:clone", "--force")
-    need(lambda: s.run("show", "west:clone")["missing_bytes"] == size, 0, "one large hole")
+    if s.run("show", "west:clone")["missing_bytes"] != size:
+        return None
 
     time.sleep(15)
     s.start("e1")
@@ -44,4 +46,13 @@ def trial(s: Sites, control: bool) -> tuple[bool, str]:
     return False, f"a minute after the source's return, {size - missing} bytes have been filled"
 
 
-main(trial)
+def check() -> tuple[bool, str]:
+    # The cap lets a piece through every 2 s. If that was the map's top page, there is no large hole to try.
+    for _ in range(4):
+        with closing(Sites()) as sites:
+            if verdict := trial(sites, CONTROL):
+                return verdict
+    raise SetUpFailed("the map's top page crossed each time")
+
+
+conclude(check)

@@ -400,6 +400,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 
 - [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
 - [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
+- [A map's top page crossed before a case's salvage](flaky-maps-top-page-crosses-before-a-salvage.md)
 - [The pacer kept a long queue after its partner changed](flaky-pacer-keeps-a-queue-after-its-partner-changes.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
