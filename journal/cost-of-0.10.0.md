@@ -103,3 +103,17 @@ All twelve moves and six estates ended without an error. The moves checked every
 and `check` read back the bodies of the writes that had survived the failover or followed it. No evacuation or failback lost a flushed write.
 
 The rest of the estate's sparse disks was not read back. Not timed: guests' disk I/O by itself, links faster than 100 Mbit/s for single moves, live moves, real guests, the loss of a node during a step, and separate machines.
+
+## 1,000 flocks: only 0.9.0 was timed
+
+Its own benchmark was to drive both builds, for an equal load. But it speaks protocol 9, so all three runs of a5068a8c failed at once. A benchmark from 87e78f2e to 8b1d8f82 speaks 10.
+
+`bench estate --flocks 1000 --seed 9 --one-command --urgent-every 30s --every 2m protect evacuate`, on an idle 32-core AMD EPYC VM with the data in memory. Only the boots' reads were checked.
+
+| The evacuation, in 0.9.0 | Three runs |
+|---|--:|
+| The urgent flocks run, s | 20.5, 21.6, 21.1 |
+| The last flock runs, s | 82.5, 83.8, 84.3 |
+| Worst downtime, s | 1.82, 1.42, 1.61 |
+| Processor seconds | 1,892, 1,879, 1,931 |
+| Commits | 177,643, 179,878, 184,377 |

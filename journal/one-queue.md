@@ -36,3 +36,8 @@ Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdate
 | `hang-snapshot-of-busy-wide-flock-cannot-be-used` | `verify` passed its 30 s. On a calmer machine it took 0.6 s. It [can follow a sweep of folds](bugs/hang-snapshot-of-busy-wide-flock-cannot-be-used.md) |
 | `two_moves_at_once_send_their_shared_base_once` | 1.1504 times the least crossed, and 1.15 is allowed. On a calm machine it failed once in 16 runs, at 1.1501. [So does 0.9.0](bugs/flaky-two-moves-miss-their-limit-by-a-hair.md) come near |
 | Checker seed 2 | No promise was broken. Its one roll-back lasted 4.6 s and met no write, and the run ended before a second. A fault that met no write is now dealt again at once |
+
+## With the builds first
+
+A whole run of c8ba7bb6, with its dependencies built already and `--ignore-load`, took 2,593 s and 35,660 processor seconds. The builds took 968 s of that, beside other builds, and for ten minutes the host stole about half the machine's time or more.
+Of 2,444 jobs that passed or failed, three failed: a man page's long line, a test that had missed the journal's new files, and a set-up that was too slow.

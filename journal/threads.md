@@ -66,3 +66,5 @@ was 1.49 times as fast as 0.9.0, but a stalled disk would stop the node's pings.
 Run in turn, the copy took two to three times as long with crews, three times running. The guess was that a few threads of low priority get less of a busy
 machine than many. The next pair was the other way round, and the pairs above show that it was the machine's load. Those threads do starve, with or without crews:
 they waited 120 to 190 s in all, to run for one.
+
+A bound on a host's fold threads is in [a patch](threads-fold-bound.patch). The disks' tests pass with it, but it was not measured, so it is not applied.
