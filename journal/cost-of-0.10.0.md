@@ -117,3 +117,17 @@ Its own benchmark was to drive both builds, for an equal load. But it speaks pro
 | Worst downtime, s | 1.82, 1.42, 1.61 |
 | Processor seconds | 1,892, 1,879, 1,931 |
 | Commits | 177,643, 179,878, 184,377 |
+
+## 300 flocks, on a shared machine
+
+The same command with `--flocks 300`, in release builds. The benchmark of 8b1d8f82 drove a5068a8c. Nothing else ran, but stolen time was not watched.
+Two earlier runs of 0.9.0, in turn with these, met a limit of 95 s for the whole command during their evacuation. So it has one run, made last.
+
+| The evacuation | 0.9.0 | a5068a8c |
+|---|--:|--:|
+| The last flock runs, s | 18.3 | 10.5, 13.1 |
+| Commits | 40,973 | 23,593, 23,612 |
+| The urgent flocks run, s | 6.4 | 1.6 in the second run |
+| Worst downtime, s | 0.85 | 0.96 in the second |
+| Writes' p99, ms | 30 | 42 in the second |
+| Processor seconds | 377 | 269 in the second |
