@@ -3,6 +3,10 @@ unplugged when the agent is back, with no further command, and the repeated comm
 
 In the control the network is granted again, and the guest is reached."""
 
+import json
+import socket
+from pathlib import Path
+
 from api_calls import as_project, must
 from bridged_guests import bridged, console
 from client_tools import attempt
@@ -10,13 +14,28 @@ from real_guests import kill_qemus, vm
 from verdict import CONTROL, conclude, enter_namespace, need, shell, until
 
 CARD = 'nics = [{ mac = "52:54:00:0a:00:01", network = "public" }]'
+# With no agent the disk answers nothing, and a write on its way would hold the reboot up.
 SCRIPT = """ifconfig eth0 10.9.0.2 up
 if [ -e /mnt/rebooted ]; then
   echo BACK; until ping -c 1 -W 1 10.9.0.3 > /dev/null; do sleep 0.2; done; echo REACHED; exit
 fi
-touch /mnt/rebooted; sync; echo WAITING
-until ping -c 1 -W 1 10.9.0.1 > /dev/null; do :; done; echo REBOOTING; reboot -n -f"""
+touch /mnt/rebooted
+until [ "$(cat /mnt/boots)" = 1 ] && mount -o remount,ro /mnt; do sleep 0.1; done; echo WAITING
+until ping -c 1 -W 1 10.9.0.1 > /dev/null; do :; done; reboot -n -f"""
 REVOKE = "network", "revoke", "east", "public", "acme"
+
+
+def await_reboot(guest: dict) -> None:
+    """Gives the word. The console would not show the reset, since the firmware waits for the disk."""
+    (monitor,) = Path(guest["disks"][0]["nbd_uri"].split("socket=")[1]).parent.rglob("qmp.sock")
+    with socket.socket(socket.AF_UNIX) as line:
+        line.settimeout(90)
+        line.connect(str(monitor))
+        line.sendall(b'{"execute": "qmp_capabilities"}')
+        said = map(json.loads, line.makefile())
+        next(it for it in said if "return" in it)
+        shell("ip", "address", "add", "10.9.0.1/24", "dev", "br-east")
+        next(it for it in said if it.get("event") == "RESET")
 
 
 def check() -> tuple[bool, str]:
@@ -26,15 +45,15 @@ def check() -> tuple[bool, str]:
             file.write_text('name = "shop"\n' + vm(c.scratch, "web", script=SCRIPT, more=CARD))
             must(acme("import", file, "east"))
             (guest,) = must(acme("launch", "east:shop"))["vms"]
-            need(lambda: "WAITING" in console(guest), 180, "the guest")
+            need(lambda: {"WAITING", "FLOCK-READY"} <= {*console(guest).split()}, 180, "the guest")
             (host,) = c.nodes("east", "host")
             c.kill(host)
             for _ in "the first", "a repeat":
                 status, said = attempt(c, *REVOKE)
                 if not status or host["name"] not in said["error"]:
                     return False, f"with the agent down, `network revoke` said {said}"
-            shell("ip", "address", "add", "10.9.0.1/24", "dev", "br-east")
-            need(lambda: "REBOOTING" in console(guest), 90, "the reboot")
+            # An agent that is back before the reset rightly turns it into a power-off.
+            await_reboot(guest)
             c.dev("start", host["name"])
             need(lambda: "BACK" in console(guest), 180, "the second boot")
 

@@ -633,6 +633,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest with a network card died at its first reboot after a live move](crash-guest-that-moved-live-dies-at-its-reboot.md)
 - [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [An agent came back before its guest had rebooted](flaky-agent-is-back-before-the-reboot.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
