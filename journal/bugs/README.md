@@ -923,6 +923,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [Imports waited for a dead node after a disk was replaced](hang-import-waits-for-dead-node-after-a-disk-is-replaced.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [Journals moved about without end in a full site](hang-journals-move-about-in-a-full-site.md)
 - [Forty guests' short journals filled a nearly empty site](hang-many-guests-journals-fill-site.md)
 - [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
 - [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)

@@ -3,7 +3,7 @@
 //! A live writer does both for itself. This is for the journal whose host died or whose node was
 //! away. It looks at once when a node comes or goes. A node with no segment makes no requests.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -58,35 +58,31 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
         }
         let segments = shelf.list();
         visits.retain(|id, _| segments.contains_key(id));
+        let known = |id: &u64| visits.get(id)?.listed.as_ref().filter(|_| nodes_changed);
+        let short = short_among(&nodes, segments.keys().filter_map(known).collect()).await;
         let mut due = Vec::new();
         for (id, file) in segments {
             let last = visits.get(&id);
             let is_due =
                 file.idle_for() >= PERIOD && last.is_none_or(|last| last.at.elapsed() >= last.gap);
-            let may_be_short = match last.and_then(|last| last.listed.as_ref()) {
-                Some(segment) => nodes_changed && is_short(&nodes, segment).await,
-                None => nodes_changed,
-            };
+            let may_be_short = nodes_changed && (known(&id).is_none() || short.contains(&id));
             if !is_due && !may_be_short {
                 continue;
             }
             let gap = last.filter(|_| is_due).map_or(PERIOD, |last| GAP_MAX.min(2 * last.gap));
             due.push((id, file, gap));
         }
-        for some in due.chunks(SEGMENTS_PER_READ) {
-            let disks = Vec::from_iter(some.iter().map(|(_, file, _)| file.label.disk.clone()));
-            let mut records = owners(&nodes, disks).await.unwrap_or_default().into_iter();
-            for &(id, ref file, gap) in some {
-                let tended = match sound(&nodes, &me, id, records.next().flatten()).await {
-                    listed @ Some(_) => Ok(listed),
-                    None => tend(&nodes, &shelf, &me, id, file).await,
-                };
-                match tended {
-                    Ok(listed) => _ = visits.insert(id, Visit { at: Instant::now(), gap, listed }),
-                    Err(error) => {
-                        visits.remove(&id);
-                        tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
-                    }
+        let mut sound = sound_among(&nodes, &me, &due).await;
+        for (id, file, gap) in due {
+            let tended = match sound.remove(&id) {
+                listed @ Some(_) => Ok(listed),
+                None => tend(&nodes, &shelf, &me, id, &file).await,
+            };
+            match tended {
+                Ok(listed) => _ = visits.insert(id, Visit { at: Instant::now(), gap, listed }),
+                Err(error) => {
+                    visits.remove(&id);
+                    tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
                 }
             }
         }
@@ -140,12 +136,27 @@ async fn owners(nodes: &Nodes, disks: Vec<String>) -> Result<Vec<Option<DiskReco
     Ok(nodes.catalog().transact(|tx: Txn| async move { tx.get_many(disks).await }).await?)
 }
 
-/// The segment, if it is listed with all its copies and its writer is up. Any other needs a fresh look.
-async fn sound(nodes: &Nodes, me: &Name, id: u64, record: Option<DiskRecord>) -> Option<Segment> {
-    let DiskRecord { holder, journal, .. } = record?;
-    let segment = journal.segments.into_iter().find(|it| it.id == id && it.nodes.contains(me))?;
-    let has_writer = nodes.members().await.is_running(&holder?);
-    (has_writer && !is_short(nodes, &segment).await).then_some(segment)
+/// The segments that are listed with all their copies, and whose writers are up. Any other needs a fresh look.
+async fn sound_among(
+    nodes: &Nodes,
+    me: &Name,
+    due: &[(u64, Arc<SegmentFile>, Duration)],
+) -> HashMap<u64, Segment> {
+    let mut written = HashMap::new();
+    for some in due.chunks(SEGMENTS_PER_READ) {
+        let disks = Vec::from_iter(some.iter().map(|(_, file, _)| file.label.disk.clone()));
+        let records = owners(nodes, disks).await.unwrap_or_default();
+        let members = nodes.members().await;
+        for (&(id, ..), record) in some.iter().zip(records) {
+            let Some(DiskRecord { holder: Some(host), journal, .. }) = record else { continue };
+            let listed =
+                journal.segments.into_iter().find(|it| it.id == id && it.nodes.contains(me));
+            written.extend(listed.filter(|_| members.is_running(&host)).map(|it| (id, it)));
+        }
+    }
+    let short = short_among(nodes, written.values().collect()).await;
+    written.retain(|id, _| !short.contains(id));
+    written
 }
 
 /// Returns the segment, if it is listed.
@@ -192,7 +203,16 @@ async fn tend(
 
 /// Whether a new segment would be safer.
 async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
-    nodes.can_improve_on(&nodes.vouchers(segment).await).await
+    !short_among(nodes, vec![segment]).await.is_empty()
+}
+
+/// The same for many, with one call to each of their nodes.
+async fn short_among(nodes: &Nodes, segments: Vec<&Segment>) -> HashSet<u64> {
+    let mut short = HashSet::new();
+    for (segment, vouchers) in segments.iter().zip(nodes.vouchers_of(&segments).await) {
+        short.extend(nodes.can_improve_on(&vouchers).await.then_some(segment.id));
+    }
+    short
 }
 
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is

@@ -12,6 +12,7 @@ mod flush_log;
 pub mod fuzzing;
 mod header;
 mod janitor;
+mod laggards;
 #[cfg(test)]
 mod model;
 mod nodes;

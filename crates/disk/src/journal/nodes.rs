@@ -12,12 +12,13 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use rpc::{Method, Peer, RpcError};
+use rpc::{Connection, Method, Peer, RpcError};
 use site::Site;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout};
 
 use super::chain::Segment;
 use super::header::Label;
+use super::laggards::Laggards;
 use super::spread::{COPIES, COPIES_MIN, Spread, is_staying, share_a_rack, takers};
 use super::wire::{
     Append, BATCH_BYTES, Create, CreateInTerm, Delete, Probe, Refusal, RequireRoom, Sync,
@@ -25,17 +26,8 @@ use super::wire::{
 use crate::DiskError;
 use crate::entry::Entry;
 
-const LANE: u8 = 50;
+pub(super) const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
-const LAG_MIN: Duration = Duration::from_secs(1);
-/// A node that lags by this much is pinged. Only one that answers may be merely slow, and gets the rest of its time.
-const PING_AFTER: Duration = Duration::from_millis(50);
-const PING_TIMEOUT: Duration = Duration::from_millis(200);
-/// Shorter lags add up to [`LAG_MIN`] too. A node is forgiven this share of the time that passes.
-const LAG_FORGIVEN: f64 = 0.25;
-/// Any node is the last by this much now and then, so it does not count.
-const LAG_IGNORED: Duration = Duration::from_millis(50);
 /// A node that failed is chosen only as a last resort for this long.
 const SUSPICION: Duration = Duration::from_secs(20);
 /// The same for one that hung up. Trying it costs a writer no wait, and it may be back already.
@@ -63,10 +55,9 @@ impl Fault {
     }
 }
 
-/// How long a node has lately kept writers waiting, as of its last late answer.
-#[derive(Clone, Copy)]
-struct Lag {
-    total: Duration,
+/// The site just before a segment is made.
+pub(super) struct Before {
+    members: Arc<Members>,
     at: Instant,
 }
 
@@ -75,12 +66,15 @@ pub(crate) struct Nodes {
     site: Site,
     /// Until when each is suspected.
     suspects: Mutex<HashMap<Name, Instant>>,
-    lags: Mutex<HashMap<Name, Lag>>,
+    laggards: Arc<Laggards>,
+    /// A connection to each node, and since when it is known to have been open.
+    lines: Mutex<HashMap<Name, (Connection, Instant)>>,
 }
 
 impl Nodes {
     pub fn new(site: Site) -> Arc<Self> {
-        Arc::new(Self { site, suspects: Mutex::default(), lags: Mutex::default() })
+        let laggards = Laggards::new(site.clone());
+        Arc::new(Self { site, suspects: Mutex::default(), laggards, lines: Mutex::default() })
     }
 
     pub fn site(&self) -> &Site {
@@ -93,6 +87,10 @@ impl Nodes {
 
     pub(super) async fn members(&self) -> Arc<Members> {
         self.catalog().members_loaded().await.borrow().clone()
+    }
+
+    pub(super) async fn before(&self) -> Before {
+        Before { members: self.members().await, at: Instant::now() }
     }
 
     pub(super) async fn call<M, T>(&self, node: &Peer, request: &M) -> Result<T, Fault>
@@ -160,17 +158,13 @@ impl Nodes {
 
     /// Waits until a segment may have lost a copy. A writer with nothing to send would not notice
     /// otherwise, and its nodes could be replaced one by one under it.
-    pub(super) async fn first_loss(
-        &self,
-        segment: u64,
-        nodes: &[Peer],
-        before: &Members,
-    ) -> String {
+    pub(super) async fn first_loss(&self, segment: u64, nodes: &[Peer], before: &Before) -> String {
+        let (began, before) = (before.at, &*before.members);
         let mut losses = FuturesUnordered::new();
         for node in nodes {
             losses.push(async move {
                 tokio::select! {
-                    () = self.disconnection(segment, node) => {}
+                    () = self.disconnection(segment, node, began) => {}
                     () = self.ceasing(before, |members| members.is_up(&node.name)) => {}
                     () = self.ceasing(before, |members| members.get(&node.name).is_some_and(is_staying)) => {}
                 }
@@ -180,11 +174,21 @@ impl Nodes {
         losses.next().await.expect("a segment has nodes")
     }
 
-    async fn disconnection(&self, segment: u64, node: &Peer) {
-        // The probe covers a restart from before this connection was made.
+    async fn disconnection(&self, segment: u64, node: &Peer, began: Instant) {
+        // A connection that is older than the segment ends with the process that has made that.
+        let known = self.lines.lock().get(&node.name).cloned();
+        if let Some((connection, since)) = known
+            && since < began
+            && connection.idle_for() < began.elapsed()
+            && !connection.is_closed()
+        {
+            return connection.closed().await;
+        }
+        // The probe covers a restart from before this one was made.
         if let Ok(connection) = self.site.endpoint().pooled(LANE, node).await
             && connection.call(&Probe { segments: vec![segment] }).await == Ok(Ok(vec![true]))
         {
+            self.lines.lock().insert(node.name.clone(), (connection.clone(), Instant::now()));
             connection.closed().await;
         }
     }
@@ -209,37 +213,10 @@ impl Nodes {
         enough: usize,
         began: Instant,
     ) -> (Vec<&'a Peer>, Vec<(Name, Fault)>) {
-        let mut calls = FuturesUnordered::new();
-        for (index, node) in nodes.iter().enumerate() {
-            let call = call(node);
-            calls.push(async move { (index, call.await) });
-        }
-        let mut outcomes: Vec<Option<Result<(), Fault>>> = vec![None; nodes.len()];
-        while !calls.is_empty() {
-            let (now, usual) = (Instant::now(), 2 * began.elapsed());
-            if outcomes.iter().flatten().flatten().count() < enough {
-                let Some((index, outcome)) = calls.next().await else { break };
-                outcomes[index] = Some(outcome);
-                continue;
-            }
-            let awaited = outcomes.iter().position(Option::is_none).expect("a call is left");
-            let next = tokio::select! {
-                biased;
-                next = calls.next() => next,
-                is_frozen = self.patience(&nodes[awaited], now + LAG_MIN.max(usual)) => {
-                    outcomes.iter_mut().filter(|_| is_frozen).for_each(|it| _ = it.get_or_insert(Err(Fault::Frozen)));
-                    None
-                }
-            };
-            let Some((index, mut outcome)) = next else { break };
-            if outcome.is_ok() && self.keeps_lagging(&nodes[index], now + LAG_IGNORED.max(usual)) {
-                outcome = Err(Fault::Silent("it keeps lagging the others".into()));
-            }
-            outcomes[index] = Some(outcome);
-        }
+        let outcomes = self.laggards.gather(nodes, call, enough, began).await;
         let (mut done, mut faults) = (Vec::new(), Vec::new());
         for (node, outcome) in nodes.iter().zip(outcomes) {
-            match outcome.unwrap_or_else(|| Err(Fault::Silent("it lags the others".into()))) {
+            match outcome {
                 Ok(()) => done.push(node),
                 Err(fault) => {
                     let suspicion = match fault {
@@ -256,37 +233,6 @@ impl Nodes {
             }
         }
         (done, faults)
-    }
-
-    /// Waits until a node that lags need be waited for no longer. True if that is because it is frozen.
-    async fn patience(&self, node: &Peer, until: Instant) -> bool {
-        sleep(PING_AFTER).await;
-        let ping = || {
-            // Leaving the node takes a commit, so an election should not wait until then.
-            if self.catalog().leader().is_some_and(|leader| leader.name == node.name) {
-                self.catalog().suspect_leader();
-            }
-            timeout(PING_TIMEOUT, catalog::reach::answers(self.site.endpoint(), node))
-        };
-        let frozen = Box::pin(async {
-            while ping().await.is_ok() {
-                sleep(PING_AFTER).await;
-            }
-        });
-        timeout_at(until, frozen).await.is_ok()
-    }
-
-    /// Notes an answer that was `due` then. Waits that overlap count once, however many disks share them.
-    fn keeps_lagging(&self, node: &Peer, due: Instant) -> bool {
-        let now = Instant::now();
-        if now <= due {
-            return false;
-        }
-        let mut lags = self.lags.lock();
-        let lag = lags.entry(node.name.clone()).or_insert(Lag { total: Duration::ZERO, at: due });
-        let remembered = lag.total.saturating_sub((now - lag.at).mul_f64(LAG_FORGIVEN));
-        *lag = Lag { total: remembered + (now - due.max(lag.at)), at: now };
-        lag.total > LAG_MIN
     }
 
     /// Storage nodes in order of preference, and how many of the first are believed fit.

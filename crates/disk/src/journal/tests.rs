@@ -106,7 +106,7 @@ async fn a_drain_that_begins_while_a_segment_is_made_is_noticed() {
     let cluster = testing::cluster(4).await;
     let (site, label) = (cluster.site(), Label { disk: "d".into(), ticket: 1, start: 0 });
     let nodes = Nodes::new(site.clone());
-    let before = nodes.members().await;
+    let before = nodes.before().await;
     let (segment, peers) = nodes.make(label, &[]).await.unwrap();
     let leaving = &peers[0].name;
     site.drain(leaving).await.unwrap();

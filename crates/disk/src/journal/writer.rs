@@ -216,7 +216,7 @@ impl Writer {
 
     /// Starts a segment, and writes to it for as long as it is good.
     async fn write_segment(&self, ticket: &mut u64) -> Result<(), DiskError> {
-        let members = self.nodes.members().await;
+        let before = self.nodes.before().await;
         let opened = self.open(ticket).await;
         let full = opened.as_ref().err().filter(|error| matches!(error, DiskError::Full(_)));
         self.progress.send_modify(|progress| progress.full = full.cloned());
@@ -230,7 +230,7 @@ impl Writer {
             queue.targets = Targets { listed: Some(target.clone()), next: None };
         }
         // In a set it is polled only when it is woken itself, and not for every write.
-        let mut rolling = FuturesUnordered::from_iter([self.keep_rolling(target, members, ticket)]);
+        let mut rolling = FuturesUnordered::from_iter([self.keep_rolling(target, before, ticket)]);
         let ending = tokio::select! {
             biased;
             ending = self.keep_appending() => ending,

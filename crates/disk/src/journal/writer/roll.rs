@@ -7,11 +7,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::Members;
-
 use super::{Target, Targets, Writer};
 use crate::journal::header::Label;
-use crate::journal::nodes::appends;
+use crate::journal::nodes::{Before, appends};
 
 /// A segment is deleted only when all of it is folded, so this bounds what nodes keep needlessly.
 pub(super) const SEGMENT_BYTES_MAX: u64 = 256 << 20;
@@ -23,7 +21,7 @@ impl Writer {
     pub(super) async fn keep_rolling(
         &self,
         mut listed: Arc<Target>,
-        mut members: Arc<Members>,
+        mut before: Before,
         ticket: &mut u64,
     ) -> Result<Infallible, String> {
         loop {
@@ -32,18 +30,18 @@ impl Writer {
                     () = self.worn_out() => {}
                     () = self.falls_short(&listed) => {}
                 }
-                let members = self.nodes.members().await;
-                self.roll(ticket).await.map(|next| (next, members))
+                let before = self.nodes.before().await;
+                self.roll(ticket).await.map(|next| (next, before))
             };
             let rolled = tokio::select! {
                 biased;
                 rolled = roll => rolled?,
-                cause = self.nodes.first_loss(listed.id, &listed.nodes, &members) => return Err(cause),
+                cause = self.nodes.first_loss(listed.id, &listed.nodes, &before) => return Err(cause),
                 never = self.nodes.catalog().stay_vouched_for() => match never {},
             };
             // Nothing watches the old segment any more, and it may be short of copies already.
             self.weakened.notify_one();
-            (listed, members) = rolled;
+            (listed, before) = rolled;
         }
     }
 
