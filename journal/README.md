@@ -191,6 +191,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
 | [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
 | [Silent nodes while guests are stopped](silent-nodes.md) | A paused host costs 4 s instead of 24. A link node's cost came from its silence, not its death |
+| [Admitting moves](admission.md) | Places follow the lag of the destination's nodes, and bulk streams give way before moves do |
 | [Copies back](copies-back.md) | A move counts as its interval's copy, and none is put off beyond that |
 | [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
 

@@ -102,3 +102,46 @@ Counted from a trace and the code, for guests that stop at once. No time was mea
 
 The attachments were an eighteenth. At 5 ms a commit that is 0.21 s, of which the link's 0.12 s cannot go, and about eight commits are needed by the protocol. So merging commits can gain about 45 ms.
 [A repeat move ran](cost-of-0.10.0.md) after 1.0 to 1.2 s, which this path does not explain. The rest must be its cut, its folds and its boot's reads. The 0.2 s between the two releases lies within their ranges, and was not looked into.
+
+## A second design
+
+With a flock's 40 VMs on 40 hosts, a move with its boots has three rounds of 40 commits: its first cut, its last folds and its journals' openings. The aim was 40 in all.
+
+| Round | Option | Outcome |
+|---|---|---|
+| Any | A link node merges the hosts' finished transactions | Not built. The count would fall, but each host would still read its record twice, and the leader would check the same rows |
+| The first cut | **None, if the destination has held the flock** | Chosen. A preview need not be one instant, and a last fold of under 1 MiB takes one round of writes whatever came before. Only busier VMs are folded ahead. A first move keeps its cut, for the boot profiles |
+| The last folds | The job folds the journals itself, as a fence does | Not built. It would read back from storage what the hosts have in memory, while the guests are down |
+| | Hosts stop writing before their VMs are withdrawn, so that one commit withdraws, folds and hands over | Not built. A job that died in between would leave a VM assigned with disks that refuse writes |
+| | **Hosts store their last roots, and the job commits them** | Chosen. It is the host's own commit with the host's own conditions, so it is as safe as a host that is paused before it. A test puts every pair of six events between the two halves |
+| The journals' openings | List each first segment in the commit that attaches the disks | Not built. Recovery takes a listed segment that no node has for lost writes. So either the job makes 120 files before the guests start, or "never made" needs a proof of its own in the journal's model |
+
+### Figures
+
+`bench/move-cost.py FLOCKSHIFT`: 4 flocks of 40 disks on 40 hosts a site, over both sites and with their idle work. Each disk is written before the move, and read and written after it. One run each, at a load of 90 to 120.
+
+| For each flock | A first move: a008778a | With the last roots | A repeat move: a008778a | With both |
+|---|--:|--:|--:|--:|
+| Commits | 201 | 136 | 142 | 75 |
+| Reads | 1,170 | 1,150 | 955 | 776 |
+| Calls | 9,200 | 10,600 | 8,800 | 7,600 |
+| Processor seconds | 4.7 | 5.1 | 4.1 | 3.2 |
+| Typical downtime, s | 0.98 | 1.52 | 1.93 | 1.36 |
+
+The first move shows the last roots alone. They can save 39 commits, and the rest of its fall is noise, as are its calls and times: 90 idle nodes make most calls here, and that run took longer.
+That leaves about 30 to the first cut. **The aim is missed:** 40 of the 75 are the journals' openings, and 35 the move's own and the sites' idle work.
+
+### The roofline
+
+For a repeat move of guests that stop at once, from the request until they start. It is counted from the code, with 40 ms for a trip over the link, 5 ms for a commit and 5 ms for a round of durable writes.
+
+| In turn | Needed | Before | Now |
+|---|--:|--:|--:|
+| Trips over the link: the offer, its answer, the hand-over | 3 | 3 | 3 |
+| Commits | 8 | 17 | 14 |
+| Rounds of durable writes to storage | 1 | 2 | 1 |
+| Seconds | 0.165 | 0.215 | 0.195 |
+| Of which the guests are down: one trip, one round of writes, and these commits | 4 | 7 | 7 |
+
+The first cut took three commits in turn: its hold, the folds, and keeping the idle disks. The last roots gain the leader's time and none of the flock's, since the hosts' 40 commits ran side by side.
+So one move is within a fifth of its floor by this count, and a site's time is its processors': about 0.9 s for each flock on 32 cores, against a critical path of 0.2 s. Most of that is the destination's walk, at 2,000 to 2,700 `site.ask` calls for each flock.

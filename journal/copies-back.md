@@ -18,4 +18,6 @@ Schedules that fall due meanwhile still compete with the moves. That is the pric
 
 ## Figures
 
-None. It saves at most one cut and copy for each flock, by the rule itself, which a unit test checks. No site was killed half way through an evacuation to read the work lost.
+None. It saves at most one cut and copy for each flock, by the rule itself, which a unit test checks.
+
+Two cases now kill the source, or the destination, half way through an evacuation of twelve flocks on schedules of 3 s. Copies went both ways while moves were queued, and the disks at the other site had every write that had been copied.

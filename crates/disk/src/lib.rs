@@ -63,6 +63,7 @@ pub use replace::{ask_for_rest, replace_root};
 pub use repoll::repolling;
 pub use resize::resize;
 pub use stalls::STALL_AFTER;
+pub use upkeep::last::{LastRoot, Receipt, commit_last_roots};
 
 /// Names a disk within a site.
 pub type DiskId = String;

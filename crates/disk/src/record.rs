@@ -247,7 +247,7 @@ pub(crate) fn close_fold_hold(tx: &Txn, id: &str) {
 }
 
 /// One attachment of one disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lease {
     pub disk: DiskId,
     pub incarnation: u64,

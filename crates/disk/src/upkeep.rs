@@ -1,5 +1,7 @@
 //! When an attached disk is folded, and how the result reaches the catalog.
 
+pub mod last;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -124,6 +126,38 @@ struct Outcome {
     left_out: Vec<Arc<Entry>>,
     profile: Option<(Root, Vec<u64>)>,
     hold: Option<Hold>,
+}
+
+impl Outcome {
+    fn require_parent(&self, record: &DiskRecord) -> Result<(), DiskError> {
+        if record.journal.folded != self.parent_position {
+            return Err(DiskError::Unavailable("an earlier fold committed late; try again".into()));
+        }
+        record.require_length(self.root)
+    }
+
+    /// The caller has checked the record's lease, edition and [parent](Self::require_parent), and the holds.
+    fn save(&self, tx: &Txn, id: &str, record: &mut DiskRecord, goal: Goal) {
+        if self.advances {
+            record.root = self.root;
+            record.journal.fold_to(self.position);
+            record.journal.has_left_out = Some(!self.left_out.is_empty());
+        }
+        if let Some((profile, sample)) = &self.profile {
+            (record.profile, record.boot_sample) = (Some(*profile), sample.clone());
+        }
+        if let Goal::Cut { hold, .. } = goal {
+            let roots = [self.root].into_iter().chain(record.profile).collect();
+            record.cuts.push(Kept { hold: hold.id.clone(), roots });
+        }
+        if let Goal::Detach = goal {
+            record.holder = None;
+            record.journal.close(rand::random());
+            record.set_floor(tx, id, None);
+        }
+        close_fold_hold(tx, id);
+        record.save(tx, id);
+    }
 }
 
 pub(crate) enum Chore {
@@ -427,10 +461,7 @@ impl Attached {
         let mut record = record?;
         record.require_edition(outcome.edition).inspect_err(|_| self.adopt(&record))?;
         let before = record.journal.clone();
-        if before.folded != outcome.parent_position {
-            return Err(DiskError::Unavailable("an earlier fold committed late; try again".into()));
-        }
-        record.require_length(outcome.root)?;
+        outcome.require_parent(&record)?;
         if let (Some(hold), Some(false)) = (&outcome.hold, is_fresh.transpose()?) {
             let held = hold.require(&tx).await;
             let is_gone = matches!(held, Err(HoldError::Gone(_)));
@@ -438,26 +469,10 @@ impl Attached {
             held?;
         }
         self.keep_idle_cuts(&tx, &mut record).await?;
-        if outcome.advances {
-            record.root = outcome.root;
-            record.journal.fold_to(outcome.position);
-            record.journal.has_left_out = Some(!outcome.left_out.is_empty());
-        }
-        if let Some((profile, sample)) = &outcome.profile {
-            (record.profile, record.boot_sample) = (Some(*profile), sample.clone());
-        }
         if let Goal::Cut { hold, .. } = goal {
             hold.require(&tx).await?;
-            let roots = [outcome.root].into_iter().chain(record.profile).collect();
-            record.cuts.push(Kept { hold: hold.id.clone(), roots });
         }
-        if let Goal::Detach = goal {
-            record.holder = None;
-            record.journal.close(rand::random());
-            record.set_floor(&tx, &self.lease.disk, None);
-        }
-        close_fold_hold(&tx, &self.lease.disk);
-        record.save(&tx, &self.lease.disk);
+        outcome.save(&tx, &self.lease.disk, &mut record, goal);
         Ok((record, before))
     }
 

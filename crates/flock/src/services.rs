@@ -29,6 +29,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     wiring.spawn(outages::run);
     wiring.spawn(runner::supervise);
+    wiring.spawn(crate::admission::keep_measuring);
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
     wiring.spawn(commands::health::partners::keep_asking);

@@ -41,7 +41,7 @@ pub enum Command {
     Limits {
         #[arg(value_parser = args::site)]
         site: Name,
-        /// Moves between leaving the queue and launching
+        /// The most moves between leaving the queue and launching
         #[arg(long, value_name = "N")]
         moves: Option<u32>,
         /// Incoming copies

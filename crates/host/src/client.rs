@@ -33,6 +33,8 @@ pub struct Warm {
     pub disks: Vec<(Root, Option<Root>)>,
 }
 
+type Attachments = BTreeMap<DiskId, Option<u64>>;
+
 /// A site's hosts.
 #[derive(Clone)]
 pub struct Hosts {
@@ -87,18 +89,28 @@ impl Hosts {
     /// reports. Works with hosts dead. With no `shut_down` before it, this is `--force`.
     #[rpc::boxed]
     pub async fn release(&self, vms: &[Assignment]) -> Result<(), HostError> {
-        let attachments = self.site.catalog().transact(|tx| withdraw(tx, vms)).await?;
-        let attachments = &attachments;
+        let attachments = &self.withdraw(vms).await?;
         let hosts = by_host(vms, |vm| vm.host.clone()).into_iter().map(|(host, vms)| async move {
             let end = wire::End(vms.iter().map(|vm| vm.id()).collect());
             let detached = self.call(&host, &end, SHORT_PATIENCE).await.unwrap_or_default();
             let left = vms.iter().enumerate().filter(|(i, _)| detached.get(*i) != Some(&true));
-            let fences = left.flat_map(|(_, vm)| vm.disks.iter().map(move |id| (vm, id)));
-            let fences: Vec<_> =
-                fences.map(|(vm, id)| self.fence(vm, id, attachments[id])).collect();
-            try_join_all(fences).await
+            self.fence_all(left.map(|(_, vm)| *vm).collect(), attachments).await
         });
         try_join_all(hosts).await.map(drop)
+    }
+
+    pub(crate) async fn withdraw(&self, vms: &[Assignment]) -> Result<Attachments, HostError> {
+        self.site.catalog().transact(|tx| withdraw(tx, vms)).await
+    }
+
+    pub(crate) async fn fence_all(
+        &self,
+        vms: Vec<&Assignment>,
+        attachments: &Attachments,
+    ) -> Result<(), HostError> {
+        let disks = vms.into_iter().flat_map(|vm| vm.disks.iter().map(move |id| (vm, id)));
+        let fences = Vec::from_iter(disks.map(|(vm, id)| self.fence(vm, id, attachments[id])));
+        try_join_all(fences).await.map(drop)
     }
 
     async fn fence(&self, vm: &Assignment, id: &str, up_to: Option<u64>) -> Result<(), HostError> {
@@ -245,7 +257,7 @@ impl Hosts {
 
 /// Removes the assignments, and notes each disk's last attachment at that same instant. Any later
 /// attachment belongs to a later launch, which a slow caller must not fence.
-async fn withdraw(tx: Txn, vms: &[Assignment]) -> Result<BTreeMap<DiskId, Option<u64>>, HostError> {
+async fn withdraw(tx: Txn, vms: &[Assignment]) -> Result<Attachments, HostError> {
     let keys: Vec<_> = vms.iter().map(|vm| vm.id().key()).collect();
     let disks: Vec<_> = vms.iter().flat_map(|vm| vm.disks.iter().cloned()).collect();
     let states: Vec<_> = disks.iter().map(|id| disk::state(&tx, id)).collect();

@@ -13,6 +13,7 @@ mod freeze;
 mod grant;
 mod hook;
 mod hypervisor;
+mod last_roots;
 mod libvirt;
 mod moving;
 mod order;

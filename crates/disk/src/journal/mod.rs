@@ -32,7 +32,7 @@ mod tests;
 mod wire;
 mod writer;
 
-pub(crate) use chain::Chain;
+pub(crate) use chain::{Chain, Segment};
 pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;

@@ -9,6 +9,7 @@ mod faults;
 mod folds;
 mod holes;
 mod large;
+mod last_roots;
 mod lost;
 mod many;
 mod patches;

@@ -27,7 +27,15 @@ impl Flocks {
     ) -> Result<()> {
         // First, so that whatever has been looked at by now is among the damage below.
         let is_behind = crate::repair::mend::is_behind(self).await?;
-        let (losses, mut damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
+        // Side by side, since each read waits its turn at a busy catalog.
+        let (damage, stuck, mixed, holes, held_up) = tokio::join!(
+            Box::pin(self.catalog().snapshot2::<Loss, Damage>()),
+            Box::pin(crate::repair::mend::stuck::list(self)),
+            Box::pin(crate::homes::recover::mixed(self.catalog())),
+            Box::pin(self.describe_holes()),
+            Box::pin(self.jobs_held_up(setbacks))
+        );
+        let (losses, mut damage) = damage?;
         damage.retain(|(_, damage)| !damage.is_of_profiles_only());
         health.damaged =
             damage.iter().flat_map(|(flock, damage)| names(flock, damage, false)).collect();
@@ -39,7 +47,7 @@ impl Flocks {
                 Some(Trouble::of("damaged", flock, describe(flock, damage)?))
             })
             .collect();
-        for (names, problem) in crate::repair::mend::stuck::list(self).await? {
+        for (names, problem) in stuck? {
             health.damaged.extend(names);
             lost.push(problem);
         }
@@ -74,7 +82,7 @@ impl Flocks {
                 "chunks may have been lost; wait while the snapshots are checked",
             ));
         }
-        for flock in crate::homes::recover::mixed(self.catalog()).await? {
+        for flock in mixed? {
             health.damaged.push(flock.key.path());
             lost.push(Trouble::of("mixed", flock.key.path(), flock.why_mixed()));
         }
@@ -87,8 +95,8 @@ impl Flocks {
 
         self.name_disks(&mut health.problems).await?;
 
-        health.degrade(self.describe_holes().await?);
-        health.degrade(self.jobs_held_up(setbacks).await?);
+        health.degrade(holes?);
+        health.degrade(held_up?);
         health.degrade(lost_routes.iter().map(describe_route));
         Ok(())
     }

@@ -11,8 +11,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Priority;
 
-/// Of one kind, at one link node.
-const AT_ONCE_MAX: usize = 16;
+/// Of one kind, at one link node, unless it is [resized](Throttle::resize).
+pub const AT_ONCE_MAX: usize = 16;
 /// Work that takes longer goes on without its place, so that what is stuck holds up nothing for long.
 const PLACE_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -36,12 +36,18 @@ impl Throttles {
 #[derive(Clone, Default)]
 pub struct Throttle(Arc<Mutex<Line>>);
 
-#[derive(Default)]
 struct Line {
+    places: usize,
     inside: usize,
     arrivals: u64,
     /// By deadline, and then by arrival.
     waiting: BTreeMap<(Timestamp, u64), oneshot::Sender<Permit>>,
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        Self { places: AT_ONCE_MAX, inside: 0, arrivals: 0, waiting: BTreeMap::new() }
+    }
 }
 
 struct Permit(Option<Throttle>);
@@ -77,14 +83,25 @@ impl Throttle {
     }
 
     pub fn is_full(&self) -> bool {
-        self.0.lock().inside == AT_ONCE_MAX
+        let line = self.0.lock();
+        line.inside >= line.places
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.0.lock().waiting.is_empty()
+    }
+
+    /// Work that has a place keeps it.
+    pub fn resize(&self, places: usize) {
+        self.0.lock().places = places;
+        self.admit();
     }
 
     fn admit(&self) {
         loop {
             let grant = {
                 let line = &mut *self.0.lock();
-                let next = (line.inside < AT_ONCE_MAX).then(|| line.waiting.pop_first());
+                let next = (line.inside < line.places).then(|| line.waiting.pop_first());
                 let Some((_, grant)) = next.flatten() else { return };
                 line.inside += 1;
                 grant
@@ -123,6 +140,21 @@ mod tests {
         assert_eq!(began.elapsed(), Duration::ZERO);
         places.push(throttle.enter().await);
         assert_eq!(began.elapsed(), PLACE_TIME_MAX);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_throttle_that_shrinks_evicts_nothing_and_one_that_grows_admits_at_once() {
+        let (throttle, began) = (Throttle::default(), Instant::now());
+        let mut places = vec![throttle.enter().await, throttle.enter().await];
+        throttle.resize(1);
+        places.pop();
+        let grow = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert!(throttle.is_full() && throttle.has_waiters());
+            throttle.resize(2);
+        };
+        let _entered = tokio::join!(throttle.enter(), grow);
+        assert_eq!(began.elapsed(), Duration::from_secs(1));
     }
 
     #[tokio::test(start_paused = true)]

@@ -489,7 +489,10 @@ pub async fn end_launches(
 /// Withdraws these assignments, and settles the disks of every VM that then has none.
 pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     unassign(runner, vms).await?;
-    release(runner, vms).await
+    if !vms.is_empty() {
+        runner.flocks.hosts.release_together(vms).await?;
+    }
+    release(runner, &[]).await
 }
 
 /// As [`take_away`], for guests that are paused and must go on here if the disks are not settled by
@@ -551,6 +554,14 @@ pub struct Cut {
     pub unkept: BTreeMap<DiskId, disk::Unkept>,
 }
 
+impl Cut {
+    /// The disks' roots in the catalog, which only their own pins keep.
+    pub fn of_folded(description: Description, began: Timestamp) -> Self {
+        let (left_out, unkept) = Default::default();
+        Self { description, began, hold: None, left_out, is_unfrozen: false, unkept }
+    }
+}
+
 /// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
 /// host spoils is tried again for as long as `patience`.
 pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
@@ -591,16 +602,7 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
     };
     let (disks, assigned, hold) = match runner.update(prepare).await? {
         Ok(running) => running,
-        Err(description) => {
-            return Ok(Cut {
-                description,
-                began: Timestamp::now(),
-                hold: None,
-                left_out: Vec::new(),
-                is_unfrozen: false,
-                unkept: BTreeMap::new(),
-            });
-        }
+        Err(description) => return Ok(Cut::of_folded(description, Timestamp::now())),
     };
     let deadline = Instant::now() + patience;
     loop {

@@ -9,12 +9,15 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Runner;
+use crate::admission::Window;
 use crate::flocks::heir;
 use crate::records::{LIMITS_KEY, Lane, Run, is_scheduled};
 use crate::{Flocks, Limits};
 
 /// A pass looks at every run, so passes are this far apart for each 250.
 const PASS_PAUSE: Duration = Duration::from_millis(1);
+/// Between looks at a window that keeps moves waiting, while nothing else changes.
+const WINDOW_PAUSE: Duration = Duration::from_millis(250);
 
 struct Supervised {
     fence: u64,
@@ -34,6 +37,7 @@ pub async fn supervise(flocks: Flocks) {
     let watch = async move { super::neighbour::watch(&watcher, watched).await };
     let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
     let mut tasks: BTreeMap<String, Supervised> = BTreeMap::new();
+    let mut window = Window::new(Instant::now());
     loop {
         let (now, up) = (runs.borrow_and_update().clone(), members.borrow_and_update().clone());
         let hostless = up.up_with_role(Role::Host).next().is_none();
@@ -49,8 +53,12 @@ pub async fn supervise(flocks: Flocks) {
         };
         tasks
             .retain(|id, it| now.get(id).is_some_and(|run| run.fence == it.fence && mine(id, run)));
-        let heads =
-            heads(&now, limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default());
+        let most = limits.borrow_and_update().get(LIMITS_KEY).copied().unwrap_or_default();
+        let is_move = |run: &&Run| matches!(run.queue, Some((Lane::Moves, _)));
+        let moves = u32::try_from(now.values().filter(is_move).count()).unwrap_or(u32::MAX);
+        let places = flocks.admission.places_for_moves(&mut window, moves.min(most.moves));
+        let is_window_short = places < moves.min(most.moves);
+        let heads = heads(&now, Limits { moves: places.min(most.moves), ..most });
         for (id, run) in now.iter().filter(|(id, run)| mine(id, run)) {
             let is_due = run.queue.is_none() || heads.contains(id);
             match tasks.get(id) {
@@ -71,6 +79,7 @@ pub async fn supervise(flocks: Flocks) {
             changed = runs.changed() => changed,
             changed = limits.changed() => changed,
             changed = members.changed() => changed,
+            () = tokio::time::sleep(WINDOW_PAUSE), if is_window_short => Ok(()),
         };
         if changed.is_err() {
             return;

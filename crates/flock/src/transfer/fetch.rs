@@ -74,13 +74,17 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let (sender, mut pulled) = watch::channel(link::Progress::default());
     let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
+    let (admission, mut stalls) = (&runner.flocks.admission, pulled.clone());
     // If any of this fails, the walk brings the same data.
     let hurrying = async {
         if is_in_use {
             let wanted = &cargo.wanted;
             let staging = async {
-                let stage =
-                    || link.stage_with_notice(transfer, wanted, |_| WALK_LEAD, &nearly_staged);
+                let stage = || {
+                    let stage =
+                        link.stage_with_notice(transfer, wanted, |_| WALK_LEAD, &nearly_staged);
+                    admission.awaiting_boot_set(stage)
+                };
                 while Box::pin(stage()).await.is_err() {
                     nearly_staged.cancel();
                     tokio::time::sleep(STAGE_RETRY_PAUSE).await;
@@ -97,13 +101,25 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         std::future::pending().await
     };
     let fetching = async {
+        let mut place = None;
         if is_in_use {
             let lull = link.await_lull(transfer, &cargo.wanted);
             tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
+            place = Some(admission.stream(job.priority).await);
             tracing::debug!(job = job.id, "the walk begins");
         }
+        // A stream that cannot go on loads nothing, and those behind it must find out that they cannot either.
+        let keep_place = async {
+            _ = stalls.wait_for(|now| now.stalled.is_some()).await.map(drop);
+            drop(place);
+            std::future::pending().await
+        };
         let pace = Box::pin(Pace::of(runner, job, cargo)).await?;
-        Box::pin(pace.govern(transfer, Box::pin(link.pull(transfer, &cargo.wanted, sender)))).await
+        let pull = Box::pin(link.pull(transfer, &cargo.wanted, sender));
+        tokio::select! {
+            pulled = Box::pin(pace.govern(transfer, pull)) => pulled,
+            never = keep_place => never,
+        }
     };
     let reporting = async {
         let (pacer, mut was_stalled, mut is_needed) = (Pacer::start(), false, is_in_use);

@@ -16,6 +16,7 @@ use crate::brake::Slow;
 use crate::checkpoint::{Checkpoint, Unfolded};
 use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
+use crate::last_roots::{Ending, HandIn, Settle};
 use crate::record::VmId;
 use crate::survey::ListStalled;
 use crate::{HostError, grant, qemu, wire};
@@ -84,6 +85,25 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             agent.is_recovered.wait().await;
             join_all(ids.iter().map(|id| end(agent.find(id))).collect::<Vec<_>>()).await
         };
+        agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
+    });
+    router.handle_with(agent, |agent, _, HandIn(ids)| async move {
+        let hand_in = |vm: Option<Arc<Vm>>| async move {
+            let Some(vm) = vm else { return Ending::Over { is_detached: false } };
+            vm.hand_in().await
+        };
+        let ending = async {
+            agent.is_recovered.wait().await;
+            join_all(Vec::from_iter(ids.iter().map(|id| hand_in(agent.find(id))))).await
+        };
+        agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
+    });
+    router.handle_with(agent, |agent, _, Settle(vms)| async move {
+        let settle = |(id, receipts)| {
+            let vm = agent.find(&id);
+            async move { if let Some(vm) = vm { vm.finish_with(receipts).await } else { false } }
+        };
+        let ending = join_all(Vec::from_iter(vms.into_iter().map(settle)));
         agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
     });
     router.handle_with(agent, |agent, _, wire::Status(ids)| async move {
@@ -162,8 +182,7 @@ where
 
 async fn end(vm: Option<Arc<Vm>>) -> bool {
     let Some(vm) = vm else { return false };
-    vm.ended.cancel();
-    vm.done.subscribe().wait_for(Option::is_some).await.is_ok_and(|done| *done == Some(true))
+    vm.finish().await
 }
 
 struct Cutting(Arc<Agent>);

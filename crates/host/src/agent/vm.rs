@@ -1,6 +1,7 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 mod arrival;
+mod last_roots;
 mod machine;
 mod network;
 mod readiness;
@@ -82,6 +83,7 @@ pub struct Vm {
     /// A fence has ended it, and its folder was kept.
     is_cut_off: AtomicBool,
     announced: Notify,
+    hand_in: last_roots::HandIn,
     warning: Mutex<Option<String>>,
     /// The last guest to be tested, and how that stands.
     tested: Mutex<(Weak<Guest>, readiness::Readiness)>,
@@ -156,6 +158,7 @@ impl Vm {
             has_spawned: AtomicBool::new(false),
             is_cut_off: AtomicBool::new(false),
             announced: Notify::new(),
+            hand_in: Default::default(),
             warning: Mutex::default(),
             tested: Mutex::default(),
             network_fault: Mutex::default(),
@@ -426,9 +429,7 @@ impl Vm {
             ended::retire(&socket);
         }
         let Some(disks) = self.disks() else { return false };
-        let detaching: Vec<_> = disks.iter().map(|(_, disk)| disk.detach()).collect();
-        let detached = self.awaited.run_until_cancelled(join_all(detaching)).await;
-        detached.is_some_and(|each| each.iter().all(Result::is_ok))
+        self.awaited.run_until_cancelled(self.let_go(&disks)).await == Some(true)
     }
 
     /// The guest has been killed, or may die of its errors, so it is owed a start unless it was off already.
