@@ -53,7 +53,7 @@ More moves on full processors only make each slower. The function now stays at 3
 | Until the last flock runs, s | 32 places | The rule | With offers lost and nodes restarted, 50 seeds |
 |---|--:|--:|--:|
 | 250 heavy flocks | 1,120, in a storm | 134, with none | 170 to 275 |
-| 1,000 light ones | 85 | 25 | 25 to 36 |
+| 1,000 light ones | 85 | 26 | 25 to 36 |
 | The same, with 35 ms of lag from other work | 85 | 86 | |
 | With 190 ms | 1,200 | 530 | |
 
