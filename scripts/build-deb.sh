@@ -20,6 +20,7 @@ put 755 packaging/libvirt-disks.sh usr/share/flockshift/libvirt-disks
 put 755 packaging/libvirt-stop.sh usr/share/flockshift/libvirt-stop
 put 755 packaging/libvirt-status.sh usr/share/flockshift/libvirt-status
 put 644 packaging/alerts.yml usr/share/flockshift/alerts.yml
+put 644 packaging/grafana.json usr/share/flockshift/grafana.json
 put 644 packaging/modules-load.conf usr/lib/modules-load.d/flockshift.conf
 put 755 packaging/postinst.sh DEBIAN/postinst
 put 755 packaging/prerm.sh DEBIAN/prerm

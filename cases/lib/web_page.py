@@ -9,7 +9,7 @@ from verdict import skip
 BROWSER = shutil.which("chromium") or skip("this case needs Chromium")
 
 
-def page(sites, name):
+def page(sites, name, view):
     site = tomllib.loads(sites.config.read_text())["sites"][name]
     options = [
         "--headless",
@@ -21,6 +21,6 @@ def page(sites, name):
         "--virtual-time-budget=8000",
         "--dump-dom",
     ]
-    url = site["urls"][0].replace("//", f"//anyone:{site['token']}@")
+    url = site["urls"][0].replace("//", f"//anyone:{site['token']}@") + f"/#/{view}"
     html = subprocess.run([BROWSER, *options, url], capture_output=True, text=True, timeout=60)
     return html.stdout

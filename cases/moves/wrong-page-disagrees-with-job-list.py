@@ -12,10 +12,10 @@ UNITS = {"B": 1, "kB": 1e3, "MB": 1e6}
 
 
 def disagreements(s: Sites, site: str) -> list[str]:
-    html, metrics = page(s, site), get(s, site, "/metrics")
+    html, metrics = page(s, site, "jobs"), get(s, site, "/metrics")
     jobs = s.run("job", "ls", site)["jobs"]
     totals = dict(re.findall(r'data-total="([^"]*)"><b[^>]*>([^<]*)', html))
-    rows = dict(re.findall(r'<tr data-job="([^"]*)"(.*?)</tr>', html))
+    rows = dict(re.findall(r'<tr data-row="([^"]*)"(.*?)</tr>', html))
     found = [f"no row for a {job['kind']}" for job in jobs if job["job"] not in rows]
     for state in "failed", "stalled":
         count = sum(job["state"] == state for job in jobs)

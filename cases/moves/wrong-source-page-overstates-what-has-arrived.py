@@ -12,7 +12,9 @@ SIZE = 32 << 20
 
 def trial(sites, control):  # In the control the disks have nothing in common.
     def percent(site):
-        shown = need(lambda: re.search(r"(\d+)% <progress", page(sites, site)), 60, "the page")
+        shown = need(
+            lambda: re.search(r'data-share="(\d+)%', page(sites, site, "jobs")), 60, "the page"
+        )
         return int(shown[1])
 
     sites.found_pair()
@@ -27,7 +29,7 @@ def trial(sites, control):  # In the control the disks have nothing in common.
     crossed = 100 * sites.run("job", "show", job)["link_bytes"] // SIZE
     if crossed > 50:
         raise SetUpFailed("too much has crossed")
-    return source < destination + 10, (
+    return source < destination + 10 and destination < crossed + 10, (
         f"{crossed}% of one disk has crossed; the source says {source}%, and the destination {destination}%"
     )
 

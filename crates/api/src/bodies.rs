@@ -95,6 +95,21 @@ pub struct Status {
     pub imports: Vec<flock::OpenImport>,
 }
 
+impl Status {
+    /// For a site with a storage node that has under 15% of its space free, as in packaging/alerts.yml.
+    pub fn space_warning(&self) -> Option<String> {
+        let free = |node: &&site::NodeHealth| node.free_bytes as f64 / node.capacity_bytes as f64;
+        let stores = self.health.nodes.iter().filter(|node| node.capacity_bytes > 0);
+        let fullest =
+            stores.min_by(|a, b| free(a).total_cmp(&free(b))).filter(|it| free(it) < 0.15)?;
+        let (name, percent) = (&fullest.name, 100. * (1. - free(&fullest)));
+        Some(format!(
+            "space is running out, and {name} is {percent:.0}% full; prune snapshots and run `gc`, or \
+             join storage nodes"
+        ))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LinkStatus {
     pub paired: Vec<Pair>,

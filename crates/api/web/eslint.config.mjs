@@ -1,8 +1,13 @@
 import js from "@eslint/js";
 
 export default [
+  { ignores: ["vendor"] },
   js.configs.recommended,
-  // tsc knows the browser's globals, and reports any other undefined name.
-  { files: ["night.js"], languageOptions: { sourceType: "script" }, rules: { "no-undef": "off" } },
-  { files: ["night.test.mjs"], rules: { "no-undef": "off" } },
+  // tsc knows the globals, and reports any other undefined name.
+  { rules: { "no-undef": "off", "no-unused-vars": ["error", { argsIgnorePattern: "^_+$" }], eqeqeq: "error" } },
+  {
+    // Names and messages come from customers, and must stay text.
+    files: ["page/*.js"],
+    rules: { "no-restricted-syntax": ["error", "Identifier[name=/innerHTML|outerHTML|insertAdjacentHTML/i]", "TemplateElement[value.raw=/innerHTML/i]"] },
+  },
 ];

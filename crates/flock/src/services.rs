@@ -25,6 +25,7 @@ pub fn start(
     let wiring = Wiring { flocks: &flocks, router, wan, stop };
     clock::serve(router);
     queue::serve(&flocks, wan);
+    crate::overview::plans::serve(&flocks, wan);
     outages::serve(&flocks, wan);
     commands::verify::serve(&flocks, router);
     wiring.spawn(outages::run);

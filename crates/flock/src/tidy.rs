@@ -160,6 +160,7 @@ async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     }
     if let Task::Plan(_) = job.task {
         crate::plan::record::Item::delete_all(tx, &job.id).await?;
+        tx.delete::<crate::plan::forecast::Trail>(&job.id);
     }
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);

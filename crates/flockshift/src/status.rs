@@ -61,6 +61,7 @@ fn describe(status: &api::Status) -> String {
     lines.extend(health.problems.iter().map(|problem| format!("  {problem}")));
     lines.push(format!("Nodes:  {up} of {} up", health.nodes.len()));
     lines.push(format!("Space:  {stored} stored in {} copies, {free} free", health.copies));
+    lines.extend(status.space_warning().map(|warning| format!("        {warning}")));
     let moving = if health.rebalancing { "; rebalancing" } else { "" };
     let (chunks, partitions) = (health.repair_chunks, health.repair_partitions);
     lines.push(format!("Repair: {chunks} chunks, {partitions} partitions to compare{moving}"));

@@ -99,8 +99,16 @@ pub async fn fresh(
         admit(&api, look_up(&api, &token.key).await?, token, request, next).await
     };
     match answer.await {
-        Err(problem) if is_page => Ok(super::night::refusal(problem)),
+        Err(problem) if is_page => Ok(super::page::refusal(problem)),
         answer => answer,
+    }
+}
+
+/// Once the body has been read. The page's requests have none, and should not wait for a busy catalog twice.
+pub async fn again(api: State<Api>, request: Request, next: Next) -> Result<Response, Problem> {
+    match request.method() == Method::GET && super::page::is_own(request.uri().path()) {
+        true => Ok(next.run(request).await),
+        false => fresh(api, request, next).await,
     }
 }
 

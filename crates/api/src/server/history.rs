@@ -3,6 +3,7 @@
 //! Each link node adds what its own counters gained. Records form a ring of one for each minute of
 //! the day, so nothing has to delete them. A gain whose write fails is dropped: this is a chart.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, Record};
@@ -10,7 +11,7 @@ use jiff::Timestamp;
 use link::Class;
 use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 const STEP_S: i64 = 10;
 const MINUTES_KEPT: i64 = 24 * 60;
@@ -49,21 +50,36 @@ struct LinkStep {
     sent_bytes: [u64; 3],
 }
 
-pub async fn read(catalog: &Catalog) -> Result<LinkHistory, CatalogError> {
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Stretch {
+    /// How far back to go. A day is the most, and the default.
+    last_s: Option<u32>,
+    /// The length of a step, which is rounded up to a multiple of ten seconds.
+    step_s: Option<u32>,
+}
+
+pub async fn read(catalog: &Catalog, stretch: Stretch) -> Result<LinkHistory, CatalogError> {
     let now_s = Timestamp::now().as_second();
-    let mut steps = Vec::new();
-    for (_, Minute { minute, steps: counts }) in catalog.list::<Minute>("").await? {
+    let step_s = (stretch.step_s.map_or(1, i64::from).max(1) + STEP_S - 1) / STEP_S * STEP_S;
+    let since_s = stretch.last_s.map_or(0, |last_s| (now_s - i64::from(last_s)) / step_s * step_s);
+    let mut sums = BTreeMap::<i64, Counts>::new();
+    for (_, Minute { minute, steps }) in catalog.list::<Minute>("").await? {
         let is_recent = minute > now_s / 60 - MINUTES_KEPT;
-        let busy =
-            (0..).zip(counts).filter(|(_, counts)| is_recent && *counts != Counts::default());
-        steps.extend(busy.map(|(step, [received_bytes, sent_bytes])| LinkStep {
-            at_s: minute * 60 + step * STEP_S,
-            received_bytes,
-            sent_bytes,
-        }));
+        for (at_s, counts) in (minute * 60..).step_by(STEP_S as usize).zip(steps) {
+            if is_recent && at_s >= since_s && counts != Counts::default() {
+                let sum = sums.entry(at_s / step_s * step_s).or_default();
+                *sum = combine(*sum, counts, u64::saturating_add);
+            }
+        }
     }
-    steps.sort_unstable_by_key(|step| step.at_s);
-    Ok(LinkHistory { now_s, step_s: STEP_S, steps })
+    let step = |(at_s, [received_bytes, sent_bytes]): (i64, Counts)| LinkStep {
+        at_s,
+        received_bytes,
+        sent_bytes,
+    };
+    Ok(LinkHistory { now_s, step_s, steps: sums.into_iter().map(step).collect() })
 }
 
 /// Records this process's share, for ever.

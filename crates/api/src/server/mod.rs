@@ -19,6 +19,8 @@ mod night;
 mod nodes;
 mod once;
 mod openapi;
+mod overview;
+mod page;
 mod paging;
 mod pairs;
 mod plans;
@@ -100,6 +102,7 @@ struct Shared {
     signer: Recent<Signer>,
     imports: Recent<Arc<flock::Tally>>,
     exports: Recent<()>,
+    overview: overview::Caches,
 }
 
 impl Api {
@@ -141,8 +144,10 @@ fn start(server: Server, stop: &CancellationToken) -> Api {
         signer: Recent::default(),
         imports: Recent::default(),
         exports: Recent::default(),
+        overview: overview::Caches::default(),
     }));
     tokio::spawn(stop.clone().run_until_cancelled_owned(night::problems::watch(api.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(overview::keep(api.clone())));
     api
 }
 
@@ -188,7 +193,7 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn(once::note_time))
         .layer(from_fn_with_state(api.clone(), audit::record))
         .layer(from_fn_with_state(api.clone(), stale::guard))
-        .layer(from_fn_with_state(api.clone(), auth::fresh))
+        .layer(from_fn_with_state(api.clone(), auth::again))
         .layer(from_fn_with_state(api.clone(), turns::if_large))
         .layer(from_fn(auth::check_parameters))
         .layer(from_fn_with_state(api.clone(), audit::record_refusal))
@@ -225,6 +230,8 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(audit::routes())
         .merge(metrics::routes())
         .merge(night::routes())
+        .merge(overview::routes())
+        .merge(page::routes())
 }
 
 fn bulk_routes() -> OpenApiRouter<Api> {

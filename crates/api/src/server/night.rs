@@ -1,4 +1,4 @@
-//! The web page that shows the night at a glance, and the routes that only it needs.
+//! The night at a glance: the site's state with its jobs, the link's history, and what has arrived of a job.
 
 pub mod problems;
 mod rows;
@@ -7,10 +7,7 @@ use std::collections::HashSet;
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
-use axum::response::{IntoResponse, Response};
-use axum::routing::get;
-use flock::JobMap;
+use flock::{JobMap, JobView};
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -20,41 +17,15 @@ use self::problems::StandingProblem;
 use self::rows::{JobTable, Wanted};
 use super::auth::Caller;
 use super::extract::{Path, Query, Reply, reply};
-use super::history::{self, LinkHistory};
+use super::history::{self, LinkHistory, Stretch};
 use super::{Api, status};
 use crate::{Problem, Role, Status};
 
-const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
-const FILES: [(&str, &str, &str); 3] = [
-    ("/", "text/html; charset=utf-8", include_str!("../../web/night.html")),
-    ("/night.css", "text/css; charset=utf-8", include_str!("../../web/night.css")),
-    ("/night.js", "text/javascript; charset=utf-8", include_str!("../../web/night.js")),
-];
-
 pub fn routes() -> OpenApiRouter<Api> {
-    let routes = OpenApiRouter::new()
+    OpenApiRouter::new()
         .routes(routes!(night))
         .routes(routes!(link_history))
-        .routes(routes!(job_map));
-    FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
-        let file = move |Extension(caller): Extension<Caller>| async move {
-            match caller.whole_site(Role::ReadOnly) {
-                Ok(()) => ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)], text)
-                    .into_response(),
-                Err(problem) => refusal(problem),
-            }
-        };
-        routes.route(path, get(file))
-    })
-}
-
-/// A failure as a page, for someone who asked for the page.
-pub fn refusal(problem: Problem) -> Response {
-    let cause = problem.error.replace('&', "&amp;").replace('<', "&lt;");
-    let page = include_str!("../../web/refused.html").replace("{cause}", &cause);
-    let (mut head, _) = problem.into_response().into_parts();
-    head.headers.remove(CONTENT_TYPE);
-    (head, [(CONTENT_TYPE, FILES[0].1), (CONTENT_SECURITY_POLICY, POLICY)], page).into_response()
+        .routes(routes!(job_map))
 }
 
 #[derive(Serialize, ToSchema)]
@@ -76,10 +47,19 @@ async fn night(
     Query(wanted): Query<Wanted>,
 ) -> Reply<Night> {
     caller.whole_site(Role::ReadOnly)?;
-    let (status, queues) =
-        tokio::join!(Box::pin(status::status(&api)), api.flocks.queued_elsewhere());
+    let (status, (jobs, silent_sites)) =
+        tokio::try_join!(Box::pin(status::status(&api)), Box::pin(all_jobs(&api)))?;
+    let problems = problems::date(&api, &status).await?;
+    let table = rows::choose(jobs, &wanted, jiff::Timestamp::now())?;
+    Ok(Night { status, problems, table, silent_sites }.into())
+}
+
+/// This site's jobs and those that are queued for it, [apportioned](flock::Flocks::apportion), and the
+/// paired sites that did not say what they have queued.
+pub(super) async fn all_jobs(api: &Api) -> Result<(Vec<JobView>, Vec<String>), Problem> {
+    let queues = api.flocks.queued_elsewhere().await;
     // After the queues, so that a job that is offered meanwhile is in one list at least.
-    let (status, mut jobs) = (status?, api.flocks.jobs(None).await?.jobs);
+    let mut jobs = api.flocks.jobs(None).await?.jobs;
     api.flocks.apportion(&mut jobs).await?;
     let mut silent_sites = Vec::new();
     for (site, queued) in queues? {
@@ -91,20 +71,19 @@ async fn night(
         }
         jobs.extend(queued);
     }
-    let problems = problems::date(&api, &status).await?;
-    let table = rows::choose(jobs, &wanted, jiff::Timestamp::now())?;
-    Ok(Night { status, problems, table, silent_sites }.into())
+    Ok((jobs, silent_sites))
 }
 
-/// Gives the last day's bytes on the link, by class, in steps of ten seconds.
-#[utoipa::path(get, path = "/v1/link/history", tag = "site",
+/// Gives the bytes on the link by class: the last day's in steps of ten seconds, unless asked for less.
+#[utoipa::path(get, path = "/v1/link/history", tag = "site", params(Stretch),
     responses((status = OK, body = LinkHistory)))]
 async fn link_history(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Query(stretch): Query<Stretch>,
 ) -> Reply<LinkHistory> {
     caller.whole_site(Role::ReadOnly)?;
-    reply(history::read(api.site.catalog()).await)
+    reply(history::read(api.site.catalog(), stretch).await)
 }
 
 /// Shows what has arrived of a job's disks: of each at its destination, and of all together at its source.

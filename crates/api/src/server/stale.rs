@@ -10,13 +10,24 @@ use axum::response::Response;
 use catalog::CatalogError;
 use tokio::time::timeout;
 
-use super::Api;
+use super::{Api, page};
 use crate::{Code, Problem, STALE};
 
 /// Longer than the leader waits for a storage node that is paused.
 const VOUCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// By these an operator finds out what is wrong. Each shows the site's problems.
-const OF_STATUS: [&str; 4] = ["/v1/status", "/metrics", "/", "/v1/night"];
+const OF_STATUS: [&str; 3] = ["/v1/status", "/metrics", "/v1/night"];
+
+/// Ask before the read, so that no restore had ended when the request came.
+pub async fn is_vouched_for(api: &Api) -> Result<bool, CatalogError> {
+    let asked = timeout(VOUCH_TIMEOUT, api.site.catalog().is_vouched_for_now()).await;
+    asked.unwrap_or(Err(CatalogError::Unavailable))
+}
+
+fn marked(mut response: Response) -> Response {
+    response.headers_mut().insert(STALE, HeaderValue::from_static("true"));
+    response
+}
 
 pub async fn guard(
     State(api): State<Api>,
@@ -26,20 +37,22 @@ pub async fn guard(
     if request.method() == Method::POST {
         return Ok(next.run(request).await);
     }
-    // Before the read, so that no restore had ended when the request came.
-    let asked = timeout(VOUCH_TIMEOUT, api.site.catalog().is_vouched_for_now()).await;
-    if asked == Ok(Ok(true)) {
+    if page::is_own(request.uri().path()) {
+        // Its figures were read some time ago, and that is when this was asked.
+        let response = next.run(request).await;
+        return Ok(if api.overview.is_unvouched() { marked(response) } else { response });
+    }
+    let asked = is_vouched_for(&api).await;
+    if asked == Ok(true) {
         return Ok(next.run(request).await);
     }
     if !OF_STATUS.contains(&request.uri().path()) && !request.headers().contains_key(STALE) {
-        asked.unwrap_or(Err(CatalogError::Unavailable))?;
+        asked?;
         return Err(Code::Unavailable.because(format!(
             "too few storage nodes vouch for the catalog of site {}, so its records may be out of \
              date; start those that `status` names, or add --stale to read them as they are",
             api.name
         )));
     }
-    let mut response = next.run(request).await;
-    response.headers_mut().insert(STALE, HeaderValue::from_static("true"));
-    Ok(response)
+    Ok(marked(next.run(request).await))
 }

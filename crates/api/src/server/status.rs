@@ -34,11 +34,17 @@ pub fn routes() -> OpenApiRouter<Api> {
 async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Urls> {
     caller.projects(Role::ReadOnly)?;
     let Epoch(epoch) = api.site.catalog().epoch().await?;
-    let members = api.site.catalog().members().borrow().clone();
-    let nodes = members.with_role(catalog::Role::Link).filter(|it| members.is_running(&it.name));
-    let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
     let restored_ms_ago = collect::restored_ms_ago(&api.site).await?;
-    Ok(Urls { urls: urls.collect(), epoch, restored_ms_ago }.into())
+    Ok(Urls { urls: running_urls(&api, |_| true), epoch, restored_ms_ago }.into())
+}
+
+pub fn running_urls(api: &Api, is_wanted: impl Fn(&format::Name) -> bool) -> Vec<String> {
+    let members = api.site.catalog().members().borrow().clone();
+    let nodes = members
+        .with_role(catalog::Role::Link)
+        .filter(|it| members.is_running(&it.name) && is_wanted(&it.name));
+    let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
+    urls.collect()
 }
 
 /// Reports health, space, repair backlog and link use.

@@ -453,7 +453,7 @@ fn is_listed(job: &Job) -> bool {
     }
 }
 
-fn belongs(job: &Job, project: Option<&Name>) -> bool {
+pub fn belongs(job: &Job, project: Option<&Name>) -> bool {
     // A plan for the whole site is no project's.
     let own = PlanTask::of(job).map_or(Some(&job.flock.project), |it| it.scope.project.as_ref());
     project.is_none() || project == own

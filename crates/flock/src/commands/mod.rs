@@ -9,7 +9,7 @@ pub mod jobs;
 pub mod lease;
 pub mod refusal;
 mod remove;
-mod show;
+pub mod show;
 pub mod snapshot;
 pub mod unfolded;
 pub mod verify;

@@ -133,7 +133,7 @@ impl Flocks {
 }
 
 /// A flock that is being fenced counts as running until its disks are.
-fn state(flock: &Flock, has_lost_host: bool) -> FlockState {
+pub fn state(flock: &Flock, has_lost_host: bool) -> FlockState {
     match (&flock.disks, flock.mode()) {
         (None, _) => FlockState::Copy,
         (Some(_), None) => FlockState::Stopped,

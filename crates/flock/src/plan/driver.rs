@@ -66,6 +66,7 @@ pub async fn run(runner: &Runner) -> Result<()> {
         biased;
         overdue = end_at_deadline(runner, &plan.task) => overdue?,
         driven = drive(runner, plan.clone(), items) => driven?,
+        never = super::forecast::keep_trail(&runner.flocks, &plan.job, &plan.task) => match never {},
     }
     // The supervisor drops a runner whose run has ended or was interrupted.
     pending().await

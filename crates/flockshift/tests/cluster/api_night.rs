@@ -53,24 +53,27 @@ async fn browse(dir: &Path, url: &str) -> Result<String> {
 async fn the_page_shows_the_night_to_those_with_a_token() -> Result<()> {
     let (lab, west, id) = troubled_night().await?;
     let url = west.urls[0].replace("://", &format!("://anyone:{}@", west.token));
-    let shows = async |words: &[&str]| {
+    let shows = async |view: &str, words: &[&str]| {
         until("the page", PATIENCE, async || {
-            let page = browse(lab.dir(), &url).await?;
+            let page = browse(lab.dir(), &format!("{url}/#/{view}")).await?;
             ensure!(words.iter().all(|word| page.contains(word)), "{words:?} are not in {page}");
+            ensure!(!page.contains("Not up to date"), "{page}");
+            assert!(!page.contains("NaN"), "{page}");
             Ok(page)
         })
         .await
     };
-    let row = format!("data-job=\"{id}\"");
-    let page = shows(&[&row, "bulk received", "class=\"down\" data-node=\"west-2\""]).await?;
-    says(&page, &["west: degraded", "move east → west", ">stalled<", "vm/d0", "67.1 MB"]);
+    let (row, job) = (format!("data-row=\"{id}\""), format!("jobs/{id}"));
+    shows("", &["west: degraded", "west-2: down", "data-chart=\"link\""]).await?;
+    let page = shows(&job, &[&row, "vm/d0", ">stalled<"]).await?;
+    says(&page, &["east → west", "67.1 MB"]);
     says(&page, &["<rect class=\"arrived\" x=\"0\"", "<rect class=\"awaited\""]);
-    assert!(!page.contains("Not up to date") && !page.contains("NaN"), "{page}");
 
     lab.set_rate("1gbit").await?;
     lab.heal().await?;
     lab.json(&["job", "wait", &id]).await?;
-    shows(&[&row, ">done<", "100% ", "Nothing is arriving"]).await?;
+    let page = shows(&job, &[&row, ">done<", ">100%<"]).await?;
+    assert!(!page.contains("Arriving disks"), "{page}");
 
     // A browser sends its password with any site's request, so that must never change anything.
     let authority = reqwest::Certificate::from_pem(west.ca_pem.as_bytes())?;
@@ -78,7 +81,7 @@ async fn the_page_shows_the_night_to_those_with_a_token() -> Result<()> {
     let admin = api::Config::load(Some(&lab.dir().join("config.toml")))?.access("west")?.token;
     let collect = http.post(format!("{}/v1/gc", west.urls[0])).basic_auth("", Some(admin));
     assert_eq!(collect.send().await?.status(), 401);
-    for path in ["/", "/night.js"] {
+    for path in ["/", "/page/main.js"] {
         assert_eq!(http.get(format!("{}{path}", west.urls[0])).send().await?.status(), 401);
     }
     Ok(())

@@ -146,7 +146,9 @@ impl Dev {
             Command::Up(_) => {
                 plan.up().await?;
                 let config = plan.config();
-                let text = format!("Both sites are up.\nexport FLOCKSHIFT_CONFIG={config:?}");
+                let pages = pages(&api::Config::load(Some(&config))?);
+                let text =
+                    format!("Both sites are up.\n{pages}\nexport FLOCKSHIFT_CONFIG={config:?}");
                 (json!(plan.status().await), text)
             }
             Command::Status => {
@@ -166,6 +168,15 @@ impl Dev {
         println!("{}", if json { document.to_string() } else { text });
         Ok(())
     }
+}
+
+/// How to open each site's web page.
+fn pages(config: &api::Config) -> String {
+    let address = |(name, site): (&String, &api::SiteConfig)| {
+        Some(format!("The web page of {name}: {}/\n", site.urls.first()?))
+    };
+    String::from_iter(config.sites.iter().filter_map(address))
+        + "Accept its certificate. Give any user name, and as the password the site's `token` in this file:"
 }
 
 impl Link {

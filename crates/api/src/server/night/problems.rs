@@ -10,6 +10,7 @@ use site::Trouble;
 use utoipa::ToSchema;
 
 use crate::Status;
+use crate::server::overview::space;
 use crate::server::{Api, status};
 
 /// A problem that nobody asks about is dated at most this late.
@@ -18,9 +19,19 @@ const KEY: &str = "site";
 
 #[derive(Serialize, ToSchema)]
 pub struct StandingProblem {
-    text: String,
+    pub text: String,
     #[schema(value_type = String, format = DateTime)]
-    since: Timestamp,
+    pub since: Timestamp,
+    /// The first part of its [`Trouble::identity`].
+    #[serde(skip)]
+    pub kind: String,
+}
+
+impl StandingProblem {
+    pub fn new(trouble: &Trouble, since: Timestamp) -> Self {
+        let kind = trouble.identity.split('/').next().unwrap_or_default().into();
+        Self { text: trouble.text.clone(), since, kind }
+    }
 }
 
 /// By [`Trouble::identity`].
@@ -42,15 +53,12 @@ pub async fn date(api: &Api, status: &Status) -> Result<Vec<StandingProblem>, Ca
         if present != known {
             tx.put(KEY, &present);
         }
-        Ok(all
-            .iter()
-            .map(|it| StandingProblem { text: it.text.clone(), since: since(it) })
-            .collect())
+        Ok(all.iter().map(|it| StandingProblem::new(it, since(it))).collect())
     };
     api.site.catalog().transact(date).await
 }
 
-/// Keeps the dates right while no page is open. One link node does it.
+/// Keeps the dates right, and the history of space whole, while no page is open. One link node does it.
 pub(in crate::server) async fn watch(api: Api) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
@@ -60,6 +68,7 @@ pub(in crate::server) async fn watch(api: Api) {
             && let Ok(status) = status::status(&api).await
         {
             _ = date(&api, &status).await;
+            _ = space::note(api.site.catalog(), &status.health).await;
         }
     }
 }
