@@ -4,6 +4,7 @@ pub mod backup;
 mod bodies;
 mod client;
 mod config;
+pub mod console;
 mod credential;
 mod problem;
 mod protocol;

@@ -350,6 +350,8 @@ async fn conclude(site: &Flocks, tx: &Txn) -> Result<()> {
     let flocks = tx.changes::<Flock>()?;
     protect::inheritance::bestow(site, tx, &flocks).await?;
     let postings = ledger::postings(tx, &flocks)?;
+    crate::guests::addresses::note(tx, &flocks);
+    crate::usage::note(tx, &flocks);
     protect::spread::post(tx, &flocks);
     protect::inventory::note(tx, &flocks);
     tokio::try_join!(ledger::post(tx, postings), lock::seal(tx, flocks)).map(drop)

@@ -33,6 +33,7 @@ pub fn start(
     wiring.spawn(crate::admission::keep_measuring);
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
+    wiring.spawn(crate::usage::run);
     wiring.spawn(commands::health::partners::keep_asking);
     guests::start(&wiring);
     pairing::start(&wiring);

@@ -117,6 +117,7 @@ impl Flocks {
                 let arrivals = some.iter().filter(|job| matches!(job.task, Task::Receive(_)));
                 try_join_all(Vec::from_iter(arrivals.map(|job| Link::forget(&tx, &job.id))))
                     .await?;
+                crate::usage::keep_link_bytes(&tx, some.iter().map(|job| &***job)).await?;
                 for job in some {
                     delete_job(&tx, job).await?;
                 }

@@ -1,12 +1,15 @@
 //! `launch` and `stop`.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use flock::{LaunchRequest, Launched, StopRequest, Stopped};
+use anyhow::ensure;
+use flock::{LaunchRequest, Launched, StopRequest, Stopped, TemplateLaunchRequest};
 use format::Name;
 
 use crate::args::{self, Target};
-use crate::session::Session;
+use crate::session::{Session, Usage};
+use crate::templates;
 use crate::text::{self, STILL_ARRIVING};
 
 /// Start a flock's VMs, even while its snapshot is still arriving
@@ -17,7 +20,7 @@ pub struct Launch {
     /// Start a clone of this name. An old snapshot, or a copy of another site's flock, needs it
     #[arg(long = "as", value_name = "NAME")]
     clone_as: Option<Name>,
-    /// Connect the clone's network cards, which have the original's addresses
+    /// Connect the clone's network cards, which have the original's addresses. Refused while that runs on them
     #[arg(long, requires = "clone_as")]
     network: bool,
     /// Serve the disks for someone else's hypervisor
@@ -26,15 +29,30 @@ pub struct Launch {
     /// Only this VM. May be repeated
     #[arg(long = "vm", value_name = "NAME")]
     vms: Vec<String>,
+    /// Make the flock from this template, with new UUIDs and MAC addresses
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["clone_as", "network", "vms"])]
+    template: Option<Name>,
+    /// Give each VM this file for cloud-init, on a NoCloud disk
+    #[arg(long, value_name = "FILE", requires = "template", conflicts_with_all = ["clone_as", "vms"])]
+    user_data: Option<PathBuf>,
 }
 
 impl Launch {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Self { target, clone_as, network, disks_only, vms } = self;
+        let Self { target, clone_as, network, disks_only, vms, template, user_data } = self;
         let (snapshot, clone_as) = (target.snapshot(), clone_as.map(|name| name.to_string()));
-        let request =
-            LaunchRequest { snapshot, clone_as, disks_only, network, vms, request_id: None };
-        let done: Launched = session.act(&target, "launch", &request).await?;
+        let done: Launched = if let Some(template) = template {
+            let misuse = "--template makes a new flock, so leave out @SNAPSHOT";
+            ensure!(snapshot.is_none(), Usage(misuse.into()));
+            let user_data = user_data.as_deref().map(templates::read_user_data).transpose()?;
+            let request =
+                TemplateLaunchRequest { template, user_data, disks_only, request_id: None };
+            session.act(&target, "launch-template", &request).await?
+        } else {
+            let request =
+                LaunchRequest { snapshot, clone_as, disks_only, network, vms, request_id: None };
+            session.act(&target, "launch", &request).await?
+        };
         let note = if done.depends_on_source { STILL_ARRIVING } else { "" };
         let vms = text::vms(&done.vms);
         session.print(&done, format!("Launched {}:{}.\n{vms}{note}", target.site, done.flock))

@@ -3,6 +3,7 @@
 mod args;
 mod audit;
 mod changes;
+mod console;
 mod credentials;
 mod images;
 mod jobs;
@@ -25,7 +26,9 @@ mod show;
 mod sites;
 mod snapshots;
 mod status;
+mod templates;
 mod text;
+mod usage;
 
 use std::io::Write;
 use std::path::PathBuf;
@@ -78,6 +81,7 @@ enum Command {
     Snapshot(snapshots::Snapshot),
     Launch(launch::Launch),
     Stop(launch::Stop),
+    Console(console::Console),
     Restore(snapshots::Restore),
     Promote(snapshots::Promote),
     Salvage(snapshots::Salvage),
@@ -94,6 +98,9 @@ enum Command {
     /// Add, change and remove VMs, while the others run
     #[command(subcommand)]
     Vm(changes::VmCommand),
+    /// Offer snapshots to every project
+    #[command(subcommand)]
+    Template(templates::Command),
     Copy(send::Copy),
     Move(send::Move),
     /// Run many moves and copies as one job
@@ -123,6 +130,7 @@ enum Command {
     /// List projects, and set their quotas and locks
     #[command(subcommand)]
     Project(projects::Command),
+    Usage(usage::Usage),
     Audit(audit::Audit),
     Demo(lab::cli::Demo),
     Dev(lab::cli::Dev),
@@ -140,6 +148,7 @@ impl Command {
             Self::Snapshot(command) => command.run(session).await,
             Self::Launch(command) => command.run(session).await,
             Self::Stop(command) => command.run(session).await,
+            Self::Console(command) => command.run(session).await,
             Self::Restore(command) => command.run(session).await,
             Self::Promote(command) => command.run(session).await,
             Self::Salvage(command) => command.run(session).await,
@@ -152,6 +161,7 @@ impl Command {
             Self::Protect(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
             Self::Vm(command) => command.run(session).await,
+            Self::Template(command) => command.run(session).await,
             Self::Copy(command) => command.run(session).await,
             Self::Move(command) => command.run(session).await,
             Self::Plan(command) => command.run(session).await,
@@ -165,6 +175,7 @@ impl Command {
             Self::Credential(command) => command.run(session).await,
             Self::Network(command) => command.run(session).await,
             Self::Project(command) => command.run(session).await,
+            Self::Usage(command) => command.run(session).await,
             Self::Audit(command) => command.run(session).await,
             Self::Demo(command) => command.run(session.json()).await,
             Self::Dev(command) => command.run(session.json()).await,

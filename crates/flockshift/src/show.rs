@@ -64,8 +64,21 @@ impl Show {
             head += &format!("It was salvaged, and {missing} that never arrived read as errors.\n");
         }
         head.extend(view.protection.as_ref().map(protect::describe));
-        session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
+        session.print(
+            &view,
+            [head, text::vms(&view.vms), machines(&view), snapshots(&view)].join("\n"),
+        )
     }
+}
+
+fn machines(view: &FlockView) -> String {
+    let rows = view.vms.iter().filter_map(|vm| {
+        let settings = vm.settings.as_ref()?;
+        let cards = settings.nics.iter().map(|nic| format!("{} on {}", nic.mac, nic.network));
+        let (cpus, memory) = (settings.cpus.to_string(), text::size(settings.memory_bytes));
+        Some([vm.name.clone(), cpus, memory, Vec::from_iter(cards).join(", ")])
+    });
+    table(["VM", "CPUS", "MEMORY", "CARDS"], rows)
 }
 
 fn describe_home(manner: &Manner) -> String {

@@ -8,6 +8,7 @@ mod brake;
 mod checkpoint;
 mod client;
 mod config;
+pub mod console;
 mod cut;
 mod freeze;
 mod grant;

@@ -124,7 +124,11 @@ impl VmSpec {
     }
 
     pub fn begin_generation(&mut self) {
-        self.generation = Some(uuid::Builder::from_random_bytes(rand::random()).into_uuid());
+        self.generation = Some(random_uuid());
+    }
+
+    pub fn renew_uuid(&mut self) {
+        self.uuid = Some(random_uuid());
     }
 
     /// How many slots of the root bus are for disks.
@@ -142,6 +146,10 @@ impl VmSpec {
     pub fn blobs(&self) -> impl Iterator<Item = Root> {
         self.boot_blobs().chain(self.files.values().copied())
     }
+}
+
+fn random_uuid() -> Uuid {
+    uuid::Builder::from_random_bytes(rand::random()).into_uuid()
 }
 
 pub(crate) fn is_zero<T: Default + PartialEq>(number: &T) -> bool {

@@ -191,7 +191,7 @@ async fn project(
     }
     let valid = |name: &str| Name::new(name).ok().map(|name| name.to_string());
     Ok(match Vec::from_iter(path.split('/'))[..] {
-        ["", "v1", "flocks" | "imports" | "exports", ..] => {
+        ["", "v1", "flocks" | "imports" | "exports" | "templates", ..] => {
             named.or_else(|| Some(flock::DEFAULT_PROJECT.into()))
         }
         ["", "v1", "site", "settings"] => None,

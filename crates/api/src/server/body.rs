@@ -18,8 +18,8 @@ use crate::{Code, Once, Problem};
 
 const TEXT_BYTES_MAX: usize = 4096;
 const REPEATS_MAX: usize = 32;
-/// VMs have limits of their own, and only a site's admin describes another site.
-const BOUNDED_ELSEWHERE: [&str; 2] = ["description", "site"];
+/// VMs and their user data have limits of their own, and only a site's admin describes another site.
+const BOUNDED_ELSEWHERE: [&str; 3] = ["description", "site", "user_data"];
 
 pub struct Json<T>(pub T);
 

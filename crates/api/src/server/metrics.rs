@@ -54,6 +54,7 @@ async fn site_metrics(
     gauges.jobs(&jobs);
     gauges.protection(&protected?);
     gauges.collection(&status.collection, &holds?, now);
+    super::usage::register(&api, &mut gauges.0).await?;
     let mut text = String::new();
     encode(&mut text, &gauges.0).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))

@@ -4,6 +4,7 @@ mod audit;
 mod auth;
 mod body;
 mod changes;
+mod consoles;
 mod credentials;
 mod edge;
 mod exports;
@@ -33,8 +34,10 @@ mod spans;
 mod stale;
 mod status;
 mod strangers;
+mod templates;
 mod totals;
 mod turns;
+mod usage;
 mod withdrawn;
 
 use std::io;
@@ -184,7 +187,7 @@ pub async fn serve(
 }
 
 fn router(api: Api) -> axum::Router {
-    // Both halves are wrapped whole, so that no route can be left open by oversight. A request
+    // Each group is wrapped whole, so that no route can be left open by oversight. A request
     // meets the last layer first. Its token is checked before its body is read, and again after,
     // since a client can take as long as it likes over that.
     let control = axum::Router::from(control_routes())
@@ -205,7 +208,13 @@ fn router(api: Api) -> axum::Router {
         .layer(from_fn(auth::check_parameters))
         .layer(from_fn_with_state(api.clone(), audit::record_refusal))
         .layer(from_fn_with_state(api.clone(), auth::recent));
-    bulk.merge(control)
+    let consoles = axum::Router::from(consoles::ticketed_routes())
+        .layer(from_fn_with_state(api.clone(), turns::if_large))
+        .layer(from_fn(auth::check_parameters))
+        .layer(from_fn_with_state(api.clone(), audit::record_refusal))
+        .layer(from_fn_with_state(api.clone(), auth::recent));
+    bulk.merge(consoles)
+        .merge(control)
         .layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX))
         .layer(from_fn_with_state(api.clone(), strangers::keys::answer))
         .layer(from_fn(crate::protocol::require_of_client))
@@ -216,6 +225,7 @@ fn control_routes() -> OpenApiRouter<Api> {
     flocks::routes()
         .merge(locks::routes())
         .merge(changes::routes())
+        .merge(consoles::routes())
         .merge(imports::routes())
         .merge(exports::routes())
         .merge(jobs::routes())
@@ -226,6 +236,8 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(credentials::routes())
         .merge(networks::routes())
         .merge(projects::routes())
+        .merge(templates::routes())
+        .merge(usage::routes())
         .merge(restarts::routes())
         .merge(audit::routes())
         .merge(metrics::routes())

@@ -17,7 +17,8 @@ struct Document;
 /// The description of every route.
 pub fn openapi() -> OpenApi {
     let mut document = <Document as utoipa::OpenApi>::openapi();
-    document.merge(control_routes().merge(bulk_routes()).into_openapi());
+    let routes = control_routes().merge(bulk_routes()).merge(super::consoles::ticketed_routes());
+    document.merge(routes.into_openapi());
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let failure = ResponseBuilder::new()

@@ -39,6 +39,11 @@ impl Signer {
         *blake3::keyed_hash(&self.key, message).as_bytes().first_chunk().expect("32 bytes")
     }
 
+    /// Shows that this site has agreed to `terms`.
+    pub fn seal(&self, terms: &impl Serialize) -> Mac {
+        self.within(terms).mac(&[])
+    }
+
     pub fn receipt(&self, page: PageRef, level: u8) -> Receipt {
         Receipt { page, level, mac: self.mac(&crate::to_postcard(&(page, level))) }
     }

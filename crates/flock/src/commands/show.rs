@@ -110,7 +110,7 @@ impl Flocks {
                 .as_ref()
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
             job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
-            vms: specs.iter().map(vm).collect(),
+            vms: specs.iter().map(|spec| vm(spec).with_settings(spec)).collect(),
             firmware_vars: Some(Vec::from_iter(
                 specs
                     .iter()

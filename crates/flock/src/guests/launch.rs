@@ -63,7 +63,12 @@ impl Flocks {
             comeback::refuse_launch(self, key, once).await?;
         }
         let id = self.once(once, |tx| begin(tx, snapshot.clone(), false)).await?;
-        let job = &self.completed(&id).await?;
+        self.launched(&id).await
+    }
+
+    /// Waits for a launch's job.
+    pub(crate) async fn launched(&self, id: &str) -> Result<Launched> {
+        let job = &self.completed(id).await?;
         self.transact(|tx| async move {
             let (placed, flock) = tokio::join!(tx.get::<Placed>(&job.id), job.find_flock(&tx));
             let vms = placed?.map(|placed| placed.0).unwrap_or_default();

@@ -1,5 +1,7 @@
 //! Starting, stopping and moving a flock's VMs on this site's hosts.
 
+pub mod addresses;
+pub mod console;
 pub mod evacuate;
 pub mod launch;
 pub mod memory;
@@ -12,5 +14,6 @@ use crate::flocks::Wiring;
 
 pub(crate) fn start(wiring: &Wiring) {
     wiring.spawn(vms::give_turns);
+    wiring.spawn(addresses::claim_for_earlier_launches);
     restart::start(wiring);
 }

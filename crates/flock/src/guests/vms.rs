@@ -288,7 +288,7 @@ pub async fn as_run(
 ) -> Result<Vec<VmSpec>> {
     let vms = vms.cloned().collect();
     match mode {
-        Mode::Qemu { network: true } => network::connect(tx, &flock.key.project, vms).await,
+        Mode::Qemu { network: true } => network::connect(tx, &flock.key, vms).await,
         _ => Ok(vms),
     }
 }
@@ -713,6 +713,8 @@ pub fn view(status: VmStatus) -> VmView {
         name: disk.name.to_string(),
         size: disk.size,
         nbd_uri: disk.nbd_uri,
+        boot: None,
+        sector_size: None,
     };
     VmView {
         name: status.name.to_string(),
@@ -721,6 +723,7 @@ pub fn view(status: VmStatus) -> VmView {
         ready: status.is_ready,
         console: status.console,
         error: status.error,
+        settings: None,
         disks: status.disks.into_iter().map(disk).collect(),
     }
 }

@@ -16,6 +16,7 @@ mod ousted;
 mod owner;
 mod requests;
 mod speed;
+mod terminal;
 mod throttle;
 mod vm;
 

@@ -137,6 +137,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         }
     });
     super::moving::requests::register(router, agent);
+    super::terminal::register(router, agent);
     router.handle_with(agent, |agent, _, Freeze { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move {

@@ -81,7 +81,9 @@ impl Machine<'_> {
         add("-pidfile", text(&self.dir.pid_file()));
         add("-chardev", "socket,id=qmp,fd=0,server=on,wait=off".into());
         add("-mon", "chardev=qmp,mode=control".into());
-        add("-chardev", format!("file,id=console,append=on,path={}", escape(&text(self.console))));
+        let [input, log] = [&text(&super::keyboard::stem(self.dir)), &text(self.console)];
+        let (input, log) = (escape(input), escape(log));
+        add("-chardev", format!("pipe,id=console,path={input},logappend=on,logfile={log}"));
         add("-serial", "chardev:console".into());
 
         if let Some(kernel) = &self.kernel {

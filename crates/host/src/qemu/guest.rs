@@ -82,6 +82,7 @@ impl Guest {
             let listener = crate::bind(&dir.guest_agent_socket())?.into_std()?;
             inherited.push(FdMapping { parent_fd: listener.into(), child_fd: machine.agent_fd() });
         }
+        super::keyboard::prepare(dir)?;
         let listener = crate::bind(&dir.qmp_socket())?.into_std()?;
         let stream = UnixStream::connect(dir.qmp_socket()).await?;
         let log = File::create(dir.qemu_log())?;

@@ -51,9 +51,11 @@ pub fn is_unclaimed_elsewhere(qemu: Process) -> bool {
 
 /// Nodes may share a run folder, but not their consoles.
 pub fn has_console_in(qemu: Process, consoles: &Path) -> bool {
-    let named = format!("path={}/", super::command::escape(&consoles.to_string_lossy()));
+    let folder = super::command::escape(&consoles.to_string_lossy());
+    // Releases before 0.10.0 gave it as `path`.
+    let named = ["logfile", "path"].map(|option| format!("{option}={folder}/"));
     let words = procfs::process::Process::new(qemu.pid).and_then(|it| it.cmdline());
-    words.unwrap_or_default().iter().any(|word| word.contains(&named))
+    words.unwrap_or_default().iter().any(|word| named.iter().any(|it| word.contains(it)))
 }
 
 /// Leaves word of it for whoever ends the launch, be that a later agent.

@@ -9,6 +9,7 @@ mod guest;
 mod guest_agent;
 mod hooked;
 mod hotplug;
+pub mod keyboard;
 mod kill;
 mod kvm;
 mod latch;

@@ -14,7 +14,7 @@ const TEXT_CHARS_MAX: usize = 320;
 /// Of the words that are kept of a request, and of those of its reply.
 const WORDS_BYTES_MAX: usize = 1536;
 /// The only text that is kept of a request or its reply. Numbers and flags are kept too.
-const NAMES: [&str; 23] = [
+const NAMES: &[&str] = &[
     "action",
     "addition",
     "as",
@@ -33,6 +33,7 @@ const NAMES: [&str; 23] = [
     "project",
     "role",
     "snapshot",
+    "template",
     "to",
     "until",
     "vm",

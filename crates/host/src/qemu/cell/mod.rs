@@ -80,6 +80,7 @@ pub fn command(qemu: &Path, machine: &Machine) -> io::Result<Command> {
     let qemu = if is_in_path { qemu.into() } else { std::path::absolute(qemu)? };
     let mut kept = vec![dir.pid_file(), dir.disk_socket(), machine.firmware.into()];
     kept.extend(machine.kernel.iter().chain(&machine.initrd).cloned());
+    kept.extend(super::keyboard::files(dir));
     kept.extend(machine.console.parent().map(PathBuf::from));
     kept.extend((!is_in_path).then(|| qemu.clone()));
     // The system's daemons take orders at sockets under /run.

@@ -1,0 +1,188 @@
+//! Templates: snapshots that a site offers to every project.
+//!
+//! A template has its own description and its own pin, and so has each flock that is made from it. They
+//! share chunks and nothing else, so any of them can be deleted first. See journal/templates.md.
+
+mod identity;
+mod launch;
+mod seed;
+
+use catalog::{Record, Txn};
+use format::Name;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use site::{Loss, Pin};
+use utoipa::ToSchema;
+
+pub use self::launch::TemplateLaunchRequest;
+pub use self::seed::USER_DATA_BYTES_MAX;
+use crate::records::{Flock, Key};
+use crate::repair::mend;
+use crate::transfer::open_cuts;
+use crate::{Description, Error, Flocks, Result};
+
+/// Keyed by its name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Template {
+    published: Timestamp,
+    description: Description,
+    /// The last [`Loss::floor`] at which it was known to lack no chunk.
+    whole_at: u64,
+}
+
+impl Record for Template {
+    const TABLE: &str = "template";
+}
+
+impl Template {
+    async fn load(tx: &Txn, name: &Name) -> Result<Self> {
+        tx.get(name).await?.ok_or_else(|| {
+            Error::NotFound(format!("this site has no template {name}; `template ls` lists them"))
+        })
+    }
+}
+
+fn pin_key(name: &Name) -> String {
+    format!("offered/{name}")
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum TemplateChange {
+    /// Offers a snapshot of a flock of the request's project.
+    Publish {
+        #[schema(value_type = String)]
+        flock: Name,
+        #[schema(value_type = String)]
+        snapshot: Name,
+    },
+    /// The flocks that were made from it stay as they are.
+    Remove,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TemplateRequest {
+    pub change: TemplateChange,
+    pub request_id: Option<String>,
+}
+
+/// It does not say whose snapshot it was made from.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TemplateView {
+    pub name: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub published: Timestamp,
+    /// Their names.
+    pub vms: Vec<String>,
+    pub cpus: u64,
+    pub memory_bytes: u64,
+    /// The sum of its disks' sizes.
+    pub disk_bytes: u64,
+    /// A project needs a grant for each.
+    pub networks: Vec<String>,
+    /// Whether hosts know what a boot of it reads.
+    pub has_boot_profile: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TemplateList {
+    /// By name.
+    pub templates: Vec<TemplateView>,
+}
+
+/// A site's templates.
+pub struct Templates<'a>(pub &'a Flocks);
+
+impl Templates<'_> {
+    #[rpc::boxed]
+    pub async fn list(&self) -> Result<TemplateList> {
+        let view = |(name, Template { published, description, .. })| {
+            let (usage, cards) = (description.usage(), description.specs().flat_map(|vm| &vm.nics));
+            let networks = std::collections::BTreeSet::from_iter(cards.map(|it| it.bridge.clone()));
+            let has_boot_profile = description.images().any(|(.., image)| image.profile.is_some());
+            TemplateView {
+                name,
+                published,
+                vms: description.specs().map(|vm| vm.name.to_string()).collect(),
+                cpus: usage.cpus,
+                memory_bytes: usage.memory_bytes,
+                disk_bytes: usage.disk_bytes,
+                networks: networks.into_iter().collect(),
+                has_boot_profile,
+            }
+        };
+        let all = self.0.catalog().list::<Template>("").await?;
+        Ok(TemplateList { templates: all.into_iter().map(view).collect() })
+    }
+
+    #[rpc::boxed]
+    pub async fn change(&self, project: &Name, name: &Name, change: &TemplateChange) -> Result<()> {
+        let apply = |tx: Txn| async move {
+            match change {
+                TemplateChange::Publish { flock, snapshot } => {
+                    publish(&tx, &Key::new(project, flock), snapshot, name).await
+                }
+                TemplateChange::Remove => {
+                    Template::load(&tx, name).await?;
+                    tx.delete::<Template>(name);
+                    tx.delete::<Pin>(&pin_key(name));
+                    Ok(())
+                }
+            }
+        };
+        self.0.transact(apply).await
+    }
+
+    /// Looks for the template's chunks if the site may have lost any since the last look, as after a
+    /// restore of its catalog.
+    async fn load_whole(&self, name: &Name) -> Result<Template> {
+        let read = |tx: Txn| async move {
+            let (template, loss) = tokio::join!(Template::load(&tx, name), Loss::read(&tx));
+            Ok((template?, loss?.floor))
+        };
+        let (found, floor) = &self.0.transact(read).await?;
+        if found.whole_at >= *floor {
+            return Ok(found.clone());
+        }
+        if !self.0.broken(found.description.roots()).await?.is_empty() {
+            return Err(Error::Conflict(format!(
+                "template {name} lacks chunks that this site has lost or cannot reach; ask a site admin \
+                 to see `status`, or to remove it and publish it again"
+            )));
+        }
+        let whole = &Template { whole_at: *floor, ..found.clone() };
+        let note = |tx: Txn| async move {
+            if Template::load(&tx, name).await? == *found {
+                tx.put(name, whole);
+            }
+            Ok(whole.clone())
+        };
+        self.0.transact(note).await
+    }
+}
+
+async fn publish(tx: &Txn, key: &Key, snapshot: &Name, name: &Name) -> Result<()> {
+    if tx.get::<Template>(name).await?.is_some() {
+        return Err(Error::Conflict(format!(
+            "this site already has a template {name}; choose another name, or `template rm` that one"
+        )));
+    }
+    let flock = Flock::load(tx, key).await?;
+    let entry = flock.whole(Some(snapshot))?;
+    open_cuts::require_closed(tx, entry).await?;
+    mend::require_undamaged(tx, key, Some(snapshot)).await?;
+    let mut description = flock.contents_to_boot(tx, entry).await?;
+    if description.missing_bytes() > 0 {
+        return Err(Error::Conflict(format!(
+            "{key}@{snapshot} was salvaged, and has blocks that read as errors; publish another snapshot"
+        )));
+    }
+    description.vms.iter_mut().for_each(seed::erase);
+    tx.require_second_copy();
+    tx.put(&pin_key(name), &Pin { roots: description.roots(), covered_by: None });
+    // The snapshot's soundness is known only as far as the site has been surveyed.
+    let whole_at = Loss::read(tx).await?.surveyed;
+    tx.put(name, &Template { published: Timestamp::now(), description, whole_at });
+    Ok(())
+}

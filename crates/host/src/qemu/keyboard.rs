@@ -1,0 +1,81 @@
+//! The input of a guest's serial console: a named pipe, which QEMU reads as fast as its guest does.
+//!
+//! QEMU's `pipe` device wants a second file for the output. That one is `/dev/null`, and the output
+//! goes to the device's log. So neither side has a connection, and a paused agent holds up no guest.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use parking_lot::Mutex;
+use rustix::fs::{CWD, FileType, Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::paths::LaunchDir;
+
+/// How many writes are remembered, in case one is sent again.
+const NUMBERS_KEPT: usize = 256;
+
+/// QEMU adds `.in` and `.out`.
+pub fn stem(dir: &LaunchDir) -> PathBuf {
+    dir.0.join("serial")
+}
+
+pub fn files(dir: &LaunchDir) -> [PathBuf; 2] {
+    ["in", "out"].map(|extension| stem(dir).with_extension(extension))
+}
+
+pub fn prepare(dir: &LaunchDir) -> io::Result<()> {
+    let [input, output] = files(dir);
+    [&input, &output].iter().for_each(|file| _ = std::fs::remove_file(file));
+    rustix::fs::mknodat(CWD, &input, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0)?;
+    std::os::unix::fs::symlink("/dev/null", output)
+}
+
+/// Types all of `bytes`, or none if QEMU has gone or its guest is not reading. It remembers `number` in
+/// a file, so that a repeat types nothing even at the next agent.
+pub fn type_once(dir: &LaunchDir, number: u64, bytes: &[u8]) -> io::Result<bool> {
+    static TYPING: Mutex<()> = Mutex::new(());
+    let (_turn, [input, _]) = (TYPING.lock(), files(dir));
+    let (record, number) = (stem(dir).with_extension("typed"), number.to_le_bytes());
+    let mut typed = std::fs::read(&record).unwrap_or_default();
+    if typed.rchunks(number.len()).any(|earlier| earlier == number) {
+        return Ok(true);
+    }
+    let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let mut pipe = match rustix::fs::open(input, flags, Mode::empty()) {
+        Err(Errno::NXIO) => return Ok(false),
+        opened => File::from(opened?),
+    };
+    match pipe.write_all(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+        written => written?,
+    }
+    typed.extend(number);
+    let kept = &typed[typed.len().saturating_sub(NUMBERS_KEPT * number.len())..];
+    let _or_a_repeat_types_again = std::fs::write(record, kept);
+    Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    #[test]
+    fn bytes_are_typed_once_and_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = LaunchDir(folder.path().into());
+        prepare(&dir).unwrap();
+        assert!(!type_once(&dir, 0, b"nobody reads").unwrap());
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK;
+        let mut qemu = File::from(rustix::fs::open(&files(&dir)[0], flags, Mode::empty()).unwrap());
+        let piece = |number: u64| [number as u8; crate::console::INPUT_BYTES_MAX];
+        let twice = |it: &u64| (0..2).all(|_| type_once(&dir, *it, &piece(*it)).unwrap());
+        let taken = Vec::from_iter((0..).take_while(twice));
+        let mut read = Vec::new();
+        _ = qemu.read_to_end(&mut read);
+        assert!(!taken.is_empty() && read == Vec::from_iter(taken.into_iter().flat_map(piece)));
+    }
+}
