@@ -25,7 +25,11 @@ The agent keeps nothing in memory, so its restart loses nothing. A guest does no
 The cursor names a host, a file and an offset. When the VM's assignment names another host, the reader first takes the rest from the old one. So a move loses no
 output, and the move itself does no work for the console. A host's log of an earlier stay is passed over until the new launch has a guest.
 
-A repeated write must not type `rm` twice. The host keeps the last 256 writes' ids in a file beside the pipe.
+A repeated write must not type `rm` twice. The host keeps the last 64 writes' ids in a file beside the pipe.
+
+The first version wrote the id after the bytes, on the guess that an agent would hardly ever die in those microseconds. The case typed a line twice in one run
+of four: a write to the pipe wakes QEMU, which on a busy machine takes the agent's core just then. A pipe and a file cannot be written in one step. So the id now goes first, marked as in doubt,
+and is confirmed afterwards. A repeat that finds the mark types nothing and says so.
 
 Left open: input that the guest has not read when a live move pauses it stays behind. Writes are refused from the pause on, and the client sends them again at the new host.
 

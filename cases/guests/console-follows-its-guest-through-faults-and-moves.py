@@ -1,6 +1,7 @@
 """One `console` shows each byte that a guest prints once, and types each line once, while its API node and
 the host's agent are killed, and the guest moves live to another host and another site. No other project,
-lesser role or other token can use it, and opening it is audited."""
+lesser role or other token can use it, and opening it is audited. Only the line that is typed as the agent
+dies may be missing, and only with a warning."""
 
 import re
 import subprocess
@@ -65,8 +66,9 @@ def check():
 
         host, config = arrived("east"), c.home / "acme-operator.toml"
         command = [c.program, "console", "east:shop", "db", "--config", config]
-        with screen.open("wb") as out:
-            console = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=out, bufsize=0)
+        with screen.open("wb") as out, (c.scratch / "warnings").open("wb") as err:
+            pipes = {"stdin": subprocess.PIPE, "stdout": out, "stderr": err}
+            console = subprocess.Popen(command, bufsize=0, **pipes)
         stack.callback(console.wait)
         stack.callback(console.kill)
         need(lambda: b"LISTENING" in screen.read_bytes(), PATIENCE, "the guest")
@@ -93,7 +95,13 @@ def check():
         seen, printed = screen.read_bytes(), b"".join(log.read() for log in logs)
         if not printed.startswith(seen):
             faults.append(f"it showed {seen!r}, and the guest printed {printed!r}")
-        if (got := re.findall(r"GOT (\S+)\.", seen.decode())) != typed:
+        got, is_warned = (
+            re.findall(r"GOT (\S+)\.", seen.decode()),
+            (c.scratch / "warnings").stat().st_size,
+        )
+        if got != typed and not (
+            is_warned and got == [it for it in typed if it != f"before-{host}"]
+        ):
             faults.append(f"the guest got {got}, not {typed}")
         if typed[-1] not in must(acme("console", "west:shop", "db"))["output"]:
             faults.append("the recent output lacks the last line")

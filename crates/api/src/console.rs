@@ -54,6 +54,8 @@ pub struct ConsoleWrite {
 pub struct ConsoleWritten {
     /// If not, the guest is stopped, paused or not reading, and got none of it. Send it again.
     pub taken: bool,
+    /// The host's agent died as it typed this, so the guest has got all of it or none. It is not typed again.
+    pub in_doubt: bool,
 }
 
 mod base64_text {

@@ -21,6 +21,8 @@ use crate::session::Session;
 
 /// Ctrl-], as in telnet and virsh.
 const LEAVE_KEY: u8 = 0x1d;
+const IN_DOUBT: &str =
+    "warning: the host's agent restarted, and the last keys may not have arrived";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How many pieces of input may wait for the guest.
 const PIECES_MAX: usize = 4096;
@@ -176,7 +178,12 @@ impl Console {
             let Line { client, ticket } = line.borrow().clone();
             let (vm, data, request_id) = (self.vm.clone(), data.to_vec(), id.clone());
             match client.post(&route, &ConsoleWrite { vm, ticket, data, request_id }).await {
-                Ok(ConsoleWritten { taken: true }) => return Ok(()),
+                Ok(ConsoleWritten { taken: true, in_doubt }) => {
+                    if in_doubt {
+                        eprint!("\r\n{IN_DOUBT}\r\n");
+                    }
+                    return Ok(());
+                }
                 Err(error) if error.code() != Code::Unavailable => return Err(error.into()),
                 _ => tokio::time::sleep(RETRY_PAUSE).await,
             }

@@ -50,7 +50,16 @@ pub(crate) struct Read {
 
 rpc::method!(Read, "host.console_read.v1" -> Result<Output, String>);
 
-/// Answers false if the guest cannot take the bytes now. A repeat with the same `number` types nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Typed {
+    Done,
+    /// The guest is stopped, paused or not reading, and has got none of the bytes.
+    NotNow,
+    /// The host's agent died as it typed them. The guest has got all or none.
+    InDoubt,
+}
+
+/// A repeat with the same `number` types nothing.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Type {
     pub id: VmId,
@@ -58,7 +67,7 @@ pub(crate) struct Type {
     pub bytes: Vec<u8>,
 }
 
-rpc::method!(Type, "host.console_type.v1" -> Result<bool, String>);
+rpc::method!(Type, "host.console_type.v1" -> Result<Typed, String>);
 
 /// One VM's console, wherever it is.
 pub struct Console<'a> {
@@ -93,7 +102,9 @@ impl Console<'_> {
     #[rpc::boxed]
     pub async fn read_left(&self, host: &Name, since: Since) -> Output {
         let read = Read { id: self.id(""), since, wait: Duration::ZERO };
-        let answer = self.hosts.call(host, &read, SHORT_PATIENCE).await;
+        let is_up = self.hosts.site.catalog().members().borrow().is_running(host);
+        let answer =
+            self.hosts.call(host, &read, if is_up { PATIENCE } else { SHORT_PATIENCE }).await;
         answer.ok().and_then(Result::ok).unwrap_or_default()
     }
 
@@ -103,7 +114,7 @@ impl Console<'_> {
         vm: &Assignment,
         number: u64,
         bytes: Vec<u8>,
-    ) -> Result<Result<bool, String>, HostError> {
+    ) -> Result<Result<Typed, String>, HostError> {
         self.hosts.call(&vm.host, &Type { id: vm.id(), number, bytes }, PATIENCE).await
     }
 }

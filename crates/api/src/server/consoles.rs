@@ -5,6 +5,7 @@ use axum::Extension;
 use axum::extract::State;
 use flock::Console;
 use format::Name;
+use host::console::Typed;
 use jiff::Timestamp;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -101,5 +102,6 @@ async fn write_console(
 ) -> Reply<ConsoleWritten> {
     let console = admit(&api, &caller, [&flock, &vm], &ticket).await?;
     let id = format!("{}/{request_id}", caller.token.key);
-    Ok(ConsoleWritten { taken: console.write(&id, data).await? }.into())
+    let typed = console.write(&id, data).await?;
+    Ok(ConsoleWritten { taken: typed != Typed::NotNow, in_doubt: typed == Typed::InDoubt }.into())
 }

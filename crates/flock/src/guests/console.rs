@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use format::Name;
 pub use host::console::INPUT_BYTES_MAX;
-use host::console::{Output, Place, Since};
+use host::console::{Output, Place, Since, Typed};
 use host::{Assignment, HostError, Mode};
 
 use crate::records::Key;
@@ -128,14 +128,13 @@ impl<'a> Console<'a> {
         self.nothing(was, home).await
     }
 
-    /// Returns false, with nothing typed, if the guest is not running or not reading. A repeat with the
-    /// same `id` types nothing.
+    /// A repeat with the same `id` types nothing.
     #[rpc::boxed]
-    pub async fn write(&self, id: &str, bytes: Vec<u8>) -> Result<bool> {
+    pub async fn write(&self, id: &str, bytes: Vec<u8>) -> Result<Typed> {
         if bytes.len() > INPUT_BYTES_MAX {
             return Err(Error::Invalid(format!("send at most {INPUT_BYTES_MAX} bytes at a time")));
         }
-        let Some(vm) = self.assignment().await? else { return Ok(false) };
+        let Some(vm) = self.assignment().await? else { return Ok(Typed::NotNow) };
         let number = xxhash_rust::xxh3::xxh3_64(id.as_bytes());
         let typed = self.hosts.write(&vm, number, bytes).await;
         typed.map_err(|error| self.unreachable(&vm, &error))?.map_err(Error::Conflict)

@@ -11,7 +11,7 @@ use rpc::Router;
 use tokio::time::{Instant, sleep};
 
 use super::Agent;
-use crate::console::{Output, Place, Read, Since, Type};
+use crate::console::{Output, Place, Read, Since, Type, Typed};
 use crate::paths;
 use crate::qemu::{Phase, keyboard};
 
@@ -40,7 +40,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         // A guest that is paused for a move would leave the bytes behind.
         let guest = agent.find(&id).and_then(|vm| Some((vm.guest()?, vm.assignment.guest_id())));
         let Some((_, id)) = guest.filter(|(it, _)| *it.phase.borrow() == Phase::Running) else {
-            return Ok(false);
+            return Ok(Typed::NotNow);
         };
         let typed = keyboard::type_once(&agent.host.launch_dir(&id), number, &bytes);
         typed.map_err(|error| match error.kind() {

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use rustix::fs::{CWD, FileType, Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::console::Typed;
 use crate::paths::LaunchDir;
 
 /// How many writes are remembered, in case one is sent again.
-const NUMBERS_KEPT: usize = 256;
+const NUMBERS_KEPT: usize = 64;
 
 /// QEMU adds `.in` and `.out`.
 pub fn stem(dir: &LaunchDir) -> PathBuf {
@@ -32,29 +33,40 @@ pub fn prepare(dir: &LaunchDir) -> io::Result<()> {
     std::os::unix::fs::symlink("/dev/null", output)
 }
 
-/// Types all of `bytes`, or none if QEMU has gone or its guest is not reading. It remembers `number` in
-/// a file, so that a repeat types nothing even at the next agent.
-pub fn type_once(dir: &LaunchDir, number: u64, bytes: &[u8]) -> io::Result<bool> {
+/// Types all of `bytes`, or none if QEMU has gone or its guest is not reading.
+///
+/// A file lists `number` before the bytes go, and says afterwards that they have. So a repeat types
+/// nothing even at the next agent, which is in doubt only if this one died in between.
+pub fn type_once(dir: &LaunchDir, number: u64, bytes: &[u8]) -> io::Result<Typed> {
     static TYPING: Mutex<()> = Mutex::new(());
     let (_turn, [input, _]) = (TYPING.lock(), files(dir));
-    let (record, number) = (stem(dir).with_extension("typed"), number.to_le_bytes());
-    let mut typed = std::fs::read(&record).unwrap_or_default();
-    if typed.rchunks(number.len()).any(|earlier| earlier == number) {
-        return Ok(true);
+    let earlier = read_record(dir);
+    if let Some((_, outcome)) = earlier.iter().find(|(it, _)| *it == number) {
+        return Ok(*outcome);
     }
     let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let mut pipe = match rustix::fs::open(input, flags, Mode::empty()) {
-        Err(Errno::NXIO) => return Ok(false),
+        Err(Errno::NXIO) => return Ok(Typed::NotNow),
         opened => File::from(opened?),
     };
-    match pipe.write_all(bytes) {
-        Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
-        written => written?,
+    let kept = &earlier[earlier.len().saturating_sub(NUMBERS_KEPT)..];
+    write_record(dir, &[kept, &[(number, Typed::InDoubt)]].concat())?;
+    if pipe.write_all(bytes).is_err() {
+        return write_record(dir, kept).map(|()| Typed::NotNow);
     }
-    typed.extend(number);
-    let kept = &typed[typed.len().saturating_sub(NUMBERS_KEPT * number.len())..];
-    let _or_a_repeat_types_again = std::fs::write(record, kept);
-    Ok(true)
+    let _or_a_repeat_is_in_doubt = write_record(dir, &[kept, &[(number, Typed::Done)]].concat());
+    Ok(Typed::Done)
+}
+
+fn read_record(dir: &LaunchDir) -> Vec<(u64, Typed)> {
+    let json = std::fs::read(stem(dir).with_extension("typed")).unwrap_or_default();
+    serde_json::from_slice(&json).unwrap_or_default()
+}
+
+fn write_record(dir: &LaunchDir, writes: &[(u64, Typed)]) -> io::Result<()> {
+    let [new, record] = ["new", "typed"].map(|extension| stem(dir).with_extension(extension));
+    std::fs::write(&new, serde_json::to_vec(writes)?)?;
+    std::fs::rename(new, record)
 }
 
 #[cfg(test)]
@@ -68,11 +80,14 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let dir = LaunchDir(folder.path().into());
         prepare(&dir).unwrap();
-        assert!(!type_once(&dir, 0, b"nobody reads").unwrap());
+        assert_eq!(type_once(&dir, 0, b"nobody reads").unwrap(), Typed::NotNow);
         let flags = OFlags::RDONLY | OFlags::NONBLOCK;
         let mut qemu = File::from(rustix::fs::open(&files(&dir)[0], flags, Mode::empty()).unwrap());
+        write_record(&dir, &[(u64::MAX, Typed::InDoubt)]).unwrap();
+        assert_eq!(type_once(&dir, u64::MAX, b"its agent died").unwrap(), Typed::InDoubt);
         let piece = |number: u64| [number as u8; crate::console::INPUT_BYTES_MAX];
-        let twice = |it: &u64| (0..2).all(|_| type_once(&dir, *it, &piece(*it)).unwrap());
+        let twice =
+            |it: &u64| (0..2).all(|_| type_once(&dir, *it, &piece(*it)).unwrap() == Typed::Done);
         let taken = Vec::from_iter((0..).take_while(twice));
         let mut read = Vec::new();
         _ = qemu.read_to_end(&mut read);
