@@ -267,6 +267,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Import plans](import-plans.md) | The site tries an import's commit before its upload, with the commit's own code |
 | [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |
 | [How an export writes](export-writes.md) | The same span of up to 32 disks at a time, with direct writes from huge pages: about as fast as `cp` |
+| [Following running VMs](following-running-vms.md) | Dirty bitmaps feed one open import. A mirror that keeps only places sees a libvirt guest's last writes |
+| [Serving a snapshot](serving-snapshots.md) | NBD on the caller's machine, over an export. Changed blocks come from the maps |
 | [Slow clients](slow-clients.md) | Each project may take only a share of a node's free request slots |
 | [Quotas](quotas.md) | Usage is derived from the records that a transaction writes. Only checks conflict, so no hand-over waits for a quota. Open imports may hold twice the disk quota |
 | [Limits on disks](disk-limits.md) | The agent holds each disk to a rate. Beside two heavy writers, a neighbour keeps 82% of its synced writes instead of 9% |

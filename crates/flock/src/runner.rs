@@ -124,6 +124,7 @@ impl Runner {
             Task::Confirm => recover::confirm(self, &job).boxed(),
             Task::Spare => sparing::run(self, &job).boxed(),
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
+            Task::Follow(task) => crate::commands::follow::run(self, &job, task).boxed(),
             Task::Plan(_) => crate::plan::driver::run(self).boxed(),
             Task::Send(task) => outgoing::step(self, &job, task).boxed(),
             Task::Receive(task) => incoming::step(self, task, job.severed.is_some()).boxed(),
@@ -147,6 +148,7 @@ impl Runner {
                 | Task::Launch { .. }
                 | Task::Stop(_)
                 | Task::StopVms(..)
+                | Task::Follow(_)
                 | Task::Evacuate(_) => {
                     host::give_up_transits(&tx, &job.id).await?;
                     job.finish(&tx, job.find_flock(&tx).await?, outcome);

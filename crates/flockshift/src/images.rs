@@ -30,6 +30,9 @@ pub struct Import {
     /// Let the update remove VMs and disks that the file leaves out, and shrink disks
     #[arg(long, requires = "update")]
     discard: bool,
+    /// Mirror VMs that run under another QEMU or libvirt, until `job cutover`
+    #[arg(long, conflicts_with = "update")]
+    follow: bool,
 }
 
 impl Import {
@@ -41,6 +44,9 @@ impl Import {
             ..ImportRequest::default()
         };
         let (client, file) = (session.client(&self.site)?, FlockFile::read(&self.file)?);
+        if self.follow {
+            return crate::follow::run(session, client, file, folder_of(&self.file), request).await;
+        }
         let (Committed { flock, snapshot }, sent) =
             upload(&client, &file, folder_of(&self.file), request, None).await?;
         session.print(
@@ -135,7 +141,7 @@ fn describe_missing(missing: &[image::Missing]) -> String {
 }
 
 /// Completes at the first Ctrl-C, SIGTERM or hang-up, so that the command can tidy up. A second one ends it.
-fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
+pub fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let hang_up = (!ignores_hang_up()).then(|| signal(SignalKind::hangup())).transpose()?;

@@ -27,7 +27,9 @@ pub enum Command {
         listing: Listing,
     },
     /// Describe a job
-    Show { id: Name },
+    Show {
+        id: Name,
+    },
     /// Wait until a job's snapshot is committed at its destination. Fails unless the job ends as done
     Wait {
         id: Name,
@@ -36,7 +38,10 @@ pub enum Command {
         timeout: Option<Duration>,
     },
     /// Cancel a job. A move that has not been handed over restarts at its source
-    Cancel { id: Name },
+    Cancel {
+        id: Name,
+    },
+    Cutover(crate::follow::Cutover),
     /// Show or set how many jobs a site runs at once
     Limits {
         #[arg(value_parser = args::site)]
@@ -83,6 +88,7 @@ impl Command {
                     _ => session.print(&job, describe(&job)),
                 }
             }
+            Self::Cutover(command) => command.run(session).await,
             Self::Limits { site, moves, copies } => {
                 let client = session.client(&site)?;
                 if moves.or(copies).is_some() {
@@ -123,7 +129,7 @@ fn list(jobs: &[JobView]) -> String {
     table(["JOB", "KIND", "PROJECT", "FLOCK", "TO", "STATE", "LINK", "LEFT"], rows)
 }
 
-fn describe(job: &JobView) -> String {
+pub fn describe(job: &JobView) -> String {
     if let Some(plan) = &job.plan {
         return crate::plans::report::job(job, plan);
     }
@@ -133,6 +139,7 @@ fn describe(job: &JobView) -> String {
     let mut lines =
         vec![format!("Job {id}, {kind} {from}:{flock}{snapshot}{to}: {}", word(job.state))];
     lines.extend((!job.has_ended()).then(|| format!("Step: {}", job.step)));
+    lines.extend(job.following.iter().map(crate::follow::describe));
     lines.extend(job.error.iter().map(|error| format!("Error: {error}")));
     if let (Some(_), Some(sent), Some(left)) = (&job.to, job.link_bytes, job.bytes_remaining) {
         let [all, sent, left] = [job.logical_bytes, sent, left].map(bytes);

@@ -5,6 +5,7 @@ mod audit;
 mod changes;
 mod console;
 mod credentials;
+mod follow;
 mod images;
 mod jobs;
 mod launch;
@@ -21,6 +22,7 @@ mod protect;
 mod remove;
 mod restarts;
 mod send;
+mod serve;
 mod session;
 mod show;
 mod sites;
@@ -78,6 +80,7 @@ struct Globals {
 enum Command {
     Import(images::Import),
     Export(images::Export),
+    Serve(serve::Serve),
     Snapshot(snapshots::Snapshot),
     Launch(launch::Launch),
     Stop(launch::Stop),
@@ -145,6 +148,7 @@ impl Command {
         match self {
             Self::Import(command) => command.run(session).await,
             Self::Export(command) => command.run(session).await,
+            Self::Serve(command) => command.run(session).await,
             Self::Snapshot(command) => command.run(session).await,
             Self::Launch(command) => command.run(session).await,
             Self::Stop(command) => command.run(session).await,

@@ -45,7 +45,7 @@ pub use hook::HookError;
 pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
 pub use placement::{NoRoom, Room};
-pub use qemu::Hardware;
+pub use qemu::{Hardware, Qmp};
 pub use record::{
     Assignment, DiskLimit, Mode, after_restore, assign, assignments, attach_disks, flocks_on,
     may_linger, oust, revise, unassign, vm_counts,

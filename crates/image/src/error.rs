@@ -12,6 +12,8 @@ pub enum Error {
     Write(String, io::Error),
     #[error("the site sent damaged data ({0}); run `flockshift verify` on the snapshot")]
     Damaged(String),
+    #[error("VM {0}, at its source: {1}")]
+    Guest(String, io::Error),
     #[error("interrupted; run the same command to go on")]
     Interrupted,
     #[error(transparent)]

@@ -68,6 +68,10 @@ pub struct VmEntry {
     /// Small files that are kept with each snapshot under their own names.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub files: Vec<PathBuf>,
+    /// For `import --follow`: a QMP socket of the QEMU that runs it now.
+    pub monitor: Option<PathBuf>,
+    /// For `import --follow`: the libvirt domain that runs it now.
+    pub domain: Option<String>,
     pub disks: Vec<DiskEntry>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub nics: Vec<NicEntry>,

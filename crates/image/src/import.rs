@@ -4,6 +4,7 @@
 //! spans of the last attempt, and says so.
 
 mod cut;
+mod replica;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use quick_cache::sync::Cache;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::cut::{Cut, Vouchers, cut};
+pub(crate) use self::replica::Replica;
 use crate::{Error, Progress, Source, blocking, cores, spawn};
 
 /// Batches of whole spans in memory at once, beyond one for each core: they cover an offer's latency.

@@ -6,8 +6,10 @@
 mod error;
 mod export;
 mod flock_file;
+mod follow;
 mod import;
 mod plan;
+mod serve;
 mod source;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,8 +18,10 @@ pub use api::wire::Uploaded;
 pub use error::Error;
 pub use export::{ExportOptions, Exported, MISSING_FILE, Missing, export};
 pub use flock_file::{DiskEntry, FlockFile, NicEntry, Size, VmEntry};
+pub use follow::{Follower, Watched};
 pub use import::{Begun, Import, Upload};
 pub use plan::{FIRMWARE_VARS, import};
+pub use serve::{ServeOptions, Served};
 pub use source::{Format, ImageOptions, Source, open, wind_up};
 
 /// How far an import or an export has got, in bytes.

@@ -149,7 +149,7 @@ impl Source for Empty {
     }
 }
 
-async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {
+pub(crate) async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {
     let name = source.name();
     match blocking(move || needs_large_sectors(&*source)).await.map_err(Error::reading(&name))? {
         false => Ok(()),
@@ -161,7 +161,10 @@ async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {
     }
 }
 
-fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<Description, Error> {
+pub(crate) fn describe(
+    file: &FlockFile,
+    mut roots: impl Iterator<Item = Root>,
+) -> Result<Description, Error> {
     let mut root = || roots.next().expect("one root for each image and file");
     let mut vms = Vec::new();
     for vm in &file.vms {

@@ -5,11 +5,13 @@ mod replies;
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, UnixStream};
@@ -19,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::negotiate::Terms;
 use self::replies::{Pending, Reply};
 use crate::outbox::Outbox;
-use crate::wire::{Request, can, command};
+use crate::wire::{self, Request, Status, can, command};
 use crate::{Address, Errno, Extent, Socket, Uri};
 
 const QUEUED_REQUESTS_MAX: usize = 64;
@@ -78,10 +80,43 @@ impl Client {
 
     /// Opens `export` over a stream that is already connected.
     pub async fn over(
-        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         export: &str,
     ) -> io::Result<Self> {
-        let terms = negotiate::open(&mut stream, export).await?;
+        Self::with_context(stream, export, wire::ALLOCATION).await
+    }
+
+    /// The ranges that one of an export's dirty bitmaps marks, ascending. It then disconnects.
+    pub async fn read_bitmap(
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        export: &str,
+        bitmap: &str,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let context = format!("{}{bitmap}", wire::BITMAP);
+        let client = Self::with_context(stream, export, context.as_bytes()).await?;
+        if !client.terms.block_status {
+            return Err(io::Error::other(format!("the server does not offer {context}")));
+        }
+        let parts = Vec::from_iter(split(0, client.size(), RANGE_BYTES_MAX));
+        let asked = stream::iter(parts).map(|(offset, len)| client.status(offset, len.into()));
+        let parts: Vec<_> =
+            asked.buffered(QUEUED_REQUESTS_MAX).try_collect().await.map_err(io::Error::other)?;
+        let (mut start, mut dirty) = (0, Vec::new());
+        for Status { len, state } in parts.into_iter().flatten() {
+            let end = start + u64::from(len);
+            dirty.extend((state & wire::STATE_DIRTY != 0).then_some(start..end));
+            start = end;
+        }
+        client.disconnect().await;
+        Ok(dirty)
+    }
+
+    async fn with_context(
+        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        export: &str,
+        context: &[u8],
+    ) -> io::Result<Self> {
+        let terms = negotiate::open(&mut stream, export, context).await?;
         let (requests, queue) = mpsc::channel(QUEUED_REQUESTS_MAX);
         let pending = Mutex::new(Ok(HashMap::new()));
         let closed = CancellationToken::new();
@@ -148,6 +183,11 @@ impl Client {
     /// Consecutive extents that cover exactly this range. A server that does not report block
     /// status yields only extents that may hold data.
     pub async fn block_status(&self, offset: u64, len: u64) -> Result<Vec<Extent>, ClientError> {
+        let extent = |Status { len, state }| Extent { len, zero: state & wire::STATE_ZERO != 0 };
+        Ok(self.status(offset, len).await?.into_iter().map(extent).collect())
+    }
+
+    async fn status(&self, offset: u64, len: u64) -> Result<Vec<Status>, ClientError> {
         let (mut at, end) = (offset, offset + len);
         let mut extents = Vec::new();
         while at < end {
@@ -155,11 +195,11 @@ impl Client {
             let found = if self.terms.block_status {
                 self.call(command::BLOCK_STATUS, 0, at, len, Bytes::new()).await?.extents
             } else {
-                vec![Extent { len, zero: false }]
+                vec![Status { len, state: 0 }]
             };
             for extent in found {
                 let len = (end - at).min(extent.len.into()) as u32;
-                extents.extend((len > 0).then_some(Extent { len, ..extent }));
+                extents.extend((len > 0).then_some(Status { len, ..extent }));
                 at += u64::from(len);
             }
         }

@@ -11,6 +11,11 @@ pub trait Exports: Sync {
     /// The export lives as long as the connection and its unfinished writes.
     /// An error is shown to the client.
     fn open(&self, name: &str) -> Result<Self::Export, String>;
+
+    /// The name under which [`Export::changes`] are offered, as a `qemu:dirty-bitmap:` context.
+    fn bitmap(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// One disk. Ranges arrive checked: never empty, never past the end, at any alignment.
@@ -78,6 +83,22 @@ pub trait Export: Send + Sync + 'static {
     ) -> impl Future<Output = Result<Vec<Extent>, Errno>> + Send {
         async move { Ok(vec![Extent { len, zero: false }]) }
     }
+
+    /// As [`Self::block_status`], for the [bitmap](Exports::bitmap).
+    fn changes(
+        &self,
+        _offset: u64,
+        len: u32,
+    ) -> impl Future<Output = Result<Vec<Stretch>, Errno>> + Send {
+        async move { Ok(vec![Stretch { len, changed: true }]) }
+    }
+}
+
+/// A run of bytes that either are certainly as they were, or may have changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub len: u32,
+    pub changed: bool,
 }
 
 /// Part of the answer to a read.

@@ -14,7 +14,20 @@ const PREFERRED_BLOCK_BYTES: u32 = 4096;
 pub struct Agreed<E> {
     pub export: E,
     pub structured: bool,
-    pub block_status: bool,
+    pub block_status: Contexts,
+}
+
+/// What a block status tells the client.
+#[derive(Clone, Copy, Default)]
+pub struct Contexts {
+    pub allocation: bool,
+    pub bitmap: bool,
+}
+
+impl Contexts {
+    pub fn any(self) -> bool {
+        self.allocation || self.bitmap
+    }
 }
 
 /// Returns `None` if the client leaves politely without choosing an export.
@@ -36,7 +49,7 @@ pub async fn accept<X: Exports>(
         exports,
         padded: flags & u32::from(wire::NO_ZEROES) == 0,
         structured: false,
-        allocation_of: None,
+        selected: None,
         option: 0,
         out: Vec::new(),
     };
@@ -80,7 +93,7 @@ struct Talk<'a, X> {
     padded: bool,
     structured: bool,
     /// The export for which the client selected block status.
-    allocation_of: Option<Vec<u8>>,
+    selected: Option<(Vec<u8>, Contexts)>,
     option: u32,
     out: Vec<u8>,
 }
@@ -155,24 +168,32 @@ impl<X: Exports> Talk<'_, X> {
     fn meta_context(&mut self, mut data: &[u8]) -> Option<()> {
         let selecting = self.option == option::SET_META_CONTEXT;
         if selecting {
-            self.allocation_of = None;
+            self.selected = None;
         }
         let name = take_string(&mut data)?;
         let queries = data.try_get_u32().ok()?;
-        let mut wanted = queries == 0 && !selecting;
-        for _ in 0..queries {
-            let query = take_string(&mut data)?;
-            wanted |= query == wire::ALLOCATION || (query == b"base:" && !selecting);
-        }
+        let queries = (0..queries).map(|_| take_string(&mut data)).collect::<Option<Vec<_>>>()?;
         if !data.is_empty() || (selecting && !self.structured) {
             return None;
         }
-        if wanted {
-            let id = if selecting { wire::ALLOCATION_ID } else { 0 };
-            self.answer(answer::META_CONTEXT, &[&id.to_be_bytes(), wire::ALLOCATION].concat());
-            if selecting {
-                self.allocation_of = Some(name.to_vec());
+        let bitmap = self.exports.bitmap().map(|name| format!("{}{name}", wire::BITMAP));
+        let mut offer = |id: u32, context: &[u8]| {
+            // A list may also ask for a whole namespace, or for everything.
+            let lists = |query: &&[u8]| query.ends_with(b":") && context.starts_with(query);
+            let is_wanted = queries.contains(&context)
+                || (!selecting && (queries.is_empty() || queries.iter().any(lists)));
+            if is_wanted {
+                let id = if selecting { id } else { 0 };
+                self.answer(answer::META_CONTEXT, &[&id.to_be_bytes(), context].concat());
             }
+            is_wanted
+        };
+        let contexts = Contexts {
+            allocation: offer(wire::ALLOCATION_ID, wire::ALLOCATION),
+            bitmap: bitmap.is_some_and(|context| offer(wire::BITMAP_ID, context.as_bytes())),
+        };
+        if selecting {
+            self.selected = Some((name.to_vec(), contexts));
         }
         Some(())
     }
@@ -186,7 +207,8 @@ impl<X: Exports> Talk<'_, X> {
             self.out.clear();
             return Next::Close;
         }
-        let block_status = self.allocation_of.as_deref() == Some(name);
+        let selected = self.selected.take().filter(|(export, _)| export == name);
+        let block_status = selected.map(|(_, contexts)| contexts).unwrap_or_default();
         Next::Transmit(Agreed { export, structured: self.structured, block_status })
     }
 

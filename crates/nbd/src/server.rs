@@ -20,9 +20,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::clients::Seat;
+use crate::handshake::Contexts;
 use crate::outbox::Outbox;
 use crate::wire::{self, Request, command, part};
-use crate::{Errno, Export, Exports, Extent, Piece, handshake};
+use crate::{Errno, Export, Exports, Piece, handshake, status};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
 const IN_FLIGHT_REQUESTS_MAX: usize = 256;
@@ -31,7 +32,6 @@ const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
 /// Replies leave once this much is ready, so the client works on them while the next are made.
 const BATCH_BYTES: usize = 64 << 10;
 const INPUT_BYTES: usize = 64 << 10;
-const EXTENTS_MAX: usize = 16 << 10;
 
 /// Serves one connection until the client leaves or breaks the protocol.
 ///
@@ -80,7 +80,7 @@ pub(crate) async fn serve_in_turn<X: Exports>(
 enum Done {
     Nothing,
     Read(Vec<Piece>),
-    Status(Vec<Extent>),
+    Status(status::Answer),
 }
 
 type Finished = (Request, Result<Done, Errno>);
@@ -88,7 +88,7 @@ type Finished = (Request, Result<Done, Errno>);
 struct Connection<'a, E> {
     export: Arc<E>,
     structured: bool,
-    block_status: bool,
+    block_status: Contexts,
     input: BytesMut,
     /// A write whose data is still arriving, straight into its own buffer.
     receiving: Option<(Request, Vec<u8>)>,
@@ -182,7 +182,7 @@ impl<E: Export> Connection<'_, E> {
             client.cancelled().await;
         }
         let export = &*self.export;
-        let change = |(request, data)| perform(export, request, data).map(drop);
+        let change = |(request, data)| perform(export, request, data, self.block_status).map(drop);
         stream::iter(unread).for_each_concurrent(IN_FLIGHT_REQUESTS_MAX, change).await;
         Ok(())
     }
@@ -261,8 +261,9 @@ impl<E: Export> Connection<'_, E> {
         if let Err(errno) = check(&request, &*self.export, self.block_status) {
             return self.reply(request, Err(errno));
         }
-        let export = self.export.clone();
-        let mut work = Box::pin(async move { (request, perform(&*export, request, data).await) });
+        let (export, contexts) = (self.export.clone(), self.block_status);
+        let mut work =
+            Box::pin(async move { (request, perform(&*export, request, data, contexts).await) });
         self.working_bytes += payload_bytes(&request);
         match (&mut work).now_or_never() {
             Some(finished) => self.finish(finished),
@@ -290,15 +291,7 @@ impl<E: Export> Connection<'_, E> {
                 out.put_u16(0);
             }
             Ok(Done::Read(pieces)) => self.reply_to_read(&request, pieces),
-            Ok(Done::Status(extents)) => {
-                let out =
-                    self.only_part(&request, part::BLOCK_STATUS, 4 + 8 * extents.len() as u32);
-                out.put_u32(wire::ALLOCATION_ID);
-                for extent in extents {
-                    out.put_u32(extent.len);
-                    out.put_u32(if extent.zero { wire::STATE_HOLE | wire::STATE_ZERO } else { 0 });
-                }
-            }
+            Ok(Done::Status(answer)) => answer.encode(request.cookie, self.outbox.header()),
         }
     }
 
@@ -348,7 +341,7 @@ fn payload_bytes(request: &Request) -> usize {
     }
 }
 
-fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<(), Errno> {
+fn check(request: &Request, export: &impl Export, contexts: Contexts) -> Result<(), Errno> {
     let (own_flags, past_end) = match request.command {
         command::WRITE | command::WRITE_ZEROES | command::TRIM if export.read_only() => {
             return Err(Errno::PERMISSION);
@@ -356,7 +349,7 @@ fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<
         command::READ | command::TRIM | command::FLUSH => (0, Errno::INVALID),
         command::WRITE => (0, Errno::NO_SPACE),
         command::WRITE_ZEROES => (command::FLAG_NO_HOLE, Errno::NO_SPACE),
-        command::BLOCK_STATUS if block_status => (command::FLAG_ONE_EXTENT, Errno::INVALID),
+        command::BLOCK_STATUS if contexts.any() => (command::FLAG_ONE_EXTENT, Errno::INVALID),
         _ => return Err(Errno::INVALID),
     };
     if request.flags & !(own_flags | command::FLAG_FUA) != 0 {
@@ -374,7 +367,12 @@ fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<
     }
 }
 
-async fn perform(export: &impl Export, request: Request, data: Bytes) -> Result<Done, Errno> {
+async fn perform(
+    export: &impl Export,
+    request: Request,
+    data: Bytes,
+    contexts: Contexts,
+) -> Result<Done, Errno> {
     let Request { offset, len, flags, .. } = request;
     let fua = flags & command::FLAG_FUA != 0;
     match request.command {
@@ -387,14 +385,7 @@ async fn perform(export: &impl Export, request: Request, data: Bytes) -> Result<
             return Ok(Done::Read(pieces));
         }
         command::BLOCK_STATUS => {
-            let mut extents = export.block_status(offset, len).await?;
-            extents.retain(|extent| extent.len > 0);
-            extents.truncate(if flags & command::FLAG_ONE_EXTENT == 0 { EXTENTS_MAX } else { 1 });
-            let total: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
-            if total == 0 || total > u64::from(len) {
-                return Err(Errno::IO);
-            }
-            return Ok(Done::Status(extents));
+            return status::ask(export, request, contexts).await.map(Done::Status);
         }
         command::WRITE => export.write(offset, data, fua).await?,
         command::FLUSH => export.flush().await?,

@@ -27,6 +27,18 @@ pub const ALLOCATION_ID: u32 = 1;
 pub const STATE_HOLE: u32 = 1;
 pub const STATE_ZERO: u32 = 2;
 
+/// QEMU's context for changed blocks, which a bitmap's name follows.
+pub const BITMAP: &str = "qemu:dirty-bitmap:";
+pub const BITMAP_ID: u32 = 2;
+pub const STATE_DIRTY: u32 = 1;
+
+/// One extent of a block status, in any context.
+#[derive(Clone, Copy, Debug)]
+pub struct Status {
+    pub len: u32,
+    pub state: u32,
+}
+
 pub mod option {
     pub const EXPORT_NAME: u32 = 1;
     pub const ABORT: u32 = 2;

@@ -4,6 +4,7 @@
 
 mod changed;
 mod compare;
+mod differences;
 pub mod holes;
 mod likeness;
 mod memory;
@@ -15,6 +16,7 @@ mod write;
 
 pub use changed::{ChangedPage, ChangedPages, PageLimits, changed_pages};
 pub use compare::added_bytes;
+pub use differences::differences;
 pub use likeness::{Likeness, likeness};
 pub use memory::Memory;
 pub use read::{

@@ -204,3 +204,31 @@ proptest! {
         prop_assert_eq!((first.pages.len(), first.is_complete), (sent.len().min(1), sent.len() <= 1));
     }
 }
+
+proptest! {
+    #[test]
+    fn the_differences_are_the_blocks_that_differ_and_what_was_added(
+        before in prop::collection::vec((0..SPANS.len(), 0..9usize, 1..4u8, prop::bool::weighted(0.2)), 0..8),
+        after in prop::collection::vec((0..SPANS.len(), 0..9usize, 1..4u8, prop::bool::weighted(0.3)), 0..8),
+        first_spans in prop::sample::select(vec![2, 300, 70_000]),
+        skip in 0..3 * BLOCK,
+    ) {
+        let store = &Memory::default();
+        let apply = |root, it| block_on(change(store, root, it));
+        let earlier = before.into_iter().fold(Root::zeros(first_spans * SPAN_BYTES), apply);
+        let grown = block_on(tree::grow(store, store, earlier, 70_000 * SPAN_BYTES)).unwrap();
+        let later = after.into_iter().fold(grown, apply);
+        for (root, other) in [(later, earlier), (earlier, later)] {
+            for start in SPANS.map(|span| span % root.spans() * SPAN_BYTES + skip) {
+                let range = start..start + 10 * BLOCK;
+                let found = block_on(tree::differences(store, root, other, range.clone())).unwrap();
+                prop_assert!(found.iter().all(|it| range.start <= it.start && it.end <= range.end));
+                for at in range.step_by(BLOCK_BYTES) {
+                    let byte = |root| block_on(tree::read(store, root, at..at + 1)).unwrap();
+                    let differs = at >= other.size || byte(root) != byte(other);
+                    prop_assert_eq!(found.iter().any(|it| it.contains(&at)), differs);
+                }
+            }
+        }
+    }
+}

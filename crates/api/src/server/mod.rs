@@ -10,6 +10,7 @@ mod edge;
 mod exports;
 mod extract;
 mod flocks;
+mod follows;
 mod history;
 mod imports;
 mod jobs;
@@ -227,6 +228,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(changes::routes())
         .merge(consoles::routes())
         .merge(imports::routes())
+        .merge(follows::routes())
         .merge(exports::routes())
         .merge(jobs::routes())
         .merge(plans::routes())
@@ -247,7 +249,7 @@ fn control_routes() -> OpenApiRouter<Api> {
 }
 
 fn bulk_routes() -> OpenApiRouter<Api> {
-    imports::bulk_routes().merge(exports::bulk_routes())
+    imports::bulk_routes().merge(follows::bulk_routes()).merge(exports::bulk_routes())
 }
 
 async fn unknown(method: Method, uri: Uri) -> Problem {

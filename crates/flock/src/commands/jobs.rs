@@ -149,6 +149,12 @@ impl Flocks {
                 }
                 (Some(_), _) => "it has already ended",
                 (None, Task::Send(_)) => return Ok(Some(job)),
+                (None, Task::Follow(task)) => {
+                    if super::follow::end(&tx, &job, task, Outcome::Cancelled).await? {
+                        return Ok(None);
+                    }
+                    "its flock has been imported, and is being launched"
+                }
                 (None, Task::Plan(_)) => {
                     crate::plan::end_early(&tx, job, Outcome::Cancelled).await?;
                     return Ok(None);
@@ -227,6 +233,11 @@ impl Flocks {
         // A job that only waits has no failure of its own to show.
         let cut_off = partner(job).filter(|site| self.link.is_cut(site));
         progress.stalled = progress.stalled.or(cut_off.map(describe_silence));
+        let following = match (&job.task, &job.outcome) {
+            (Task::Follow(task), None) => Some(task.view(&progress)),
+            _ => None,
+        };
+        following.iter().for_each(|it| progress.bytes_remaining = Some(it.behind_bytes));
         let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
         let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
         // Data goes on crossing for a move whose VMs did not start, though that has failed.
@@ -324,6 +335,7 @@ impl Flocks {
             ended: job.ended,
             plan: None,
             flocks: None,
+            following,
         }
     }
 }
@@ -364,6 +376,7 @@ fn summarise(task: &Task) -> Summary {
         Task::Launch { .. } => local("launch", "starting the VMs"),
         Task::Stop(_) | Task::StopVms(..) => local("stop", "stopping the VMs"),
         Task::Evacuate(_) => local("drain", "moving guests to other hosts"),
+        Task::Follow(task) => local("import", task.phase.describe()),
         // No other site has to hear of it.
         Task::Plan(plan) => {
             let step = match plan.ending {

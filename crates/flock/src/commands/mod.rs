@@ -3,6 +3,7 @@
 pub mod change;
 mod edit;
 pub mod export;
+pub mod follow;
 pub mod health;
 pub mod import;
 pub mod jobs;

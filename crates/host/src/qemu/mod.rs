@@ -32,6 +32,7 @@ pub use kill::{clear_away, has_ended, kill, own_process};
 pub use kvm::kvm_works;
 pub use migration::Hardware;
 pub use outflow::Outflow;
+pub use qmp::Qmp;
 pub use tap::{filter_ports, open_tap};
 
 pub fn is_nobody_there(error: &std::io::Error) -> bool {

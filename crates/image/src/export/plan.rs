@@ -60,6 +60,8 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
         ready_timeout: spec.ready.map(|test| test.timeout_s),
         freeze: spec.freeze,
         firmware_vars: None,
+        monitor: None,
+        domain: None,
         disks: Vec::new(),
         nics: spec.nics.iter().map(nic).collect(),
     };

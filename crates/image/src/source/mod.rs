@@ -29,6 +29,7 @@ pub(crate) use self::partitions::needs_large_sectors;
 pub(crate) use self::qemu::qemu_img;
 pub use self::qemu::wind_up;
 use self::reach::Reach;
+pub(crate) use self::remote::Remote;
 use crate::{Error, Progress};
 
 /// A disk as its guest sees it. Methods may block, and are called from many threads at once.
@@ -273,7 +274,7 @@ async fn open_path(
 }
 
 /// A temporary folder that other users cannot enter.
-fn private_folder() -> io::Result<tempfile::TempDir> {
+pub(crate) fn private_folder() -> io::Result<tempfile::TempDir> {
     tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()
 }
 

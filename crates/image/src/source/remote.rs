@@ -17,7 +17,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How much of the disk one question about holes covers.
 const WINDOW_BYTES: u64 = 1 << 30;
 
-pub(super) struct Remote {
+pub(crate) struct Remote {
     name: String,
     client: nbd::Client,
     runtime: Handle,

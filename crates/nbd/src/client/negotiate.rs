@@ -20,6 +20,7 @@ pub struct Terms {
 pub async fn open(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     export: &str,
+    context: &[u8],
 ) -> io::Result<Terms> {
     if stream.read_u64().await? != wire::GREETING_MAGIC
         || stream.read_u64().await? != wire::OPTION_MAGIC
@@ -35,7 +36,7 @@ pub async fn open(
     if ask(stream, option::STRUCTURED_REPLY, &[]).await?.is_ok() {
         let mut query = name.clone();
         query.put_u32(1);
-        wire::put_string(&mut query, wire::ALLOCATION);
+        wire::put_string(&mut query, context);
         let contexts = ask(stream, option::SET_META_CONTEXT, &query).await?;
         block_status = contexts.is_ok_and(|contexts| !contexts.is_empty());
     }

@@ -8,13 +8,13 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::oneshot;
 
 use super::Shared;
-use crate::wire::{self, Request, broken, command, part};
-use crate::{Errno, Extent};
+use crate::Errno;
+use crate::wire::{self, Request, Status, broken, command, part};
 
 #[derive(Default)]
 pub struct Reply {
     pub data: Vec<u8>,
-    pub extents: Vec<Extent>,
+    pub extents: Vec<Status>,
 }
 
 pub struct Pending {
@@ -86,7 +86,7 @@ impl Pending {
                 let _context = reader.read_u32().await?;
                 for _ in 0..len / 8 {
                     let (len, state) = (reader.read_u32().await?, reader.read_u32().await?);
-                    self.reply.extents.push(Extent { len, zero: state & wire::STATE_ZERO != 0 });
+                    self.reply.extents.push(Status { len, state });
                 }
             }
             (part::IS_ERROR.., 6..=wire::OPTION_BYTES_MAX) => {
