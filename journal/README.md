@@ -155,6 +155,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One sync for a flush](flush-log.md) | Small flushes share a ring of checksummed sectors on each node |
 | [Large writes](large-writes.md) | A stream goes straight to chunks, under a hold that anyone can move forward |
 | [Nodes that lag](laggards.md) | A host judges each node once, against the rest of the site, so a full site does not move its journals about |
+| [What a small write costs](desk.md) | Appending on the receiving thread halves a node's context switches and speeds lone writes, but saves an estate under 3%. It stays a patch |
 | [A node's threads](threads.md) | Blocking work gets one more thread at a time, so a busy processor does not multiply them |
 | [Pacing writers](pacing-writers.md) | Writers slow down before the end of their budget, and while collection is behind |
 | [Streams are not synced](unsynced-streams.md) | Entries that are about to be folded go to files that can be deleted unwritten |

@@ -23,7 +23,7 @@ Only the last was built. The others lost on paper.
 
 ## The rule
 
-A host has one inquiry for each silent node, which all its journals share. Any byte from the node ends it. It goes on after the verdict, for up to 3 s, to learn whether the node came back.
+A host has one inquiry for each silent node, which all its journals share. Any byte on the node's connections for journals and for pings ends it. Those for chunks are not looked at. It goes on after the verdict, for up to 3 s, to learn whether the node came back.
 
 The host remembers for 20 s the silences that ended, and apart from them the lags of nodes that were not silent. It waits for a node twice as long as is *usual* elsewhere, and never less than before.
 
@@ -50,6 +50,15 @@ In virtual time, 160 journals of one host each wrote every 0.6 s for two minutes
 A paused node and a lost rack were each left after 252 ms, and a node that was lost in the storm after 1.45 s, which is the price.
 With real processes, a write waited 0.27 to 0.30 s for each of three paused nodes, the leader among them, at a load of about 60.
 
+`bench/journal-storm.py` makes the storm with real processes: 12 nodes that each stop for up to 0.6 s at a time, and 60 disks that write for 30 s. One run each.
+
+| | Moves | Processor seconds | Mean write, s | Slowest, s | Load |
+|---|--:|--:|--:|--:|--:|
+| Before | 838 | 29 | 0.20 | 2.04 | 40 |
+| After | 7 | 16 | 0.15 | 0.91 | 95 |
+
+The evacuation itself has not been run again.
+
 ## Probes
 
 An evacuation made nine `journal.probe` calls for each `journal.create`. Each of a segment's three holders asked all three about it, at each visit to each quiet segment, and the writer once more.
@@ -58,5 +67,7 @@ An evacuation made nine `journal.probe` calls for each `journal.create`. Each of
 |---|---|---|
 | A node's janitor asks about all of a round's segments together | Three for each segment that is due | One for each other holder |
 | A writer does not ask over a connection that is older than the segment, since that ends with the node's process | Three for each segment | One for each connection |
+
+With 400 VMs on 12 nodes and ten writes a second, all nodes' calls in three windows of 15 s fell from 9,261, 8,221 and 9,311 to 7,423, 6,997 and 8,897. Probes were not counted apart.
 
 Asking nothing while the writer's host is up would save the rest. But only a probe notices a folder that was emptied under a running node, or a host that is back and has not attached the disk.

@@ -56,7 +56,7 @@ The later build also has [pacing](pacing-writers.md) and skips a copy of each ap
 | Processor µs | 1,497, 1,544, 1,532 | 1,553, 1,585, 1,514 |
 
 The target of 120 µs for a lone write is not met, and could not be timed on that machine. A model's prototype appended on the connection's own task, and
-was 1.49 times as fast as 0.9.0, but a stalled disk would stop the node's pings. Two safe forms of that are not built:
+was 1.49 times as fast as 0.9.0, but a stalled disk would stop the node's pings. Of two safe forms of that, a mix [was built and gained little](desk.md):
 
 - Move a journal's connection to a thread of its own after its first append. Its socket would have to change runtimes.
 - Let one worker at a time append in place, and have a watchdog wake another if that takes 10 ms. Tokio does not promise that the other then polls the sockets.
@@ -67,4 +67,5 @@ Run in turn, the copy took two to three times as long with crews, three times ru
 machine than many. The next pair was the other way round, and the pairs above show that it was the machine's load. Those threads do starve, with or without crews:
 they waited 120 to 190 s in all, to run for one.
 
-A bound on a host's fold threads is in [a patch](threads-fold-bound.patch). The disks' tests pass with it, but it was not measured, so it is not applied.
+A bound on a host's fold threads is in [a patch](threads-fold-bound.patch). The disks' tests pass with it, and it is not applied. Without it, a host that took 16 streams at a load of 240
+had 49 threads, against 18 at rest, so there is little to bound. With it, the last fold of a paused guest would queue behind every other cut's pieces. The patch itself was not timed.
