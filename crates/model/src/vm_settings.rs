@@ -8,22 +8,29 @@ use utoipa::ToSchema;
 
 use crate::VmView;
 
+/// A reply has all of these or none.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct VmSettings {
     pub uuid: Option<String>,
+    #[schema(required = false)]
     pub cpus: u32,
+    #[schema(required = false)]
     pub memory_bytes: u64,
+    #[schema(required = false)]
     pub after: Vec<String>,
     /// The flock file's `ready` and `ready_timeout`.
     pub ready_test: Option<ReadyTestView>,
     pub kernel_bytes: Option<u64>,
     pub initrd_bytes: Option<u64>,
     pub cmdline: Option<String>,
+    #[schema(required = false)]
     pub freeze: bool,
     /// The entry of `disks` that holds its UEFI variables.
     pub firmware_vars: Option<String>,
     /// Each file's size, by its name.
+    #[schema(required = false)]
     pub files: BTreeMap<String, u64>,
+    #[schema(required = false)]
     pub nics: Vec<NicView>,
 }
 
