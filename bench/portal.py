@@ -67,7 +67,7 @@ def console(c: Cluster, api: Api) -> None:
 
     def echo(number: int) -> None:
         nonlocal cursor
-        api.ok("POST", f"{route}/write", {**body, "data": "eA==", "request_id": str(number)})
+        api.ok("POST", f"{route}/write", {**body, "data": "eA==", "write_id": str(number)})
         while True:
             reply = api.ok("POST", f"{route}/read", {**body, "cursor": cursor})
             cursor = reply["cursor"]

@@ -47,7 +47,7 @@ pub struct ConsoleWrite {
     #[schema(value_type = String)]
     pub data: Vec<u8>,
     /// Different for each write. A repeat types nothing.
-    pub request_id: String,
+    pub write_id: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

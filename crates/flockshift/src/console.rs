@@ -176,8 +176,8 @@ impl Console {
         let (route, id) = (self.target.route("console/write"), line.borrow().client.request_id());
         loop {
             let Line { client, ticket } = line.borrow().clone();
-            let (vm, data, request_id) = (self.vm.clone(), data.to_vec(), id.clone());
-            match client.post(&route, &ConsoleWrite { vm, ticket, data, request_id }).await {
+            let (vm, data, write_id) = (self.vm.clone(), data.to_vec(), id.clone());
+            match client.post(&route, &ConsoleWrite { vm, ticket, data, write_id }).await {
                 Ok(ConsoleWritten { taken: true, in_doubt }) => {
                     if in_doubt {
                         eprint!("\r\n{IN_DOUBT}\r\n");

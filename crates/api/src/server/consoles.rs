@@ -98,10 +98,10 @@ async fn write_console(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    Json(ConsoleWrite { vm, ticket, data, request_id }): Json<ConsoleWrite>,
+    Json(ConsoleWrite { vm, ticket, data, write_id }): Json<ConsoleWrite>,
 ) -> Reply<ConsoleWritten> {
     let console = admit(&api, &caller, [&flock, &vm], &ticket).await?;
-    let id = format!("{}/{request_id}", caller.token.key);
+    let id = format!("{}/{write_id}", caller.token.key);
     let typed = console.write(&id, data).await?;
     Ok(ConsoleWritten { taken: typed != Typed::NotNow, in_doubt: typed == Typed::InDoubt }.into())
 }
