@@ -32,6 +32,9 @@ In the evacuation a reply of 1 kB took as long as one of 58 kB. Every request we
 body, and to ask whether the catalog is vouched for. The page's requests have no body, and the survey now asks the last question, which leaves one.
 A cache of tokens would save that too, but a revoked token is promised to stop at once.
 
+A second run, with 40,228 VMs and at a load of 86 to 127, gave medians of 2 to 5, 3 to 26 and 16 to 67 ms. Not all of that is the change: `/v1/night`, which it did not touch,
+fell to 102, 119 and 288 ms. In the evacuation five of the twelve calls still had a slowest time over 100 ms, and the worst was 270.
+
 ## The figures that disagreed
 
 **87% arrived beside 2.5 MB of 300 left.** The share came from the disks' maps, which count shared data for each disk, and the bytes left count it once. Both were
@@ -40,7 +43,7 @@ true. The share is now the bytes that have landed over those and the bytes left,
 **Forecasts.** A plan's forecast went by its pace since it began, and counted each flock as 64 MiB that is done only when the flock is. 48 MiB crossed at 8 Mbit/s, which took 51 s.
 These are the seconds that `job show` forecast at a quarter, a half and three quarters of that, when 37, 25 and 13 were left. One run each.
 
-| Flocks | Before | The recent pace |
+| Flocks | Before | The recent pace, with no step left out |
 |---|--:|--:|
 | 12 of one disk | 66, 36, 19 | 40, 25, 13 |
 | 3 of one disk | 255, 45, 18 | 36, 25, 12 |
