@@ -114,9 +114,14 @@ test("a quota that is too small shows before the disaster, as in the dry run", a
 });
 
 test("once the home is lost, late copies are counted and listed, and not named in one paragraph", async () => {
+  // With the shorter interval the old copies are late at once, until the next arrive. That is not what this is about.
+  const changed_ms = performance.now();
   for (const project of ["acme", "globex"]) await lab.run(`project set east ${project} --protect west --every 8s --yes`);
   for (const [project, name] of ALL.map((path) => path.split("/"))) {
-    await eventually(async () => assert.equal((await lab.run(`show west:${name} --project ${project}`)).protection.every_s, 8));
+    await eventually(async () => {
+      const { every_s, age_s } = (await lab.run(`show west:${name} --project ${project}`)).protection;
+      assert.ok(every_s === 8 && age_s * 1000 < performance.now() - changed_ms);
+    });
   }
   for (const node of ["east-1", "east-2", "east-3", "east-host-1"]) await lab.kill(node);
   await eventually(async () => assert.deepEqual((await lab.run("status west")).late_flocks, ALL));
@@ -128,7 +133,8 @@ test("once the home is lost, late copies are counted and listed, and not named i
   await west.fitPhone(["", "protection"], "lost");
 });
 
-test("each panel of the Grafana dashboard finds its data in the site's metrics", () => checkDashboard(lab, "west"));
+// A copy that was in flight may yet arrive, and the metric of late copies is absent while there is none.
+test("each panel of the Grafana dashboard finds its data in the site's metrics", () => eventually(async () => checkDashboard(lab, "west")));
 
 test("a failover that partly fails is on top, with each cause", async () => {
   await lab.run("site failover east west --force", true);
