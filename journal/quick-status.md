@@ -27,3 +27,5 @@ The developers' profile, a round trip of 80 ms, and a load of 110 to 140 on 32 c
 | The slowest then | 2,650 | 2,740 |
 
 **It is no quicker in an evacuation.** There it waits for its own site, whose nodes were short of processors, and not for the link. The first report after five quiet minutes takes a round trip.
+
+Five of its reads of the catalog were made in turn, and are now side by side. That was not timed.

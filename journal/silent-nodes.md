@@ -57,6 +57,20 @@ My first rule was to move only VMs whose disks the host had never attached. With
 
 The three changes for link nodes were not measured apart. The row for the host has the move's reported downtime, with no read after it.
 
+### With 200 flocks
+
+`bench/move-cost.py FLOCKSHIFT --flocks 200 --vms 2 --hosts 4 --fault FAULT`, with [admission](admission.md), at a load of 130 to 165 on 32 cores. Each disk was written before its move and not during it. The fault came once a third were up.
+These are single runs, and the outages are as the moves report them.
+
+| Outage, typical and worst, s | With the fault | The same cluster's first moves, with none |
+|---|--:|--:|
+| A link node of each site is killed | 3.7, 9.4 | 2.3, 5.0 |
+| They are paused | 0.4, 1.6 | 1.6, 2.8 |
+| A destination host is paused | 2.0, 5.3 | 1.1, 2.0 |
+
+**The first row misses the aim of 3 s, but the kill was not the cause.** Its three slowest flocks ended 30 s after the kill, and no job of theirs was taken over. Those that ended in the 10 s around the kill took at most 5.9 s, as did those before it.
+The machine was starved, and the run passed its time limit, so its disks were not read back. The other two runs' were. It has to be repeated on a quiet machine.
+
 ## What is left
 
 - A VM that wrote in the moment before its host fell silent still waits 20 s.
