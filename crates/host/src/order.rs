@@ -209,6 +209,21 @@ impl Hosts {
         vms
     }
 
+    /// Whether some VM waits for its turn, or has a test that it has neither passed nor run out of time for.
+    #[rpc::boxed]
+    pub async fn is_any_unready(&self, vms: &[Assignment]) -> bool {
+        let reports = self.reports(vms).await;
+        vms.iter().any(|vm| {
+            let report = &reports[&vm.id()];
+            // A host that is only slow to answer may have the guest that is waited for.
+            let may_be_starting = report.state == crate::VmState::Starting
+                || (report.state == crate::VmState::Unknown && self.is_up(&vm.host));
+            report.is_awaited
+                || report.awaits == Some(crate::Awaited::Turn)
+                || (may_be_starting && vm.spec.ready.is_some())
+        })
+    }
+
     fn is_up(&self, host: &Name) -> bool {
         self.site.catalog().members().borrow().is_running(host)
     }

@@ -6,8 +6,8 @@ use catalog::Txn;
 use jiff::Timestamp;
 
 use super::record::{End, Item, Purpose};
-use super::resume;
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
+use super::{ready, resume};
 use crate::records::{Flock, Job, Move, Outcome, Outgoing, Progress, Run, Task};
 use crate::transfer::{self, live};
 use crate::{CopyRequest, Error, Flocks, MoveRequest, Result, When};
@@ -23,8 +23,10 @@ fn move_of(job: &Job) -> Option<&Move> {
 
 pub async fn move_flock(turn: &Turn, request: &MoveRequest) -> Result<End> {
     let (flocks, task) = (turn.flocks(), &turn.plan.task);
+    // Only known while the flock is here.
+    let mut ready_patience = None;
     loop {
-        let last = settle(turn).await?;
+        let last = settle(turn, ready_patience).await?;
         let flock = turn.flock().await?;
         if let Some((job, outcome)) = last {
             if task.ending.is_some() || !is_worth_repeating(turn, &job, &outcome, flock.as_ref()) {
@@ -38,6 +40,7 @@ pub async fn move_flock(turn: &Turn, request: &MoveRequest) -> Result<End> {
             let is_free = |now: Option<&Flock>| now.and_then(hindrance).is_none();
             flocks.catalog().wait(&flock.key.path(), is_free).await?;
         } else if flock.standing.live {
+            ready_patience = ready::patience(&flock);
             begin_move(turn, request, &flock).await?;
         } else if flock.standing.term.home.as_str() != request.to {
             let home = &flock.standing.term.home;
@@ -168,7 +171,7 @@ pub fn require_copyable(request: &CopyRequest, flock: &Flock) -> Result<()> {
 pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
     let flocks = turn.flocks();
     loop {
-        if let Some((_, outcome)) = settle(turn).await? {
+        if let Some((_, outcome)) = settle(turn, None).await? {
             let attempts = turn.item().attempts;
             if turn.plan.task.ending.is_some() || attempts >= ATTEMPTS_MAX || !may_pass(&outcome) {
                 return Ok(End::Over(outcome));
@@ -188,7 +191,7 @@ pub async fn copy_flock(turn: &Turn, request: &CopyRequest) -> Result<End> {
 }
 
 /// Follows the item's job to its end, which comes early if the plan has an ending and the job still can.
-async fn settle(turn: &Turn) -> Result<Option<(Job, Outcome)>> {
+async fn settle(turn: &Turn, ready_patience: Option<Duration>) -> Result<Option<(Job, Outcome)>> {
     let (flocks, ending) = (turn.flocks(), &turn.plan.task.ending);
     let Some(id) = &turn.item().job else { return Ok(None) };
     if ending.is_some()
@@ -199,10 +202,22 @@ async fn settle(turn: &Turn) -> Result<Option<(Job, Outcome)>> {
     {
         return Err(error);
     }
-    let mut job = turn.follow(id, |job| move_of(job).is_some_and(|it| it.launched)).await?;
-    if job.outcome.is_none() {
-        turn.up();
-        job = turn.follow(id, |_| false).await?;
+    let has_launched = |job: &Job| move_of(job).is_some_and(|it| it.launched);
+    let mut job = turn.follow(id, has_launched).await?;
+    let mut unready = Duration::ZERO;
+    if has_launched(&job) {
+        let readying = async {
+            let (Some(patience), None, Task::Send(task)) = (ready_patience, ending, &job.task)
+            else {
+                return Duration::ZERO;
+            };
+            ready::wait(flocks, &job.flock, Some(&task.to), patience).await
+        };
+        if matches!(job.outcome, None | Some(Outcome::Done)) {
+            turn.up();
+        }
+        let (ended, waited) = tokio::join!(turn.follow(id, |_| false), Box::pin(readying));
+        (job, unready) = (ended?, waited);
     }
     if job.outcome == Some(Outcome::Done) {
         let told = flocks.catalog().wait::<Run>(id, |run| run.is_none());
@@ -210,7 +225,8 @@ async fn settle(turn: &Turn) -> Result<Option<(Job, Outcome)>> {
     }
     let progress = flocks.catalog().get::<Progress>(id).await?.unwrap_or_default();
     turn.note(|Item { figures, .. }| {
-        (figures.snapshot, figures.downtime_s) = (job.snapshot.clone(), job.downtime_s);
+        figures.snapshot = job.snapshot.clone();
+        figures.downtime_s = job.downtime_s.map(|seconds| seconds + unready.as_secs_f64());
         (figures.logical_bytes, figures.link_bytes) =
             (job.logical_bytes, progress.stats.link_bytes);
     });

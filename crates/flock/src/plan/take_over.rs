@@ -10,7 +10,7 @@ use model::failover::Need;
 
 use super::record::{Action, End, Figures, Item, PlanTask, Purpose, Scope};
 use super::turn::{ATTEMPTS_MAX, Turn, may_pass};
-use super::{Draft, FailoverRequest, site};
+use super::{Draft, FailoverRequest, ready, site};
 use crate::homes::comeback;
 use crate::homes::fail_over::{self, Attempt, Decision, Permit};
 use crate::homes::vigil::{self, Vigil};
@@ -114,10 +114,11 @@ pub async fn run(turn: &Turn) -> Result<End> {
                 let job = turn.follow(&id, |_| false).await?;
                 let outcome = job.outcome.expect("it was followed to its end");
                 let up = job.ended.filter(|_| outcome == Outcome::Done);
-                let downtime = up.map(|up| up.duration_since(asked(turn)));
-                turn.note(|item| {
-                    item.figures.downtime_s = downtime.map(|it| it.as_secs_f64().max(0.))
-                });
+                let downtime = up.map(|up| up.duration_since(asked(turn)).as_secs_f64().max(0.));
+                turn.note(|item| item.figures.downtime_s = downtime);
+                if up.is_some() && turn.plan.task.ending.is_none() {
+                    Box::pin(await_readiness(turn)).await?;
+                }
                 if turn.plan.task.ending.is_some()
                     || attempts >= ATTEMPTS_MAX
                     || !may_pass(&outcome)
@@ -145,6 +146,18 @@ pub async fn run(turn: &Turn) -> Result<End> {
             };
         }
     }
+}
+
+async fn await_readiness(turn: &Turn) -> Result<()> {
+    let Some(flock) = turn.flock().await? else { return Ok(()) };
+    let Some(patience) = ready::patience(&flock) else { return Ok(()) };
+    turn.up();
+    let so_far_s = Timestamp::now().duration_since(asked(turn)).as_secs_f64().max(0.);
+    let waited = ready::wait(turn.flocks(), &flock.key, None, patience).await;
+    if !waited.is_zero() {
+        turn.note(|item| item.figures.downtime_s = Some(so_far_s + waited.as_secs_f64()));
+    }
+    Ok(())
 }
 
 /// Keeps a flock here that the move `id` would hand to the lost site. `None` if it has done so after all.
