@@ -136,7 +136,7 @@ async fn clones_that_follow_their_elder_send_only_what_it_lacks() {
     pull(&west, &transfer, &Vec::from_iter(disks.iter().map(|(root, _)| wanted(*root)))).await;
     let (carried, site) = (wire.bytes() - before, west.site());
     for (root, spans) in disks {
-        assert!(site.sealed(&[root.top.unwrap().page], 1).await.unwrap()[0]);
+        assert!(west.cluster.is_sealed(root.top.unwrap().page, 1));
         for (span, bytes) in spans {
             let at = span * SPAN_BYTES;
             assert!(tree::read(&site, root, at..at + MIB as u64).await.unwrap() == bytes);
@@ -320,7 +320,7 @@ async fn staging_brings_the_boot_set_and_no_more() {
     );
     pull(&west, &transfer, &all).await;
     assert_holds(&west, root, &disk).await;
-    assert!(west.site().sealed(&[profile.top.unwrap().page], 1).await.unwrap()[0]);
+    assert!(west.cluster.is_sealed(profile.top.unwrap().page, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -157,6 +157,12 @@ impl Cluster {
         self.nodes.iter().filter_map(|slot| Some(&slot.running.as_ref()?.node))
     }
 
+    /// Whether two running nodes have the page's seal now. [`Site::sealed`] says no if one is very slow.
+    pub fn is_sealed(&self, page: format::Fingerprint, floor: u64) -> bool {
+        let has = |node: &&Node| node.storage.store().sealed(&[page], floor).unwrap()[0];
+        self.running().filter(has).count() >= crate::layout::QUORUM.min(self.size())
+    }
+
     pub fn name(&self, index: usize) -> Name {
         self.nodes[index].peer.name.clone()
     }

@@ -246,7 +246,7 @@ async fn patches_cross_the_link_once_and_against_their_basis() {
         model.check(&west.site(), second).await;
         let top = west.site().pages(&[second.top.unwrap().page]).await.unwrap().remove(0);
         assert!(matches!(&*top, Page::Branch(top) if !top.patches.is_empty()));
-        assert!(!west.site().sealed(&top.children(), 0).await.unwrap().contains(&false));
+        assert!(top.children().into_iter().all(|page| west.cluster.is_sealed(page, 0)));
     }
 }
 

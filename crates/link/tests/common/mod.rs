@@ -90,6 +90,5 @@ pub async fn cap(side: &Side, source: &Side, bits_per_s: u64, all: &[Wanted]) ->
 /// Checks that the site by itself holds the disk, and has sealed it.
 pub async fn assert_holds(side: &Side, root: Root, bytes: &[u8]) {
     assert!(tree::read_blob(&side.site(), root).await.unwrap() == bytes, "the bytes differ");
-    let tops = Vec::from_iter(root.top.map(|top| top.page));
-    assert!(side.site().sealed(&tops, 1).await.unwrap().iter().all(|sealed| *sealed));
+    assert!(root.top.is_none_or(|top| side.cluster.is_sealed(top.page, 1)));
 }

@@ -297,7 +297,8 @@ impl Ballot {
             Count if uncalled && self.voters(Yes).count() < QUORUM => Step::CallStandIns,
             Count => Step::Done(Verdict::Counted(self.voters(Yes).count().min(COPIES) as u8)),
             _ if any(Full) && !self.quorum(|vote| vote != Full) => Step::Done(Verdict::Full),
-            Probe if missed && !(patient && self.quorum(|vote| matches!(vote, Yes | Waiting))) => {
+            // The third copy of a new seal is often still on its way, and one of the first two slow.
+            Probe if missed && !self.quorum(|vote| matches!(vote, Yes | Waiting | Late)) => {
                 Step::Done(Verdict::No)
             }
             _ if patient => Step::Wait,

@@ -194,3 +194,12 @@ fn one_rack_of_a_small_site_confirms_a_page_only_when_no_other_can_help() {
     };
     assert_eq!([Yes, Late, Silent, Full].map(is_confined), [false, false, true, true]);
 }
+
+#[test]
+fn a_probe_waits_for_a_slow_holder_only_if_that_could_make_its_quorum() {
+    assert_eq!(ballot(&[Yes, No, Late]).step(Goal::Probe), Step::Wait);
+    for votes in [[No, No, Late], [Yes, No, Silent]] {
+        let called = Ballot { stand_ins: Some(Row::EMPTY), ..ballot(&votes) };
+        assert_eq!(called.step(Goal::Probe), Step::Done(Verdict::No));
+    }
+}
