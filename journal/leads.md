@@ -19,7 +19,6 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.
 - **Hosts that wake.** An old host whose VM had been restarted elsewhere answered one queued read with stale data. It refused the write.
 - **Keep rules** that 0.9.0 narrowed can still prune a former standby after a move there.
-- **A test that can fail.** `clones_that_follow_their_elder_send_only_what_it_lacks` once found no seal after its pull, while most of the machine's time was stolen. It asks `sealed`, which may wrongly say no. That this was the cause is not confirmed.
 - **Two more tests that a second model judged weaker.** `a_guest_that_never_pauses_is_folded_or_made_to_wait` no longer shows that an unflushed stream's segment ends, and passes if it finds no files. Two moves with racing reads may send 1.17 times their minimum, where it was 1.15.
 - **Salvage.** Unchanged blocks in chunks that 0.9.0 joined in a compaction can still become holes.
 - **Flocks with no home** are named only by the site that knows of their move, and not by the restored site or its failback.

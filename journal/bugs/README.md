@@ -1062,6 +1062,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
 - [A killed receiver loses what a stalled disk has not stored](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md)
+- [A new seal is denied while a node is slow](flaky-new-seal-is-denied-while-a-node-is-slow.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)

@@ -122,6 +122,21 @@ impl Packed {
         }
     }
 
+    /// Some of its bytes, **unverified**, in the form of a chunk that is stored raw.
+    pub fn part(&self, range: std::ops::Range<usize>) -> Option<Packed> {
+        let cut = |bytes: &[u8]| Some(Packed([&[RAW], bytes.get(range)?].concat().into()));
+        match self.0.split_first()? {
+            (&RAW, bytes) => cut(bytes),
+            (&ZSTD, frame) => codec::peek(frame, cut)?,
+            _ => None,
+        }
+    }
+
+    /// The bytes of a [`Self::part`].
+    pub fn raw(&self) -> Option<Bytes> {
+        (self.0.first() == Some(&RAW)).then(|| self.0.slice(1..))
+    }
+
     /// As [`Self::open`], into the start of `out`. Returns the length, which must fit there.
     pub fn open_into(&self, want: Fingerprint, out: &mut [u8]) -> Result<usize, Corrupt> {
         let mut unpack = || match self.0.split_first()? {

@@ -100,6 +100,10 @@ pub enum Part {
     /// These patches and all their chunks. The patches are then sealed.
     Patches(Disk, Vec<Listed>),
     Leaves(Leaves),
+    /// These disks' top pages, to learn which of them have changed little.
+    Muster(Vec<Disk>),
+    /// All of those disks, which are then sealed, but for any that differ more than it seemed.
+    Convoy(Vec<Disk>),
 }
 
 /// Leaves to bring with all their chunks, and to seal. Nobody knows what a leaf lacks until it is
@@ -121,6 +125,8 @@ pub enum Done {
     Whole(u64),
     /// Nothing was done, since this many of the leaves lack enough for one task already.
     TooMuch(usize),
+    /// For [`Part::Muster`] and [`Part::Convoy`], whether it went well for each disk.
+    Each(Vec<bool>),
 }
 
 impl Method for Task {

@@ -19,6 +19,8 @@ pub struct Tuning {
     pub task_bytes: u64,
     /// A link node holds a task's leaves in memory, and those of their basis.
     pub task_leaves_max: usize,
+    /// The fewest changed disks for which a transfer forms convoys, and the most in one convoy.
+    pub convoy_disks: (usize, usize),
     /// A task this old is given to a second link node too, if one has far fewer than the busiest.
     pub relief_after: Duration,
     /// In a smaller site a slow node's queue is a small part of a copy, and runs that stay whole code better.
@@ -42,6 +44,7 @@ impl Tuning {
         branches_max: 2048,
         task_bytes: 64 << 20,
         task_leaves_max: 256,
+        convoy_disks: (4, 256),
         relief_after: Duration::from_secs(4),
         relief_nodes_min: 6,
         split_chunks_min: 256,
@@ -60,6 +63,7 @@ impl Tuning {
         branches_max: 16,
         task_bytes: 1 << 20,
         task_leaves_max: 2,
+        convoy_disks: (1, 3),
         relief_after: Duration::from_millis(200),
         relief_nodes_min: 2,
         split_chunks_min: 2,

@@ -17,6 +17,8 @@ pub const PIECE_CHUNKS_MAX: usize = 1024;
 pub const PIECE_RAW_BYTES_MAX: usize = 2 << 20;
 /// Both ends size a piece of pages by this, or the source would send part of each back.
 pub const PAGE_BYTES_USUAL: usize = 8 << 10;
+/// A chunk of up to this length is a scattered change.
+pub const SHORT_BYTES_MAX: usize = 4 * BLOCK_BYTES;
 /// Of one disk.
 pub const LENDERS_MAX: usize = 4;
 /// The destination begins a new stream rather than use one that has been idle for this long.
@@ -41,6 +43,13 @@ pub enum Item {
     Patched {
         patch: u16,
         change: u16,
+    },
+    /// A chunk of a convoy, to be coded against these blocks of its disk's basis.
+    Over {
+        id: Fingerprint,
+        span: u64,
+        first: u16,
+        blocks: u8,
     },
 }
 
@@ -113,6 +122,8 @@ pub struct InStream {
     pub leads: bool,
     /// Whether the link is so fast that the source may send [`Piece::forwarded`].
     pub is_fast: bool,
+    /// Whether its chunks are scattered and the link has room, so that processor time is all that counts.
+    pub is_light: bool,
     /// For bulk, names the transfer, whose later pieces may borrow this one's blocks.
     pub scope: Option<u32>,
     /// Whether the link is the limit, so that the reply should borrow what it can.
@@ -128,6 +139,8 @@ pub struct InStream {
     /// What the destination holds in place of some items' bases: an item's position, and a hash of
     /// each block of the bytes to code it against.
     pub held: Vec<(u16, Bytes)>,
+    /// For [`Item::Over`]: a position, and the basis of the items from there on.
+    pub bases: Vec<(u16, Root)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -231,7 +244,7 @@ impl From<Refusal> for LinkError {
 }
 
 impl Method for Ask {
-    const NAME: &str = "link.wan.ask.v2";
+    const NAME: &str = "link.wan.ask.v3";
     type Reply = Result<Piece, Refusal>;
 }
 

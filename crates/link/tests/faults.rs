@@ -292,7 +292,7 @@ async fn a_cap_holds_back_bulk_and_not_a_guest() {
 struct AnyAsk;
 
 impl rpc::Method for AnyAsk {
-    const NAME: &str = "link.wan.ask.v2";
+    const NAME: &str = "link.wan.ask.v3";
     /// Whether a frame starts, the count of chunks, the coded bytes, what is forwarded and borrowed, and bundles' runs.
     type Reply = Result<(bool, u32, Bytes, Vec<Option<Bytes>>, Vec<()>, Vec<()>), String>;
 }

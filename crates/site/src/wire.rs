@@ -67,12 +67,15 @@ pub(crate) enum Question {
     },
     /// As `Check`, but a good copy counts only if it has this many bytes.
     CheckLength(u64),
+    /// These bytes of the chunk, by start and end. Nobody can verify them.
+    Part(u32, u32),
 }
 
 impl Question {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Read => "read",
+            Self::Part(..) => "part",
             Self::Check | Self::CheckLength(_) => "check",
             Self::Put(..) => "put",
             Self::Have(_) => "have",
@@ -92,7 +95,7 @@ impl Question {
     }
 
     pub fn reads_the_copy(&self) -> bool {
-        matches!(self, Self::Read | Self::Check | Self::CheckLength(_))
+        matches!(self, Self::Read | Self::Part(..) | Self::Check | Self::CheckLength(_))
     }
 
     pub fn is_about_claims(&self) -> bool {

@@ -103,7 +103,7 @@ impl Effort {
         self.bytes = self.bytes * kept + turn.raw_bytes as f64;
         let is_held = turn.is_scarce || turn.waited_s > TURN_S_MAX;
         self.held_share += (f64::from(is_held) - self.held_share) / 100.0;
-        if self.held_share >= HELD_SHARES.1 {
+        if self.is_link_full() {
             self.roomy_bytes =
                 (self.roomy_bytes * 0.98).max(self.needed_bytes(turn.cores).min(self.roomy_bytes));
         } else if self.held_share < HELD_SHARES.0 && !is_held {
@@ -127,6 +127,10 @@ impl Effort {
     fn demand(&self) -> f64 {
         self.bytes / self.busy_s.max(1.0)
             * if self.idle_core_s > 0.0 { self.took_s / self.idle_core_s } else { 1.0 }
+    }
+
+    pub fn is_link_full(&self) -> bool {
+        self.held_share >= HELD_SHARES.1
     }
 
     pub fn haste(&self, now: f64) -> Haste {

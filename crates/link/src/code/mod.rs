@@ -30,7 +30,8 @@ const WINDOW_LOG: u32 = 23;
 const SHORT_WINDOW_LOG: u32 = 21;
 /// The most that a piece can unpack to. A peer that sends more is refused.
 const PLAIN_BYTES_MAX: usize = PIECE_RAW_BYTES_MAX + CHUNK_BYTES_MAX + 4 * PIECE_CHUNKS_MAX;
-/// A piece ends early when the CPU is slower than its level assumed.
+/// A piece ends early when the CPU is slower than its level assumed. At the least level, reading the
+/// rest again would only take more of it.
 const CODING_TIME_MAX: Duration = Duration::from_millis(100);
 
 pub enum Input {
@@ -134,7 +135,7 @@ impl Encoder {
             raw_bytes += input.len();
             if out.len() + forwarded_bytes >= budget_bytes
                 || raw_bytes >= PIECE_RAW_BYTES_MAX
-                || began.elapsed() > CODING_TIME_MAX
+                || (self.step > Step::LEAST && began.elapsed() > CODING_TIME_MAX)
             {
                 break;
             }

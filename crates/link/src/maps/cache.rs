@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 use format::{Chunk, Fingerprint, Page};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -67,6 +68,32 @@ impl Pages {
         Pages { site: self.site.hasty(), ..self.clone() }
     }
 
+    /// Those of the pages that can be had without waiting for a node that is down.
+    pub async fn find(
+        &self,
+        ids: impl IntoIterator<Item = Fingerprint>,
+    ) -> HashMap<Fingerprint, Chunk> {
+        let (mut found, mut absent) = (HashMap::default(), Vec::new());
+        for id in HashSet::from_iter(ids) {
+            match self.cache.get(&id) {
+                Some(page) => _ = found.insert(id, page),
+                None => absent.push(id),
+            }
+        }
+        let read = self.site_for(absent.len()).find(&absent).await.unwrap_or_default();
+        read.iter().flatten().for_each(|page| self.remember(page));
+        found.extend(read.into_iter().flatten().map(|page| (page.id(), page)));
+        found
+    }
+
+    fn site_for(&self, pages: usize) -> Site {
+        match pages {
+            BULK_GATHERED_PAGES_MIN.. if self.is_bulk => self.site.streaming(),
+            ..GATHERED_PAGES_MIN => self.site.clone(),
+            _ => self.site.gathering(),
+        }
+    }
+
     /// Copies the page, so that the cache does not keep alive the piece that it is a slice of.
     pub fn remember(&self, page: &Chunk) {
         if let Ok(copy) = Chunk::verify(page.id(), Bytes::copy_from_slice(page.bytes())) {
@@ -82,9 +109,7 @@ impl ChunkSource for Pages {
         let absent = absent(ids, &cached);
         let read = match absent.len() {
             0 => Vec::new(),
-            BULK_GATHERED_PAGES_MIN.. if self.is_bulk => self.site.streaming().get(&absent).await?,
-            1..GATHERED_PAGES_MIN => self.site.get(&absent).await?,
-            _ => self.site.gathering().get(&absent).await?,
+            pages => self.site_for(pages).get(&absent).await?,
         };
         read.iter().for_each(|page| self.remember(page));
         Ok(fill(cached, read))

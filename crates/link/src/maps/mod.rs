@@ -2,6 +2,8 @@
 
 mod bases;
 mod cache;
+mod difference;
+mod in_step;
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
@@ -14,8 +16,9 @@ use futures::future::join_all;
 use site::Site;
 use tree::{ChunkSource, Mapped, ReadError};
 
-pub use self::bases::{Against, bases, basis_range};
+pub use self::bases::{Against, bases, basis_range, range_in};
 pub use self::cache::{ByLength, Pages, absent, cache, fill, fill_some};
+pub use self::difference::{Difference, NewPage, SLIGHT_BYTES_MAX};
 use crate::LinkError;
 
 /// A page, and its position among the pages of its level.

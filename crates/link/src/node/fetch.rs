@@ -11,7 +11,7 @@ use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::metrics::timed;
 use crate::schedule::{Rank, Tier, Want};
-use crate::wire::Disk;
+use crate::wire::{Disk, SHORT_BYTES_MAX};
 use crate::{Class, LinkError, site_for};
 
 /// A round ends in nothing when a claim's holder fails, or another trip takes the claim first.
@@ -19,6 +19,8 @@ const FRUITLESS_ROUNDS_MAX: u32 = 8;
 /// After this many, a guest asks for the claims itself. A trip of this node that was refused one
 /// tells nobody who has it, so those who wait on such trips would find out only one in each round.
 const FOLLOWING_ROUNDS_MAX: u32 = 2;
+/// Of more than four times this many scattered chunks, only this many are looked up at first.
+const SAMPLED_CHUNKS: usize = 8;
 
 /// What a set of chunks is for.
 #[derive(Clone)]
@@ -38,6 +40,13 @@ impl Errand {
 
     pub fn basis(&self) -> Option<format::Root> {
         self.disk?.basis
+    }
+
+    /// Whether it is a short chunk of a repeat's bulk, or a convoy's page.
+    pub fn is_scattered(&self, want: &Want) -> bool {
+        let is_repeat = self.disk.is_some_and(|disk| disk.basis.is_some() && !disk.may_lack_basis);
+        let is_short = want.bytes <= SHORT_BYTES_MAX || want.id.is_page();
+        self.class == Class::Bulk && is_short && (is_repeat || want.is_convoyed)
     }
 }
 
@@ -125,7 +134,9 @@ impl LinkNode {
     /// Returns once the chunks are durable. Dropping the future stops whatever has not yet been
     /// asked for. What several of a job's runs want is looked up only by the first.
     pub(super) async fn bring(&self, errand: &Errand, wants: Vec<Want>) -> Result<(), LinkError> {
-        let (run, new) = errand.job.pairing.dispatcher.enter(errand, wants);
+        let presumed = self.presumed_lacking(errand, &wants).await?;
+        let (run, mut new) = errand.job.pairing.dispatcher.enter(errand, wants);
+        new.retain(|id| !presumed.contains(id));
         let held = new.iter().zip(self.look_up(errand, &new).await?).filter(|(_, held)| *held);
         let later = run.finish(held.map(|(id, _)| *id)).await?;
         self.meet(&later, false).await;
@@ -146,6 +157,36 @@ impl LinkNode {
             wants = self.lacking(errand, later).await?;
         }
         Ok(())
+    }
+
+    /// The scattered chunks, if the site has none of a sample of them. The look-up that goes with each
+    /// claim finds the few that it does have.
+    async fn presumed_lacking(
+        &self,
+        errand: &Errand,
+        wants: &[Want],
+    ) -> Result<foldhash::HashSet<Fingerprint>, LinkError> {
+        let ids = Vec::from_iter(wants.iter().filter(|it| errand.is_scattered(it)).map(|it| it.id));
+        if ids.len() <= 4 * SAMPLED_CHUNKS {
+            return Ok(Default::default());
+        }
+        let sample =
+            Vec::from_iter(ids.iter().copied().step_by(ids.len().div_ceil(SAMPLED_CHUNKS)));
+        let has_any = self.look_up(errand, &sample).await?.contains(&true);
+        Ok(ids.into_iter().filter(|_| !has_any).collect())
+    }
+
+    /// As [`Self::lacking`], but it may keep a few scattered chunks that are here.
+    pub(super) async fn likely_lacking(
+        &self,
+        errand: &Errand,
+        mut wants: Vec<Want>,
+    ) -> Result<Vec<Want>, LinkError> {
+        let presumed = self.presumed_lacking(errand, &wants).await?;
+        let ids = wants.iter().map(|want| want.id).filter(|id| !presumed.contains(id));
+        let mut held = self.look_up(errand, &Vec::from_iter(ids)).await?.into_iter();
+        wants.retain(|want| presumed.contains(&want.id) || held.next() == Some(false));
+        Ok(wants)
     }
 
     /// Those of `wants` that are not durable here.

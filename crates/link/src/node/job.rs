@@ -17,12 +17,15 @@ use super::miss::GUESSES_MAX;
 use super::{LinkNode, Pairing};
 use crate::calls::{Poll, Standing};
 use crate::plan::Planned;
+use crate::schedule::Outlook;
 use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
 /// Staging asks every link node how it stands several times in this long.
 const STAGING_SILENCE_MAX: Duration = Duration::from_millis(600);
+/// At each node a job's first link bytes are coded in full, so that a small one always takes the fewest.
+const THRIFTY_BYTES: u64 = 3 << 20;
 const IDLE_JOB_LIFE: Duration = Duration::from_secs(600);
 
 /// One link node's count for one transfer, under `TRANSFER/COUNT`.
@@ -45,6 +48,8 @@ pub struct Job {
     pub is_first: AtomicBool,
     /// Whether a piece has borrowed from a basis or lender what the site no longer has. Nothing pins those.
     pub lacks_held: AtomicBool,
+    /// See [`Job::has_room`].
+    has_had_room: AtomicBool,
     pub stats: Mutex<Stats>,
     /// By class, the tasks that have yet to learn what their ranges lack.
     pub surveys: [AtomicU64; 3],
@@ -76,6 +81,15 @@ impl Job {
     /// A disk that has most of this one's chunks, though it may not be here yet either.
     pub fn like(&self, root: Root) -> Option<Root> {
         self.plan.lock().get(&root)?.walked().basis
+    }
+
+    /// Whether its scattered chunks may trade bytes for processor time. Once so, only a scarce link
+    /// stops that, since each change of level starts a new frame.
+    pub fn has_room(&self, outlook: &Outlook) -> bool {
+        if outlook.has_room && self.stats.lock().link_bytes >= THRIFTY_BYTES {
+            self.has_had_room.store(true, Relaxed);
+        }
+        self.has_had_room.load(Relaxed) && !outlook.is_scarce
     }
 
     pub fn is_staging(&self) -> bool {
@@ -120,6 +134,7 @@ impl LinkNode {
             number: rand::random::<u64>() >> 12,
             is_first: AtomicBool::new(false),
             lacks_held: AtomicBool::new(false),
+            has_had_room: AtomicBool::new(false),
             stats: Mutex::default(),
             surveys: Default::default(),
             staging_heard: Mutex::default(),

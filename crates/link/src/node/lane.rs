@@ -118,7 +118,9 @@ impl Lane {
         // Only now is the size known: clones' boot sets are mostly each other's chunks.
         let outlook = flight
             .tell(|schedule, now, trip| schedule.board(now, trip, &flight.wants, &flight.later));
-        if let Some(disk) = errand.disk {
+        let is_light =
+            errand.job.has_room(&outlook) && flight.wants.iter().all(|it| errand.is_scattered(it));
+        if let Some(disk) = errand.disk.filter(|_| !is_light) {
             let site = site_for(&flight.node.site, class);
             timed(class, "compare", flight.node.kin.find(&site, disk, &mut flight.wants)).await;
         }
@@ -153,7 +155,7 @@ impl Lane {
             })
         });
         let Some(place) = place else { return Ok(()) };
-        let stream = Some(in_stream(errand, flight, &outlook, &place));
+        let stream = Some(in_stream(errand, flight, &outlook, is_light, &place));
         let Place { before, after, broken, .. } = place;
         let breaks_stream = broken.clone().drop_guard();
 
@@ -198,24 +200,33 @@ fn in_stream(
     errand: &Errand,
     flight: &Flight,
     outlook: &Outlook,
+    is_light: bool,
     &Place { turn, starts_frame, ref subject, .. }: &Place,
 ) -> InStream {
     let held = (0..).zip(&flight.wants).filter_map(|(position, want)| match &want.against {
         Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
         _ => None,
     });
-    let lists_blocks = errand.class == Class::Bulk && errand.disk.is_some();
+    let bases = (0..).zip(&flight.wants).filter_map(|(position, want)| match &want.against {
+        Against::Of(basis, _) => Some((position, **basis)),
+        _ => None,
+    });
+    let mut bases = Vec::from_iter(bases);
+    bases.dedup_by_key(|(_, basis)| *basis);
+    let lists_blocks = errand.class == Class::Bulk && errand.disk.is_some() && !is_light;
     InStream {
         turn,
         starts_frame,
         leads: errand.tier.leads(),
         is_fast: outlook.is_fast && errand.job.is_first.load(Relaxed),
+        is_light,
         scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),
         is_scarce: outlook.is_scarce,
         borrows: outlook.is_link_the_limit && flight.again.is_empty(),
         borrows_held: !errand.job.lacks_held.load(Relaxed),
-        budget_bytes: (outlook.link_bytes * 3 / 2) as u32,
+        budget_bytes: (outlook.link_bytes * if is_light { 8 } else { 3 } / 2) as u32,
         subject: subject.clone(),
         held: held.collect(),
+        bases,
     }
 }

@@ -2,6 +2,7 @@
 
 mod borrow;
 mod changes;
+mod convoy;
 mod courier;
 mod dispatch;
 mod fetch;

@@ -99,6 +99,37 @@ impl LinkNode {
         sealed.into_iter().filter_map(leaf).collect()
     }
 
+    /// Leaves out the chunks that a sealed basis has in its patches over these blocks. A merged patch or
+    /// a new leaf names those again. That only saves work, so no failure here is an error.
+    pub(super) async fn drop_patched(
+        &self,
+        errand: &Errand,
+        blocks: Vec<Range<u64>>,
+        wants: &mut Vec<Want>,
+    ) {
+        let basis = errand.basis().filter(|_| !wants.is_empty());
+        let Some((basis, top)) = basis.and_then(|basis| Some((basis, basis.top?.page))) else {
+            return;
+        };
+        let (site, pages) =
+            (site_for(&self.site, errand.class), self.pages.for_class(errand.class));
+        let mut refs = tree::patch_refs(&pages.hasty(), basis).await.unwrap_or_default();
+        refs.retain(|it| {
+            blocks.iter().any(|own| own.start < it.range.end && it.range.start < own.end)
+        });
+        // A scattered patch lies over the whole disk, and may cost more to read than it saves.
+        if refs.is_empty() || refs.len() > wants.len() {
+            return;
+        }
+        let tops = [top];
+        let (sealed, patches) =
+            tokio::join!(site.sealed(&tops, errand.job.floor()), tree::patches(&pages, &refs));
+        let patches = patches.ok().filter(|_| sealed.is_ok_and(|sealed| sealed[0]));
+        let extents = patches.iter().flatten().flat_map(|patch| patch.extents());
+        let vouched = foldhash::HashSet::from_iter(extents.map(|(.., extent)| extent.chunk));
+        wants.retain(|want| !vouched.contains(&want.id));
+    }
+
     /// The chunks of durable leaves, once each and in order. Those that a sealed leaf of the basis has
     /// at the same place are left out, and after a small change they are nearly all. Also returns
     /// the spans that have any such chunk.

@@ -15,6 +15,7 @@ use crate::walk::Kind;
 use crate::wire::{Disk, Item};
 use crate::{LinkError, room, site_for};
 
+const SPAN: u64 = format::SPAN_BLOCKS as u64;
 /// The memory that it takes to look a chunk up, and a usual leaf's chunks.
 const CHUNK_SURVEY_BYTES: usize = 512;
 const LEAF_SURVEY_BYTES: usize = 128 * CHUNK_SURVEY_BYTES;
@@ -80,6 +81,11 @@ impl LinkNode {
             Part::Patches(disk, listed) => {
                 self.seal_patches(&errand(Tier::Sweep, disk), listed).await?
             }
+            Part::Muster(disks) => return self.muster(&by_id, &disks).await.map(Done::Each),
+            Part::Convoy(disks) => {
+                let errand = Errand { tier: Tier::Sweep, ..by_id };
+                return self.escort(&errand, &disks).await.map(Done::Each);
+            }
             Part::Leaves(leaves) => {
                 return self.seal_leaves(errand(Tier::Sweep, leaves.disk.walked()), leaves).await;
             }
@@ -116,7 +122,12 @@ impl LinkNode {
         let wants = patches.iter().flat_map(|((number, _), patch)| {
             patch.extents().map(|change| survey::patched(errand, *number, change))
         });
-        self.bring(errand, wants.collect()).await?;
+        let mut wants = Vec::from_iter(wants);
+        let blocks = patches.iter().filter_map(|(_, patch)| {
+            Some(patch.changes.first()?.blocks().start..patch.changes.last()?.blocks().end)
+        });
+        self.drop_patched(errand, Vec::from_iter(blocks), &mut wants).await;
+        self.bring(errand, wants).await?;
         let ids = Vec::from_iter(patches.iter().map(|((_, id), _)| *id));
         Ok(site_for(&self.site, errand.class).seal(&ids, errand.job.floor()).await?)
     }
@@ -135,7 +146,9 @@ impl LinkNode {
         self.surveyed.set_depth(room::depth(&self.site, errand.class));
         let room = self.surveyed.take(leaves.len() * LEAF_SURVEY_BYTES);
         let mut room = timed(errand.class, "survey", room).await;
-        let (wants, alike) = self.wants_below(&errand, &leaves).await?;
+        let (mut wants, alike) = self.wants_below(&errand, &leaves).await?;
+        let blocks = leaves.iter().map(|(span, _)| span * SPAN..(span + 1) * SPAN);
+        self.drop_patched(&errand, Vec::from_iter(blocks), &mut wants).await;
         room.resize(wants.len() * CHUNK_SURVEY_BYTES);
         let (mut wants, last) = self.first_lacking(&errand, wants).await?;
         drop(room);
@@ -174,7 +187,7 @@ impl LinkNode {
             let rest = wants.split_off(
                 (LOOKED_UP_AT_ONCE..wants.len()).find(starts_span).unwrap_or(wants.len()),
             );
-            for want in self.lacking(errand, std::mem::replace(&mut wants, rest)).await? {
+            for want in self.likely_lacking(errand, std::mem::replace(&mut wants, rest)).await? {
                 room = room.saturating_sub(want.bytes as u64);
                 last = last.min(if room == 0 { span_of(&want) } else { last });
                 lacking.extend((span_of(&want) <= last).then_some(want));

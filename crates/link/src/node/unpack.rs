@@ -100,7 +100,7 @@ fn open(want: Want, entry: Entry, basis: Option<Bytes>, borrows: bool) -> Opened
 fn bytes_to_open(wants: &[Want]) -> usize {
     let bytes = |want: &Want| match &want.against {
         Against::Nothing => want.bytes,
-        Against::Page(_) | Against::Range(_) | Against::Runs(_) => 2 * want.bytes,
+        Against::Page(_) | Against::Range(_) | Against::Of(..) | Against::Runs(_) => 2 * want.bytes,
         Against::Chunks { hashes, .. } => want.bytes + hashed_bytes(hashes),
     };
     wants.iter().map(bytes).sum()

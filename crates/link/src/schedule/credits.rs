@@ -16,6 +16,12 @@ const CROWDING_SHARE: f64 = 0.25;
 const CROWDING_S: f64 = 3.0;
 /// Above this many bytes a second, their bounded windows build no queue to speak of.
 const CROWDED_RATE_MAX: f64 = 30e6;
+/// Below this many bytes a second of guests' reads, about one miss a second, none is likely to wait.
+const IDLE_DEMAND_MAX: f64 = 32e3;
+const ROOMY_BYTES_PER_S_MIN: f64 = 20e6;
+const ROOMY_PIECE_S: f64 = 0.06;
+/// While nothing shows that the link is slow.
+const CONVOY_PIECE_BYTES_MIN: u64 = 96 << 10;
 
 /// Leave to ask for one piece of about this many bytes on the link.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -139,6 +145,29 @@ impl Credits {
         Ok(self.rate.piece_bytes().min(capped_bytes))
     }
 
+    /// Whether the link is fast and not the limit, and no guest would wait behind a long piece.
+    pub fn has_room(&self, now: f64) -> bool {
+        self.is_unclaimed(now)
+            && self.rate.estimate().share >= ROOMY_BYTES_PER_S_MIN
+            && (!self.rate.has_filled() || self.rate.is_mostly_starved())
+    }
+
+    fn is_unclaimed(&self, now: f64) -> bool {
+        self.cap().is_none() && !self.rate.is_full() && self.demand(now) < IDLE_DEMAND_MAX
+    }
+
+    /// The least for a piece of scattered chunks. Each piece costs several calls to every storage node.
+    pub fn roomy_piece_bytes(&self, now: f64) -> u64 {
+        if self.has_room(now) { (self.rate.sending() * ROOMY_PIECE_S) as u64 } else { 0 }
+    }
+
+    /// The same for a convoy. Those may be too light ever to raise the rate, and pieces of a few
+    /// chunks would undo their sharing.
+    pub fn convoy_piece_bytes(&self, now: f64) -> u64 {
+        let may_be_fast = self.is_unclaimed(now) && !self.rate.has_filled();
+        self.roomy_piece_bytes(now).max(if may_be_fast { CONVOY_PIECE_BYTES_MIN } else { 0 })
+    }
+
     pub fn lend(&mut self, now: f64, class: Class, bytes: u64) -> Grant {
         let mut grant = Grant { class, bytes: 0 };
         self.resize(now, &mut grant, bytes);
@@ -167,10 +196,13 @@ impl Credits {
 
     /// Counts a reply to a guest, and returns the rate of those.
     pub fn on_demand(&mut self, now: f64, bytes: u64) -> f64 {
-        let (rate, at) = self.demand;
-        self.demand =
-            (rate * ((at - now) / CARRIED_MEMORY_S).exp() + bytes as f64 / CARRIED_MEMORY_S, now);
+        self.demand = (self.demand(now) + bytes as f64 / CARRIED_MEMORY_S, now);
         self.demand.0
+    }
+
+    fn demand(&self, now: f64) -> f64 {
+        let (rate, at) = self.demand;
+        rate * ((at - now) / CARRIED_MEMORY_S).exp()
     }
 
     pub fn is_crowded(&self, now: f64) -> bool {

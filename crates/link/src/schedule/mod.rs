@@ -92,6 +92,8 @@ pub struct Outlook {
     pub is_fast: bool,
     pub is_link_the_limit: bool,
     pub is_scarce: bool,
+    /// See [`Credits::has_room`].
+    pub has_room: bool,
     /// Guests' reads keep a queue on the link, behind which a piece on TCP would only trickle in.
     pub is_crowded: bool,
 }
@@ -198,6 +200,12 @@ impl Schedule {
             self.trips.insert(trip, Trip { grant, ..Trip::default() });
             return Ok(Action::Admit(trip));
         };
+        let link_bytes = match self.queues[at].first(&choice) {
+            _ if !is_bulk => link_bytes,
+            Want { is_convoyed: true, .. } => link_bytes.max(self.credits.convoy_piece_bytes(now)),
+            Want { is_scattered: true, .. } => link_bytes.max(self.credits.roomy_piece_bytes(now)),
+            _ => link_bytes,
+        };
         let (run, rank, lane, wants) = self.queues[at].take(choice, &self.wants, link_bytes);
         let (number, raw_bytes) = (self.number(), total_bytes(&wants) as usize);
         wants.iter().for_each(|want| self.wants.set_trip(want.id, number));
@@ -266,6 +274,7 @@ impl Schedule {
             is_fast: self.credits.is_fast(self.tuning.fast_bytes_per_s),
             is_link_the_limit: self.credits.is_link_the_limit(),
             is_scarce: self.credits.is_scarce(now),
+            has_room: self.credits.has_room(now),
             is_crowded: self.credits.is_crowded(now),
         }
     }

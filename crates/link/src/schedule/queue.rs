@@ -188,6 +188,10 @@ impl Queue {
         Some(self.strands.iter().enumerate().filter_map(place).min_by_key(|(key, _)| *key)?.1)
     }
 
+    pub fn first(&self, choice: &Choice) -> &Want {
+        &self.strands[choice.strand].wants[0]
+    }
+
     /// Cuts a piece of about `link_bytes`. Returns its run, rank and lane too.
     pub fn take(
         &mut self,

@@ -322,6 +322,14 @@ impl Rate {
         }
     }
 
+    pub fn has_filled(&self) -> bool {
+        self.has_filled
+    }
+
+    pub fn is_mostly_starved(&self) -> bool {
+        self.starved_share > 0.5
+    }
+
     pub fn queue_s(&self) -> f64 {
         self.queue
     }

@@ -24,6 +24,8 @@ pub struct Want {
     pub due: u64,
     /// Whether it is one of a few among many that the site has. Those mostly code to very little.
     pub is_scattered: bool,
+    /// Whether it is one of a few that each of many disks needs.
+    pub is_convoyed: bool,
     /// Who held its claim at the last try.
     pub holder: Option<Holder>,
 }
@@ -37,6 +39,7 @@ impl Want {
             bytes: if id.is_page() { PAGE_BYTES_USUAL } else { 32 << 10 },
             due: 0,
             is_scattered: false,
+            is_convoyed: false,
             holder: None,
         }
     }

@@ -39,6 +39,8 @@ use crate::{Class, blocking, handle};
 
 /// Changing level starts a new frame, so a small change waits until this much has been coded.
 const FRAME_BYTES_MIN: usize = 32 << 20;
+/// After a dense piece, a stream keeps its level and history for this much of scattered ones.
+const SCATTERED_RUN_BYTES: usize = 8 << 20;
 const LONG_STREAMS_MIN: usize = 6;
 const LONG_STREAMS_MAX: usize = 16;
 /// For each of those: the largest piece and its basis being coded, and the next being read.
@@ -181,8 +183,9 @@ impl Source {
             && disk.is_some_and(|disk| disk.basis.is_none())
             && !is_searched;
         let (class, items, line) = (reading.class, reading.items, Some(place.line));
-        let (mut inputs, _room) =
-            self.read(Reading { disk, held: &ask.held, line, forwards, ..reading }).await?;
+        let (mut inputs, _room) = self
+            .read(Reading { disk, held: &ask.held, bases: &ask.bases, line, forwards, ..reading })
+            .await?;
         let mut blocks = OptionFuture::from(
             ask.scope
                 .filter(|_| !forwards)
@@ -227,7 +230,13 @@ impl Source {
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Coder, Piece) {
         let (now, budget_bytes) = (|| self.gates.now(), ask.budget_bytes as usize);
-        let step = self.effort.lock().choose(now(), haste);
+        let unpaid_bytes = coder.as_ref().map_or(0, |coder| coder.unpaid_bytes);
+        let unpaid_bytes = match raw_bytes(&inputs) {
+            bytes if bytes > inputs.len() * SHORT_BYTES_MAX => SCATTERED_RUN_BYTES,
+            bytes => unpaid_bytes.saturating_sub(bytes),
+        };
+        let is_light = ask.is_light && unpaid_bytes == 0 && !self.effort.lock().is_link_full();
+        let step = if is_light { Step::LEAST } else { self.effort.lock().choose(now(), haste) };
         let step = if class == Class::Bulk { step } else { step.min(Step::USUAL) };
         let (mut encoder, mut long) = coder.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|_| ask.starts_frame);
@@ -261,7 +270,7 @@ impl Source {
             self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
         METRICS.level.set(encoder.step.level().into());
-        (Coder { encoder, long }, piece)
+        (Coder { encoder, long, unpaid_bytes }, piece)
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, Refusal> {

@@ -3,10 +3,11 @@
 mod scattered;
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{CHUNK_BYTES_MAX, Extent, Fingerprint};
+use format::{CHUNK_BYTES_MAX, Extent, Fingerprint, Root};
 use tree::{ChunkSource, ReadError};
 
 use self::scattered::Scattered;
@@ -31,6 +32,7 @@ pub struct Reading<'a> {
     pub disk: Option<Disk>,
     /// As in the request.
     pub held: &'a [(u16, Bytes)],
+    pub bases: &'a [(u16, Root)],
     pub line: Option<Line>,
     /// Whether data that has no basis is left as it is stored.
     pub forwards: bool,
@@ -38,7 +40,7 @@ pub struct Reading<'a> {
 
 impl Reading<'_> {
     pub fn alone(class: Class, items: &[Item]) -> Reading<'_> {
-        Reading { class, items, disk: None, held: &[], line: None, forwards: false }
+        Reading { class, items, disk: None, held: &[], bases: &[], line: None, forwards: false }
     }
 }
 
@@ -55,14 +57,14 @@ impl Source {
     }
 
     async fn gather(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), ReadError> {
-        let Reading { class, items, disk, held, mut line, forwards } = reading;
+        let Reading { class, items, disk, held, bases, mut line, forwards } = reading;
         let pages = self.pages.for_class(class);
-        let located = locate(&pages, disk, items).await;
+        let located = locate(&pages, disk, bases, items).await;
         if let Some(line) = &mut line {
             line.reach_front().await;
         }
         let ((ids, mut against, bytes), basis) = (located?, disk.and_then(|disk| disk.basis));
-        let has_bases = basis.is_some() || matches!(against[0], Against::Page(_));
+        let has_bases = basis.is_some() || against.iter().any(|it| !matches!(it, Against::Nothing));
         let copies = 1 + usize::from(has_bases);
         self.rooms[class as usize].set_depth(room::depth(&self.site, class));
         let mut room = self.rooms[class as usize].take(copies * bytes).await;
@@ -115,7 +117,12 @@ impl Source {
     }
 }
 
-async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Located, ReadError> {
+async fn locate(
+    pages: &Pages,
+    disk: Option<Disk>,
+    bases: &[(u16, Root)],
+    items: &[Item],
+) -> Result<Located, ReadError> {
     let bad = |what: &str| {
         ReadError::Unavailable(format!(
             "a request named {what}; check that both sites run the same release"
@@ -150,7 +157,11 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
         ))
     };
     let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
-    for item in items {
+    let (mut bases, mut own_basis) = (bases.iter().peekable(), Arc::new(Root::zeros(0)));
+    for (position, item) in (0..).zip(items) {
+        if let Some((_, basis)) = bases.next_if(|(from, _)| *from == position) {
+            own_basis = Arc::new(*basis);
+        }
         let (id, basis, bytes) = match *item {
             Item::Id(id) if id.is_page() => (id, Against::Nothing, PAGE_BYTES_USUAL),
             Item::Id(id) => (id, Against::Nothing, CHUNK_BYTES_MAX / 8),
@@ -159,6 +170,10 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
                 let extent =
                     leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));
                 at(extent.map(|extent| (span, *extent)))?
+            }
+            Item::Over { id, span, first, blocks } => {
+                let against = Against::Of(own_basis.clone(), maps::range_in(span, first, blocks));
+                (id, against, usize::from(blocks) * format::BLOCK_BYTES)
             }
             Item::Patched { patch, change } => at(patched.get(&(patch, change)).copied())?,
         };

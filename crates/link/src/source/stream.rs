@@ -21,6 +21,8 @@ pub struct Coder {
     pub encoder: Encoder,
     /// Held by an encoder of long reach.
     pub long: Option<OwnedSemaphorePermit>,
+    /// The scattered bytes that must pass before the stream may drop to the least level for them.
+    pub unpaid_bytes: usize,
 }
 
 /// A stream's pieces take memory in their order, or later ones could hold all that an earlier one

@@ -1,6 +1,7 @@
 //! Drives a transfer from whichever node runs its job.
 
 pub mod changes;
+mod convoy;
 mod hot;
 mod leaves;
 pub mod lost;
@@ -93,24 +94,40 @@ pub async fn pull(
     let profiles =
         wanted.iter().filter_map(|wanted| Some((Disk::new(wanted.profile?, None).into(), None)));
     let all: Vec<Entry> = wanted.iter().map(entry).chain(profiles).collect();
-    let sweep =
-        Sweep::new(&team, logical_bytes, wanted.iter().any(|wanted| wanted.basis.is_some()));
+    let is_repeat = wanted.iter().any(|wanted| wanted.basis.is_some());
+    // The second counts the convoys' disks, and takes those that drop out of them.
+    let [sweep, second] = &[logical_bytes, 0].map(|bytes| Sweep::new(&team, bytes, is_repeat));
     let work = async {
-        let entries = planned(link, transfer, Class::Bulk, unsealed(&team, all).await?).await;
-        let disks = Vec::from_iter(entries.iter().map(|(disk, _)| *disk));
-        tokio::try_join!(
-            profile::bring(&team, &entries),
-            hot::bring(&team, &entries),
-            sweep.run(&disks)
-        )
-        .map(drop)
+        let (convoys, rest) = Box::pin(convoy::form(&team, unsealed(&team, all).await?)).await?;
+        second
+            .left_bytes
+            .store(convoys.iter().map(|it| convoy::data_bytes(&it.entries)).sum(), Relaxed);
+        let convoyed = async {
+            let rest = Box::pin(convoy::bring(&team, convoys, &|bytes| second.pass(bytes))).await?;
+            if rest.is_empty() { Ok(()) } else { one_by_one(link, &team, second, rest).await }
+        };
+        tokio::try_join!(convoyed, one_by_one(link, &team, sweep, rest)).map(drop)
     };
     tokio::select! {
         done = work => done?,
-        () = report(&team, &sweep, &progress) => {}
+        () = report(&team, sweep, second, &progress) => {}
     }
     progress.send_replace(Progress { logical_bytes, bytes_remaining: 0, stalled: None });
     Ok(())
+}
+
+/// Walks each disk by itself, with what its guests use most first.
+#[rpc::boxed]
+async fn one_by_one(
+    link: &Link,
+    team: &Team,
+    sweep: &Sweep<'_>,
+    entries: Vec<Entry>,
+) -> Result<(), LinkError> {
+    let entries = planned(link, &team.transfer, Class::Bulk, entries).await;
+    let disks = Vec::from_iter(entries.iter().map(|(disk, _)| *disk));
+    tokio::try_join!(profile::bring(team, &entries), hot::bring(team, &entries), sweep.run(&disks))
+        .map(drop)
 }
 
 fn entry(wanted: &Wanted) -> Entry {
@@ -158,13 +175,22 @@ async fn unsealed(team: &Team, mut entries: Vec<Entry>) -> Result<Vec<Entry>, Li
 }
 
 /// Keeps `progress` fresh, and tells the link nodes how long the job is. Never returns.
-async fn report(team: &Team, sweep: &Sweep<'_>, progress: &watch::Sender<Progress>) {
+async fn report(
+    team: &Team,
+    sweep: &Sweep<'_>,
+    second: &Sweep<'_>,
+    progress: &watch::Sender<Progress>,
+) {
     let (mut last, mut quiet_polls) = ((0, 0), 0);
     loop {
         tokio::time::sleep(POLL_EVERY).await;
         // Read first, so that a task that ends meanwhile is counted once at most.
-        let left = sweep.left_bytes.load(Relaxed);
-        let lacking = progress.borrow().bytes_remaining as f64 * sweep.lacking_share();
+        let (swept, convoyed) = (sweep.left_bytes.load(Relaxed), second.left_bytes.load(Relaxed));
+        let (left, remaining) = (swept + convoyed, progress.borrow().bytes_remaining);
+        // A convoy lacks next to nothing of its disks.
+        let lacking = remaining.saturating_sub(convoyed) as f64
+            * sweep.lacking_share().unwrap_or(1.0)
+            + convoyed as f64 * second.lacking_share().unwrap_or(0.0);
         let poll = Poll {
             transfer: team.transfer.id.clone(),
             is_staging: false,

@@ -106,8 +106,9 @@ impl<'a> Sweep<'a> {
         }
     }
 
-    pub fn lacking_share(&self) -> f64 {
-        self.recent.get().map_or(1.0, Recent::lacking_share)
+    /// `None` until it runs.
+    pub fn lacking_share(&self) -> Option<f64> {
+        self.recent.get().map(Recent::lacking_share)
     }
 
     pub async fn run(&self, disks: &[Planned]) -> Result<(), LinkError> {
@@ -330,6 +331,9 @@ impl<'a> Sweep<'a> {
                     pools.note(kind, lacking_bytes, data_bytes(leaves));
                     Ok(())
                 }
+                Done::Each(_) => {
+                    Err(LinkError::Malformed("a link node answered another task".into()))
+                }
                 // What follows leaves that lack much probably does too.
                 Done::TooMuch(enough) => {
                     let (first, rest) = leaves.split_at(enough.clamp(1, leaves.len()));
@@ -357,7 +361,7 @@ impl<'a> Sweep<'a> {
         self.team.persist(|| self.team.site.seal(pages, self.team.floor())).await
     }
 
-    fn pass(&self, bytes: u64) {
+    pub fn pass(&self, bytes: u64) {
         _ = self.left_bytes.fetch_update(Relaxed, Relaxed, |left| Some(left.saturating_sub(bytes)));
     }
 }

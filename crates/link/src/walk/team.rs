@@ -83,9 +83,10 @@ impl Team {
         self.run_at(None, part).await
     }
 
-    /// Tasks with the same `home` go to the same node.
+    /// Tasks with the same `home` go to the same node, until it has to be relieved.
     pub async fn run_at(&self, home: Option<u64>, part: Part) -> Result<Done, LinkError> {
-        let may_be_relieved = matches!(part, Part::Leaves(_) | Part::Patches(..));
+        let may_be_relieved =
+            matches!(part, Part::Leaves(_) | Part::Patches(..) | Part::Muster(_) | Part::Convoy(_));
         let task = &Task { transfer: self.transfer.clone(), class: self.class, part };
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
         let relief = async {
@@ -94,7 +95,7 @@ impl Team {
             if let Part::Leaves(leaves) = &mut task.part {
                 leaves.is_relief = true;
             }
-            self.attempt(home, &task).await
+            self.attempt(None, &task).await
         };
         tokio::select! {
             done = self.attempt(home, task) => done,

@@ -2,6 +2,7 @@
 #![allow(dead_code)]
 
 pub mod dam;
+pub mod herd;
 
 use std::time::Duration;
 

@@ -21,6 +21,8 @@ use crate::wire::{Answer, Ask, AskClaiming, Question, RoundId, Version};
 
 /// The cost (see [`cost`]) at which a batch is closed.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
+/// A longer part of a chunk is hardly shorter than the whole, which is compressed.
+pub(super) const PART_BYTES_MAX: usize = BATCH_BYTES / crate::wire::READS_MAX;
 /// Past this, a queue drops the third copies of writes that have returned. Repair makes them later.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -81,6 +83,7 @@ pub(super) fn cost(question: &Question) -> usize {
     match question {
         Question::Put(_, packed) => packed.bytes().len() + (1 << 10),
         Question::Read | Question::Check | Question::CheckLength(_) => 32 << 10,
+        Question::Part(..) => PART_BYTES_MAX,
         Question::Have(_) | Question::Seal(_) | Question::Sealed(_) => 1 << 10,
         Question::Claim { .. } | Question::Release { .. } => 1 << 9,
     }
@@ -393,6 +396,7 @@ impl Remote {
             // A write still makes a third copy after its caller has gone. A read is of no use then.
             let is_wanted = match job.questions[0].1 {
                 Question::Read
+                | Question::Part(..)
                 | Question::Check
                 | Question::CheckLength(_)
                 | Question::Claim { .. } => !job.replies.is_closed(),
@@ -486,6 +490,7 @@ impl Remote {
 fn verify(ask: Ask, answers: Vec<Answer>, checks: Vec<bool>) -> (Vec<Outcome>, Vec<Fingerprint>) {
     let mut bad = Vec::new();
     let outcome = |(((id, question), answer), check): (_, bool)| match (question, answer) {
+        (Question::Part(..), Answer::Bytes(part)) => Outcome::Found(None, part),
         (Question::Read, Answer::Bytes(packed)) if !check => Outcome::Found(None, packed),
         (Question::Read, Answer::Bytes(packed)) => {
             packed.open(id).map(|chunk| Outcome::Found(Some(chunk), packed)).unwrap_or_else(|_| {
@@ -493,7 +498,7 @@ fn verify(ask: Ask, answers: Vec<Answer>, checks: Vec<bool>) -> (Vec<Outcome>, V
                 Outcome::Voted(Vote::Unsure)
             })
         }
-        (Question::Read, Answer::Yes) | (_, Answer::Bytes(_)) => {
+        (Question::Read | Question::Part(..), Answer::Yes) | (_, Answer::Bytes(_)) => {
             Outcome::Failed("it answered another question".into())
         }
         (_, answer @ (Answer::Granted { .. } | Answer::Held(_))) => Outcome::Claimed(answer),

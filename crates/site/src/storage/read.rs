@@ -85,8 +85,9 @@ impl Service {
         let began = Instant::now();
         let may = !self.makes_way(urgent) && !self.pulse.is_stalled(began);
         let read = |(id, question): &(Fingerprint, Question)| {
-            let may = may && matches!(question, Question::Read) && began.elapsed() < IN_PLACE_MAX;
-            may.then(|| self.store.read_cached(*id))?.map(serve)
+            let is_read = matches!(question, Question::Read | Question::Part(..));
+            let may = may && is_read && began.elapsed() < IN_PLACE_MAX;
+            may.then(|| self.store.read_cached(*id))?.map(|packed| serve(question, packed))
         };
         questions.iter().map(read).collect()
     }
@@ -104,7 +105,7 @@ impl Service {
         let one = |(id, question): &(Fingerprint, Question)| match (self.store.read(*id)?, question)
         {
             (None, _) => Ok(Answer::No),
-            (Some(packed), Question::Read) => Ok(serve(packed)),
+            (Some(packed), Question::Read | Question::Part(..)) => Ok(serve(question, packed)),
             (Some(packed), _) => match (packed.verify(*id), question) {
                 (Ok(has), Question::CheckLength(due)) if has as u64 != *due => Ok(Answer::No),
                 (Ok(_), _) => Ok(Answer::Yes),
@@ -118,7 +119,11 @@ impl Service {
     }
 }
 
-fn serve(packed: Packed) -> Answer {
+fn serve(question: &Question, mut packed: Packed) -> Answer {
+    if let Question::Part(start, end) = *question {
+        let Some(part) = packed.part(start as usize..end as usize) else { return Answer::No };
+        packed = part;
+    }
     METRICS.served_chunks.inc();
     METRICS.served_bytes.inc_by(packed.bytes().len() as u64);
     Answer::Bytes(packed)
