@@ -108,6 +108,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Cheaper repeat moves](repeat-moves.md) | The hot pass no longer races the sweep, and old leaves wait for more changes. Compaction's copies and an old disk's scan have a floor |
 | [The targets that old, busy flocks still missed](old-disks.md) | A busy flock's launch waited for a sample of its maps. Scans read joined windows. Packing scattered blocks saves processor time, but doubles a database's link bytes |
 | [Bundles of scattered blocks](bundles.md) | Only blocks that are likely to stay share a chunk. Rebundling at merges stored up to twice as much. A repeat move is a quarter cheaper, far short of its target |
+| [Convoys, and cheaper scattered changes](convoys.md) | Slightly changed disks are walked together, in a fraction of the calls. Scattered changes are still far from their target |
 | [Blocks that a guest has moved](moved-blocks.md) | The source searches the basis as it sends. An index of blocks does not pay |
 | [Folds of busy and old disks](compaction.md) | A chunk is copied once it is half overwritten. Its grouping of spans left cuts slow, which [patches](patches.md) fixed |
 
