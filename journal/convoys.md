@@ -32,9 +32,9 @@ Nothing ran on more than 30 nodes, where a round of 256 disks shares less.
 
 ## Scattered changes
 
-`bench/repeat-cost.py --booted 0 --vms 12` on 30 nodes, one run each. The first is a release build, and the second is not. [These switches](convoys/switches.patch) leave each change out.
+`bench/repeat-cost.py --booted 0 --vms 12` on 30 nodes, one run each. The first is a release build, and the second is not. [These switches](convoys/switches.patch) leave each change out, once [long pieces](convoys/long-pieces.patch) are back.
 
-| | 0.9.0 | Now |
+| | 0.9.0 | All on |
 |---|--:|--:|
 | Processor seconds a GB | 123 | 130 |
 | Of those, the source's link nodes | 51 | 34 |
@@ -45,14 +45,22 @@ Nothing ran on more than 30 nodes, where a round of 256 disks shares less.
 | Look-ups of chunks | 399,000 | 275,000 |
 | Claims, for 71,000 chunks | 115,000 | 119,000 |
 
-TRIO
+That build had long pieces, which lost. Three clusters of 8 disks then ran side by side with one build, once:
+
+| | Seconds a GB | The source's link nodes | Seconds to send | Link bytes | Chunks read at the source |
+|---|--:|--:|--:|--:|--:|
+| Every change off | 156 | 59 | 5.1 | 0.349 | 114,000 |
+| All on | 128 | 37 | 5.6 | 0.354 | 91,000 |
+| **All but long pieces** | **118** | 35 | 4.0 | 0.358 | 78,000 |
+
+So the gain is a quarter, for 3% more bytes.
 
 | Change | Its own gain |
 |---|---|
 | Storage nodes cut a basis's bytes out of its chunk | It halves the bytes served. Unpacking moves to the storage nodes, and the whole chunk is no longer hashed |
 | A sample is looked up, and the claims find the rest. The basis's patches vouch for their chunks | The two take a third off the look-ups. Skipping them all would treble the questions of a sweep that follows a boot set |
-| Level 1 and no search for blocks, while the link has room | Not shown by itself |
-| Pieces of 60 ms with a wide budget, while the link has room | Not shown by itself |
+| Level 1, a wide budget and no search for blocks, while the link has room | Not shown by itself |
+| Pieces of 60 ms, while the link has room | A loss of 8%, since more was read and discarded. Dropped |
 
 **What failed.** I first counted scattered bytes six times towards [the patience for a lower level](effort.md). Level 9 still took a sixth of the source's time. Probably the pieces that wait at the gate while the rate first climbs make the link seem full.
 
@@ -60,5 +68,5 @@ TRIO
 
 1. **The source discards about two fifths of what it reads,** with the claims and bases that go with it. The share was the same at a load of 10 and of 118, so I was wrong to blame the coder's time limit.
    It is probably the budget of 1.5 times the expected bytes, on data whose regions compress unevenly. The budget is now wider only on a link with room. Count the cuts by cause, and try it for all scattered pieces.
-2. **The last two changes depend on the pacer,** which sees no room on a starved machine. They need runs on an idle one, and at 100 nodes.
+2. **Level 1 depends on the pacer,** which may see no room on a starved machine. It needs runs on an idle one, and at 100 nodes.
 3. Shared rounds on a beat, and a class for copies that no guest waits for, were not built. The benchmark's last round is a move, which would not use them.

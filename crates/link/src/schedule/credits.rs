@@ -19,7 +19,6 @@ const CROWDED_RATE_MAX: f64 = 30e6;
 /// Below this many bytes a second of guests' reads, about one miss a second, none is likely to wait.
 const IDLE_DEMAND_MAX: f64 = 32e3;
 const ROOMY_BYTES_PER_S_MIN: f64 = 20e6;
-const ROOMY_PIECE_S: f64 = 0.06;
 /// While nothing shows that the link is slow.
 const CONVOY_PIECE_BYTES_MIN: u64 = 96 << 10;
 
@@ -156,16 +155,11 @@ impl Credits {
         self.cap().is_none() && !self.rate.is_full() && self.demand(now) < IDLE_DEMAND_MAX
     }
 
-    /// The least for a piece of scattered chunks. Each piece costs several calls to every storage node.
-    pub fn roomy_piece_bytes(&self, now: f64) -> u64 {
-        if self.has_room(now) { (self.rate.sending() * ROOMY_PIECE_S) as u64 } else { 0 }
-    }
-
-    /// The same for a convoy. Those may be too light ever to raise the rate, and pieces of a few
-    /// chunks would undo their sharing.
+    /// The least for a convoy's piece. Convoys may be too light ever to raise the rate, and pieces of a
+    /// few chunks would undo their sharing.
     pub fn convoy_piece_bytes(&self, now: f64) -> u64 {
         let may_be_fast = self.is_unclaimed(now) && !self.rate.has_filled();
-        self.roomy_piece_bytes(now).max(if may_be_fast { CONVOY_PIECE_BYTES_MIN } else { 0 })
+        if may_be_fast { CONVOY_PIECE_BYTES_MIN } else { 0 }
     }
 
     pub fn lend(&mut self, now: f64, class: Class, bytes: u64) -> Grant {

@@ -200,12 +200,9 @@ impl Schedule {
             self.trips.insert(trip, Trip { grant, ..Trip::default() });
             return Ok(Action::Admit(trip));
         };
-        let link_bytes = match self.queues[at].first(&choice) {
-            _ if !is_bulk => link_bytes,
-            Want { is_convoyed: true, .. } => link_bytes.max(self.credits.convoy_piece_bytes(now)),
-            Want { is_scattered: true, .. } => link_bytes.max(self.credits.roomy_piece_bytes(now)),
-            _ => link_bytes,
-        };
+        let is_convoy = self.queues[at].first(&choice).is_convoyed;
+        let least_bytes = if is_convoy { self.credits.convoy_piece_bytes(now) } else { 0 };
+        let link_bytes = link_bytes.max(least_bytes);
         let (run, rank, lane, wants) = self.queues[at].take(choice, &self.wants, link_bytes);
         let (number, raw_bytes) = (self.number(), total_bytes(&wants) as usize);
         wants.iter().for_each(|want| self.wants.set_trip(want.id, number));
