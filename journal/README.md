@@ -168,6 +168,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Guests that outlive their agent](guests.md) | The agent binds QEMU's control socket itself, so after a restart it always finds the guest |
 | [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Removed: such a socket is now [retired](../docs/hosts.md#sockets) |
 | [Restarts](restarts.md) | A silent host's VMs are withdrawn and launched in one transaction. Silence counts only while the catalog answers, and it is off by default |
+| [Rehearsals](rehearsal.md) | Clones are no flocks, agents switch their frames, and the check runs on the caller's machine |
 | [Hot chunks in a boot storm](hot-chunks.md) | One cache for each host. Extra copies, and hosts that serve each other, both lost |
 | [Networks](networks.md) | The agent opens taps for QEMU. Each site grants networks and MAC prefixes to projects |
 

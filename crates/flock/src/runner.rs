@@ -126,6 +126,7 @@ impl Runner {
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
             Task::Follow(task) => crate::commands::follow::run(self, &job, task).boxed(),
             Task::Plan(_) => crate::plan::driver::run(self).boxed(),
+            Task::Rehearse(task) => crate::rehearsal::driver::step(self, task).boxed(),
             Task::Send(task) => outgoing::step(self, &job, task).boxed(),
             Task::Receive(task) => incoming::step(self, task, job.severed.is_some()).boxed(),
         };
@@ -142,6 +143,8 @@ impl Runner {
                 _ if sever::if_unpaired(&tx, &job).await? => true,
                 Task::Fence => promote::end_needless_fence(&tx, &mut job).await?,
                 Task::Announce(_) | Task::Confirm | Task::Spare | Task::Plan(_) => false,
+                // Its clones must go first.
+                Task::Rehearse(_) => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
                 Task::Snapshot { .. }

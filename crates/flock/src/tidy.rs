@@ -153,6 +153,9 @@ pub fn is_wrongly_behind(horizon: &Horizon, created: Timestamp, now: Timestamp) 
 }
 
 async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
+    if !crate::rehearsal::forget(tx, job).await? {
+        return Ok(());
+    }
     if let Task::Receive(incoming) = &job.task {
         let key = horizon_key(&incoming.from, &job.id);
         let first = Horizon { created: job.created, prunings: 0 };

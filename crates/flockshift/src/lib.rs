@@ -19,6 +19,7 @@ mod nodes;
 mod plans;
 mod projects;
 mod protect;
+mod rehearse;
 mod remove;
 mod restarts;
 mod send;
@@ -211,6 +212,7 @@ async fn keep_a_blocking_thread() {
 
 pub fn main() -> ExitCode {
     host::keep_hook_if_asked();
+    rehearse::sandbox::enter_if_asked();
     let matches = args::with_local_paths(Cli::command()).try_get_matches();
     let parsed = matches.and_then(|matches| Cli::from_arg_matches(&matches));
     let Cli { command, globals } = parsed.unwrap_or_else(|error| refuse(&error));

@@ -47,6 +47,8 @@ pub enum SiteCommand {
     #[command(flatten)]
     Plan(crate::plans::SiteCommand),
     #[command(flatten)]
+    Rehearse(crate::rehearse::SiteCommand),
+    #[command(flatten)]
     Restart(crate::restarts::SiteCommand),
     /// Save the site's catalog to a file, with its secrets, encrypted to the configuration's backup_key
     ///
@@ -100,6 +102,7 @@ impl SiteCommand {
             Self::BrowserCa(command) => command.run(session.json()).await,
             Self::Recover(command) => command.run(session.json(), session.config_path()).await,
             Self::Plan(command) => command.run(session).await,
+            Self::Rehearse(command) => command.run(session).await,
             Self::Restart(command) => command.run(session).await,
             Self::Restore(command) => command.run(session.json(), session.config_path()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {

@@ -233,7 +233,7 @@ impl Hosts {
         wire::call(self.site.endpoint(), &self.peer(host).await?, request, patience).await
     }
 
-    async fn peer(&self, host: &Name) -> Result<Peer, HostError> {
+    pub(crate) async fn peer(&self, host: &Name) -> Result<Peer, HostError> {
         let members = self.site.catalog().members_loaded().await;
         let peer = members.borrow().get(host).map(|node| node.peer());
         peer.ok_or_else(|| HostError::Unreachable {

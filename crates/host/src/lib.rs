@@ -23,6 +23,7 @@ mod placement;
 mod process;
 mod qemu;
 mod record;
+mod rehearsal;
 mod spec;
 mod status;
 mod strays;
@@ -44,11 +45,14 @@ pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
 pub use hook::HookError;
 pub use hypervisor::Doubt;
 pub use moving::{Route, Sent};
-pub use placement::{NoRoom, Room};
+pub use placement::{NoRoom, Room, Spare};
 pub use qemu::{Hardware, Qmp};
 pub use record::{
     Assignment, DiskLimit, Mode, after_restore, assign, assignments, attach_disks, flocks_on,
     may_linger, oust, revise, unassign, vm_counts,
+};
+pub use rehearsal::{
+    FRAME_BYTES_MAX, FRAMES_MAX, Frame, is_rehearsal, networks_of, rehearsal_path,
 };
 pub use spec::{DiskSpec, Nic, ReadyTest, VmSpec, leaders, waves};
 pub use status::{

@@ -174,6 +174,11 @@ impl LaunchDir {
         self.0.join("mon.sock")
     }
 
+    /// Where QEMU listens for the frames of a card that is on a private network.
+    pub fn card_socket(&self, card: usize) -> PathBuf {
+        self.0.join(format!("net{card}"))
+    }
+
     pub fn guest_agent_socket(&self) -> PathBuf {
         self.0.join("qga")
     }

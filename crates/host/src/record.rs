@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::paths::RunDir;
 use crate::spec::is_zero;
 use crate::strays::Strays;
-use crate::{Author, Nic, VmSpec, Waiting, Want};
+use crate::{Author, Nic, VmSpec, Waiting, Want, is_rehearsal};
 
 /// Keeps a launch's transaction small.
 const ATTACHED_AT_ONCE_MAX: usize = 512;
@@ -201,7 +201,8 @@ impl Assignment {
     pub(crate) fn save(&self, tx: &Txn) {
         let (host, memory_bytes) = (self.host.clone(), self.spec.memory_bytes);
         let Self { revision, want, .. } = *self;
-        if want.power.is_waiting() {
+        // A rehearsal gives its own turns.
+        if want.power.is_waiting() && !is_rehearsal(&self.flock) {
             tx.put(&self.flock, &Waiting {});
         }
         tx.put(&self.load_key(), &Load { host, id: self.id(), memory_bytes, revision, want });
@@ -278,11 +279,11 @@ pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, Catal
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
 }
 
-/// The flocks that have VMs on this host.
+/// The flocks that have VMs on this host. A rehearsal sees to its own clones.
 #[rpc::boxed]
 pub async fn flocks_on(catalog: &Catalog, host: &Name) -> Result<BTreeSet<String>, CatalogError> {
     let loads = catalog.list::<Load>(&format!("{host}/")).await?;
-    Ok(loads.into_iter().map(|(_, load)| load.id.flock).collect())
+    Ok(loads.into_iter().map(|(_, load)| load.id.flock).filter(|it| !is_rehearsal(it)).collect())
 }
 
 /// Whether a shutdown of the flock would wait for any guest. Without a hook, none is even asked.

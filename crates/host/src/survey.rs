@@ -58,7 +58,7 @@ pub async fn lost_hosts(
     let loads = async |host: Name| catalog.list::<Load>(&format!("{host}/")).await;
     let loads = try_join_all(Vec::from_iter(hosts.into_iter().map(loads))).await?;
     let mut lost = BTreeMap::<_, BTreeSet<_>>::new();
-    for (_, load) in loads.into_iter().flatten() {
+    for (_, load) in loads.into_iter().flatten().filter(|it| !crate::is_rehearsal(&it.1.id.flock)) {
         lost.entry(load.host).or_default().insert(load.id.flock);
     }
     Ok(lost)

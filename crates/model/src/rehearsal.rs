@@ -108,9 +108,10 @@ pub struct RunningClone {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CheckVerdict {
-    /// Absent if it passed.
+    pub passed: bool,
+    /// Why not.
     #[serde(default)]
-    pub error: Option<String>,
+    pub cause: Option<String>,
     #[serde(default)]
     pub output: String,
 }

@@ -29,6 +29,7 @@ mod plans;
 mod projects;
 mod rebase;
 mod recent;
+mod rehearsals;
 mod restarts;
 mod signer;
 mod spans;
@@ -232,6 +233,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(exports::routes())
         .merge(jobs::routes())
         .merge(plans::routes())
+        .merge(rehearsals::routes())
         .merge(status::routes())
         .merge(pairs::routes())
         .merge(nodes::routes())
@@ -249,7 +251,10 @@ fn control_routes() -> OpenApiRouter<Api> {
 }
 
 fn bulk_routes() -> OpenApiRouter<Api> {
-    imports::bulk_routes().merge(follows::bulk_routes()).merge(exports::bulk_routes())
+    imports::bulk_routes()
+        .merge(follows::bulk_routes())
+        .merge(exports::bulk_routes())
+        .merge(rehearsals::bulk_routes())
 }
 
 async fn unknown(method: Method, uri: Uri) -> Problem {

@@ -159,6 +159,10 @@ impl Flocks {
                     crate::plan::end_early(&tx, job, Outcome::Cancelled).await?;
                     return Ok(None);
                 }
+                (None, Task::Rehearse(_)) => {
+                    crate::rehearsal::end_early(&tx, job, Outcome::Cancelled).await?;
+                    return Ok(None);
+                }
                 (None, Task::Receive(_)) => match job.narrow::<Incoming>().and_then(|it| it.part())
                 {
                     Some(Outcome::Done) => ARRIVED,
@@ -284,6 +288,7 @@ impl Flocks {
             Task::Send(outgoing) => (&self.name, Some(&outgoing.to)),
             Task::Receive(incoming) => (&incoming.from, Some(&self.name)),
             Task::Plan(plan) => (&plan.from, plan.to.as_ref()),
+            Task::Rehearse(rehearsal) => (&rehearsal.from, Some(&self.name)),
             _ => (&self.name, None),
         };
         let whole = whole || state == JobState::Done;
@@ -385,6 +390,14 @@ fn summarise(task: &Task) -> Summary {
             };
             Summary { offered: true, ..local(plan.purpose.word(), step) }
         }
+        Task::Rehearse(rehearsal) => {
+            let step = match (&rehearsal.ending, rehearsal.reported) {
+                (Some(_), _) => "deleting its clones",
+                (None, Some(_)) => "keeping its clones",
+                (None, None) => "working through its flocks",
+            };
+            Summary { offered: true, ..local(crate::rehearsal::WORD, step) }
+        }
         Task::Fence => {
             local("fence", "saving the writes made since the flock was promoted elsewhere")
         }
@@ -468,7 +481,11 @@ fn is_listed(job: &Job) -> bool {
 
 pub fn belongs(job: &Job, project: Option<&Name>) -> bool {
     // A plan for the whole site is no project's.
-    let own = PlanTask::of(job).map_or(Some(&job.flock.project), |it| it.scope.project.as_ref());
+    let own = match &job.task {
+        Task::Plan(plan) => plan.scope.project.as_ref(),
+        Task::Rehearse(rehearsal) => rehearsal.scope.project.as_ref(),
+        _ => Some(&job.flock.project),
+    };
     project.is_none() || project == own
 }
 

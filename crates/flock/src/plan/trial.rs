@@ -12,6 +12,7 @@ use super::record::{End, Item, PlanTask, Purpose};
 use super::{Draft, PlanCommand, order, report, resume};
 use crate::homes::fail_over::{self, Attempt, Decision, Earlier};
 use crate::homes::vigil::Vigil;
+use crate::protect::admission::{Hindrance, Unready};
 use crate::protect::candidates::{self, Candidate};
 use crate::protect::{inventory, readiness};
 use crate::records::Outcome;
@@ -86,12 +87,10 @@ impl Flocks {
                 _ => {
                     let costs = if shows_costs { Costs::Shown } else { Costs::Hidden };
                     sent = Box::pin(try_each(self, task, &mut items, costs)).await?;
-                    let refused =
-                        Box::pin(foresight::admit(self, &Vec::from_iter(&sent))).await?.refused;
-                    refused.into_iter().map(|it| (it.flock, it.cause)).collect()
+                    Box::pin(foresight::admit(self, &Vec::from_iter(&sent))).await?.refused
                 }
             };
-            for (path, cause) in hindrances {
+            for Unready { flock: path, cause, .. } in hindrances {
                 match items.iter_mut().find(|it| it.end.is_none() && it.flock.path() == path) {
                     Some(item) => item.end = Some(End::failed(Error::Conflict(cause))),
                     None => problems.push(format!("{path}: {cause}")),
@@ -166,12 +165,12 @@ async fn try_each(
     Ok(sent)
 }
 
-/// Ends the items that would not be promoted, and returns what would hinder the others, by their paths.
-async fn try_failover(
+/// Ends the items that would not be promoted, and returns what would hinder the others.
+pub(super) async fn try_failover(
     flocks: &Flocks,
     task: &PlanTask,
     items: &mut [Item],
-) -> Result<Vec<(String, String)>> {
+) -> Result<Vec<Unready>> {
     let (lost, mut open) = (&task.from, Vec::new());
     let mut found = Vec::new();
     for candidate in candidates::of(flocks, lost, &task.scope).await?.all {
@@ -182,10 +181,8 @@ async fn try_failover(
             Need::Nothing(End::Over(Outcome::Failed(cause)))
                 if item.lineage != candidate.lineage =>
             {
-                found.push((
-                    candidate.key.path(),
-                    format!("another flock has its name, and {cause}"),
-                ));
+                let cause = format!("another flock has its name, and {cause}");
+                found.push(Hindrance::NoCopy.of(&candidate.key, cause));
             }
             _ if item.end.is_some() || item.lineage != candidate.lineage => {}
             Need::Nothing(end) => item.end = Some(end.clone()),
@@ -228,12 +225,11 @@ async fn try_failover(
                     candidate.snapshot = Some(snapshot);
                 }
             }
-            Err(cause) => doubts.push((candidate.key.path(), cause.to_string())),
+            Err(cause) => doubts.push(Hindrance::NoCopy.of(&candidate.key, cause)),
         }
         taken.push(candidate);
     }
-    found
-        .extend(readiness::check(flocks, &taken).await?.into_iter().map(|it| (it.flock, it.cause)));
+    found.extend(readiness::check(flocks, &taken).await?);
     found.extend(doubts);
     Ok(found)
 }

@@ -96,7 +96,11 @@ fn lateness(flocks: &Flocks, candidate: &Candidate, damage: &Damage) -> Option<S
 }
 
 /// `None` if there is no snapshot to promote.
-async fn demand<'a>(tx: &Txn, flock: &'a Flock, name: Option<&Name>) -> Result<Option<Demand<'a>>> {
+pub async fn demand<'a>(
+    tx: &Txn,
+    flock: &'a Flock,
+    name: Option<&Name>,
+) -> Result<Option<Demand<'a>>> {
     // Its schedule may have pruned the listed snapshots since.
     let now = Flock::find_of(tx, &flock.key, &flock.lineage).await?;
     let Some(now) = now else { return Ok(None) };

@@ -136,9 +136,11 @@ impl Sites {
     /// Asks the source, or else the destination, which can give a job up by itself.
     pub async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
         let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
-        let (teller, JobView { from, to, state, plan, .. }) = self.look(id, "", grace).await?;
+        let (teller, JobView { from, to, state, plan, kind, .. }) =
+            self.look(id, "", grace).await?;
         // A source that has yet to hear would cancel a copy which is done. Only one site knows a plan.
-        let first = if state == JobState::Done || plan.is_some() { teller.site() } else { &from };
+        let is_plan = plan.is_some() || kind == "rehearse";
+        let first = if state == JobState::Done || is_plan { teller.site() } else { &from };
         let client = |name: &str| self.0.iter().find(|client| client.site() == name);
         let route = format!("/v1/jobs/{id}/cancel");
         let mut unreachable = None;

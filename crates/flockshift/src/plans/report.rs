@@ -73,7 +73,7 @@ fn left_out(flocks: &[LeftOut]) -> Option<String> {
     (!flocks.is_empty()).then(|| table(["PROJECT", "LEFT OUT", "REASON"], rows))
 }
 
-fn narrowing(project: &Option<String>, pattern: &Option<String>) -> Option<String> {
+pub fn narrowing(project: &Option<String>, pattern: &Option<String>) -> Option<String> {
     let project = project.iter().map(|project| format!(" of project {project}"));
     let pattern = pattern.iter().map(|pattern| format!(" that fit {pattern:?}"));
     let both: String = project.chain(pattern).collect();

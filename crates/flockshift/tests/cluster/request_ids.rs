@@ -43,6 +43,7 @@ async fn every_route_remembers_its_refusals() -> Result<()> {
         "/change" => json!({ "change": { "remove_vm": { "vm": "none" } } }),
         "/v1/plans" => json!({ "steps": [{ "flock": "none", "copy": to }] }),
         "/v1/site/failover" => json!({ "from": "west", "force": true }),
+        "/v1/site/rehearse" => json!({ "from": "west" }),
         "/v1/credentials" => json!({ "name": "taken", "role": "admin" }),
         "/launch-template" => json!({ "template": "none" }),
         "/v1/networks/{name}" | "/v1/templates/{name}" => json!({ "change": "remove" }),

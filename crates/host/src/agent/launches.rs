@@ -257,6 +257,7 @@ impl Agent {
             () = vm.record_power_off() => false,
             () = vm.announce_boot() => false,
             () = vm.follow_grants() => false,
+            () = vm.plug_private_cards() => false,
             () = console::keep_small(&console), if vm.assignment.mode != Mode::DisksOnly => false,
         };
         // A stopping agent drops its disks too, and that is no reason to kill a guest.

@@ -14,6 +14,7 @@ mod launches;
 mod moving;
 mod ousted;
 mod owner;
+mod private_network;
 mod requests;
 mod speed;
 mod terminal;
@@ -109,6 +110,7 @@ pub async fn start(
         strays: OnceLock::new(),
         earlier_qemus: OnceCell::new(),
         networks: OnceCell::new(),
+        private_networks: Default::default(),
         can_confine: OnceCell::new(),
         owner: Owner::new(&site.endpoint().identity())?,
         transits: Transits::default(),
@@ -132,6 +134,7 @@ pub async fn start(
         admitted: Notify::new(),
     });
     requests::register(router, &agent);
+    private_network::register(router, &agent.host);
     speed::register(router, &agent.host);
     let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -215,6 +218,7 @@ struct Host {
     earlier_qemus: OnceCell<HashMap<String, (LaunchDir, Process)>>,
     /// Followed from the first guest on that needs a grant.
     networks: OnceCell<catalog::Mirror<grant::Network>>,
+    private_networks: private_network::PrivateNetworks,
     /// Set once a trial has shown it.
     can_confine: OnceCell<()>,
     unplugged: PathBuf,

@@ -111,9 +111,10 @@ impl Vm {
         let dir = host.launch_dir(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
         let was_foreign = dir.has(Mark::Writable);
+        let is_rehearsal = crate::is_rehearsal(&assignment.flock);
         let is_steered = assignment.mode != Mode::DisksOnly
             || dir.is_hooked()
-            || (host.config.qemu_hook.is_some() && !was_foreign);
+            || (host.config.qemu_hook.is_some() && !was_foreign && !is_rehearsal);
         let blank =
             || Arc::new(Served::new(if is_steered { assignment.spec.memory_bytes } else { 0 }));
         let ended = host.stop.child_token();
@@ -127,6 +128,10 @@ impl Vm {
                 dir.clone(),
                 is_hooked,
             )),
+            // No hook ever hears of a clone.
+            _ if is_rehearsal => {
+                Box::new(Hooks::new(&Default::default(), dir.clone(), tickets.clone()))
+            }
             #[cfg(feature = "testing")]
             crate::Config { fake: Some(fake), .. } => Box::new(fake.clone()),
             config => Box::new(Hooks::new(config, dir.clone(), tickets.clone())),
@@ -289,6 +294,7 @@ impl Vm {
         if self.is_served() {
             return Ok(revised);
         }
+        self.require_isolation()?;
         if served.is_none() && self.is_inherited {
             self.require_still_home().await?;
         }

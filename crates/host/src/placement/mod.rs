@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::ledger::{Ledger, Seat, Table, Vm};
+pub use self::prospect::Spare;
 use self::room::Shortage;
 pub use self::room::{AskRoom, NoRoom, Room};
 use self::rule::{Candidate, place};
@@ -51,7 +52,8 @@ impl View {
     async fn open(catalog: &Catalog) -> Self {
         let ledger = Arc::default();
         let of_load = |Load { host, id, memory_bytes, .. }| {
-            Some(((id.flock, id.vm), Seat { host, bytes: memory_bytes }))
+            let is_real = !crate::is_rehearsal(&id.flock);
+            is_real.then_some(((id.flock, id.vm), Seat { host, bytes: memory_bytes }))
         };
         let of_transit = |Transit { host, flock, spec, landing, .. }| {
             landing.map(|_| ((flock, spec.name), Seat { host, bytes: spec.memory_bytes }))

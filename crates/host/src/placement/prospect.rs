@@ -1,9 +1,12 @@
 //! Whether the hosts could take many flocks together. Nothing is started or reserved.
 
+mod spare;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 
+pub use self::spare::Spare;
 use super::no_room;
 use super::rule::Candidate;
 use crate::client::SHORT_PATIENCE;

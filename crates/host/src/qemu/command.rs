@@ -42,6 +42,8 @@ pub struct Machine<'a> {
     /// Which of its disks the firmware tries first.
     pub boot_disk: usize,
     pub network: bool,
+    /// Its cards are on [private networks](crate::rehearsal), whatever `network` says.
+    pub is_private: bool,
     pub grants: Grants,
     pub kvm: bool,
     pub cpu_model: Option<&'a str>,
@@ -116,7 +118,13 @@ impl Machine<'_> {
         }
         let first_slot = 1 + usize::from(self.kernel.is_none()) + spec.disk_slots();
         for (i, (tap, nic)) in self.cards().enumerate() {
-            add("-netdev", format!("tap,id=net{i},fd={tap}"));
+            add(
+                "-netdev",
+                match self.is_private {
+                    true => format!("stream,id=net{i},server=on,addr.type=fd,addr.str={tap}"),
+                    false => format!("tap,id=net{i},fd={tap}"),
+                },
+            );
             let netdev = format!("net{i}");
             let device = json!({
                 "driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": "",
@@ -152,9 +160,9 @@ impl Machine<'_> {
         self.cards().last().map_or(FIRST_TAP, |(tap, _)| tap + 1)
     }
 
-    /// The network cards, each with the descriptor at which QEMU expects its tap device.
+    /// The network cards, each with the descriptor at which QEMU expects its tap device or socket.
     pub fn cards(&self) -> impl Iterator<Item = (RawFd, &Nic)> {
-        (FIRST_TAP..).zip(&self.spec.nics).filter(|_| self.network)
+        (FIRST_TAP..).zip(&self.spec.nics).filter(|_| self.network || self.is_private)
     }
 }
 

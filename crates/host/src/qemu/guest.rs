@@ -73,7 +73,12 @@ impl Guest {
     pub async fn spawn(config: &Config, machine: &Machine<'_>) -> io::Result<Self> {
         let (qemu, dir) = (&config.qemu, machine.dir);
         let mut inherited = Vec::new();
-        for (child_fd, nic) in machine.cards() {
+        for (card, (child_fd, nic)) in machine.cards().enumerate() {
+            if machine.is_private {
+                let listener = crate::bind(&dir.card_socket(card))?.into_std()?;
+                inherited.push(FdMapping { parent_fd: listener.into(), child_fd });
+                continue;
+            }
             let senders = machine.grants.senders(nic);
             let tap = open_tap(&config.bridge_helper, &nic.bridge, &senders).await;
             inherited.push(FdMapping { parent_fd: tap.map_err(io::Error::other)?, child_fd });

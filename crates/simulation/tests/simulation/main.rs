@@ -14,6 +14,7 @@ mod news;
 mod node;
 mod plans;
 mod power;
+mod rehearsals;
 mod restarts;
 mod scenarios;
 mod system;
@@ -85,6 +86,12 @@ fn three_sites() {
 fn project_schedules() {
     let races = ["crashes", "partitions", "plans", "spared histories"];
     simulate("project_schedules", &["east", "west"], inheritance::project_schedules, &races);
+}
+
+#[test]
+fn rehearsals() {
+    let races = ["crashes", "host crashes", "checked clones", "clones begun again", "plans"];
+    simulate("rehearsals", &["east", "west"], rehearsals::rehearsals, &races);
 }
 
 #[test]

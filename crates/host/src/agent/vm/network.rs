@@ -6,14 +6,16 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 use super::Vm;
-use crate::agent::RETRIES;
+use crate::agent::{RETRIES, private_network};
 use crate::grant::{Grants, Senders};
 use crate::process::Process;
 use crate::qemu::{Phase, filter_ports};
-use crate::{HostError, Nic};
+use crate::{HostError, Mode, Nic, is_rehearsal};
 
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(20);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+const NOT_ISOLATED: &str = "the host's hooks run it under another hypervisor, such as libvirt, whose \
+    networks a rehearsal cannot isolate; leave its flock out with --match";
 
 /// The last attempt to filter a QEMU's ports.
 #[derive(Clone)]
@@ -27,6 +29,21 @@ impl Vm {
     /// Those that the agent connects.
     pub(super) fn cards(&self) -> &[Nic] {
         self.assignment.cards()
+    }
+
+    /// Never returns.
+    pub async fn plug_private_cards(&self) {
+        private_network::plug_in(&self.host, &self.assignment, &self.dir).await;
+    }
+
+    /// Someone else's hypervisor would put a rehearsal's clone on the real network, under the real name.
+    pub(super) fn require_isolation(&self) -> Result<(), HostError> {
+        let (vm, config) = (&self.assignment, &self.host.config);
+        let is_hooked = config.start_hook.is_some() || config.qemu_hook.is_some();
+        match is_hooked && vm.mode == Mode::DisksOnly && is_rehearsal(&vm.flock) {
+            true => Err(self.did_not_start(NOT_ISOLATED)),
+            false => Ok(()),
+        }
     }
 
     pub(super) async fn grants(&self) -> Result<Grants, HostError> {

@@ -159,6 +159,7 @@ impl Vm {
                     spec: &vm.spec,
                     boot_disk,
                     network,
+                    is_private: crate::is_rehearsal(&vm.flock),
                     grants,
                     kvm: self.host.kvm.borrow().unwrap_or(false),
                     cpu_model: config.cpu_model.as_deref(),

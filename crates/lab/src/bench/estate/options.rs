@@ -95,7 +95,7 @@ impl Options {
         let is_possible =
             |step: &Step| self.sites.is_none() || !matches!(step, Cut | Kill | Pause | Host);
         if self.steps.is_empty() {
-            let steady = [Wait, Protect, Wait, Kill, Pause, Host];
+            let steady = [Wait, Protect, Wait, Rehearse, Kill, Pause, Host];
             let planned = [Evacuate, Copied, Failback, Copied, Wait, History];
             let disasters = [Failover, Return, Copied, Cut, Failover, Return, Copied];
             let all = [&steady[..], &planned, &disasters, &[Outrun, Failover, Check]].concat();

@@ -67,7 +67,7 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
         ),
         ("Failover: until the tenth runs, s", worst(&failovers, "urgent_running_s"), 30.0),
         ("Until all run", worst(&failovers, "last_running_s"), 120.0),
-        ("Rehearsal: flocks that fail to boot", None, 0.0),
+        ("Rehearsal: flocks that do not pass", worst(&named(&["rehearse"]), "not_passed"), 0.0),
         ("Evacuation, until complete, s", worst(&named(&["evacuate"]), "seconds"), 300.0),
         ("Failback", worst(&named(&["failback"]), "seconds"), 300.0),
         (
