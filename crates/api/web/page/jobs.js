@@ -41,15 +41,22 @@ function outage({ pause_ms, downtime_s }) {
   return typeof downtime_s === "number" && `${downtime_s.toFixed(1)} s + boot`;
 }
 
+/** @param {Api.JobView} job */
+export const jobLink = (job) => (isPlan(job) ? planLink(job) : to(`jobs/${job.job}`));
+
+/** @param {Api.JobView} job */
+export function jobTitle(job) {
+  if (isPlan(job)) return html`<a href=${planLink(job)}>${planTitle(job)}</a>`;
+  const route = job.to && html` <span class="dim route">${job.from} → ${job.to}</span>`;
+  if (job.kind === "rehearse") return html`<a href=${to("protection")}>Rehearsal</a>${route}`;
+  return html`${capital(job.kind)} ${job.host ?? flockLink(job.project, job.flock)}${route}`;
+}
+
 /** @param {Api.JobLine[]} lines @param {Api.Overview} site */
 export function jobTable(lines, site) {
   const hasCosts = Boolean(site.whole);
   return table(lines, (it) => it.job.job, [
-    ["Job", ({ job }) => [
-      isPlan(job) ? html`<a href=${planLink(job)}>${planTitle(job)}</a>`
-        : html`${capital(job.kind)} ${job.host ?? (job.kind !== "rehearse" && flockLink(job.project, job.flock))} <span class="dim route">${job.to && `${job.from} → ${job.to}`}</span>`,
-      aside(html`<a class="id" href=${isPlan(job) ? planLink(job) : to(`jobs/${job.job}`)}>${job.job}</a>`),
-    ]],
+    ["Job", ({ job }) => [jobTitle(job), aside(html`<a class="id" href=${jobLink(job)}>${job.job}</a>`)]],
     ["State", state, "text"],
     hasCosts && ["Arrived", progress],
     hasCosts && ["Left", ({ job }) => toCome(job) && bytes(toCome(job)), "number"],

@@ -6,29 +6,27 @@ import { ago, clock, count, listed, span } from "./words.js";
 
 const ROWS = 10;
 
-/**
- * @typedef {{ project: string, flock: string, state: string, error?: string | null, notes?: string[], snapshot?: string | null, age_s?: number | null, ready_s?: number | null }} Row
- * @typedef {{ job: string, from: string, to: string, state: string, error?: string | null, started: string, ended?: string | null, passed: number, failed: number, notes?: string[], flocks: Row[] }} Rehearsal
- */
-
-/** @param {Rehearsal} report */
-const draw = ({ job, from, to, state, error, started, ended, passed, failed, notes, flocks }) => [
+/** @param {Api.Rehearsal} report */
+const draw = ({ job, from, to, state, error, started, ended, passed, failed, notes, flocks, project, match, check }) => [
   html`<p>${badge(state)} ${from} → ${to}, ${ended ? `ended ${clock(ended)}, ${ago(ended)}` : `begun ${clock(started)}`}</p>`,
   figures([{ name: "passed", value: passed, tone: "good" }, { name: "failed", value: failed, tone: "bad" }]),
-  [error, ...(notes ?? [])].map((text) => text && html`<p>${prose(text)}</p>`),
-  table(flocks.slice(0, ROWS), (it) => `${it.project}/${it.flock}`, [
+  [!failed && error, ...notes].map((text) => text && html`<p>${prose(text)}</p>`),
+  table(flocks, (it) => `${it.project}/${it.flock}`, [
     ["Flock", (it) => flockLink(it.project, it.flock)],
-    ["Result", (it) => [badge(it.state), aside(listed([it.error, ...(it.notes ?? [])], " "))], "text"],
+    ["Result", (it) => [badge(it.state), aside(listed([it.error, ...it.notes]) && prose(listed([it.error, ...it.notes], ". ")))], "text"],
     ["Snapshot", (it) => it.snapshot],
     ["Its age", (it) => typeof it.age_s === "number" && span(it.age_s), "number"],
     ["Ready after", (it) => typeof it.ready_s === "number" && span(it.ready_s), "number"],
   ]),
-  aside(passed + failed > ROWS ? `The ${count(ROWS)} worst, of job ${job}.` : `Job ${job}.`),
+  aside(listed([
+    `Job ${job}`, project && `only project ${project}`, match && `only ${match}`, check && `checked by ${check}`,
+    flocks.length === ROWS && `the ${count(ROWS)} worst flocks are listed`,
+  ])),
 ];
 
 /** @param {Api.Overview} site */
 export function rehearsalCard(site) {
-  /** @type {import("./client.js").Feed<Rehearsal>} */
+  /** @type {import("./client.js").Feed<Api.Rehearsal>} */
   const feed = ask("rehearsal", `/v1/rehearsals/last?limit=${ROWS}`, 5000);
   const isNone = feed.problem?.code === "not_found";
   if (isNone && !site.flocks.copy) return null;

@@ -3,8 +3,8 @@
 import { setting, to } from "./address.js";
 import { linkChart, spaceChart } from "./charts.js";
 import { ask } from "./client.js";
-import { jobTable } from "./jobs.js";
-import { aside, badge, bar, card, figures, flockLink, html, menu, nothing, prose, shown } from "./parts.js";
+import { jobLink, jobTable, jobTitle } from "./jobs.js";
+import { aside, badge, bar, card, figures, html, menu, nothing, prose, shown } from "./parts.js";
 import { planCard, planLink, planTitle } from "./plans.js";
 import { failoverVerdict, standingBy } from "./protection.js";
 import { ago, bytes, capital, clock, count, counted, listed, span } from "./words.js";
@@ -68,8 +68,8 @@ export function needs(site) {
   }
   all.push(...(whole ? siteNeeds(whole) : projectNeeds(site.flocks)));
   for (const { job } of failed_jobs) {
-    const text = html`${capital(job.kind)} of ${flockLink(job.project, job.flock)} failed: ${prose(job.error ?? "")}`;
-    all.push({ tone: "bad", text, when: job.ended ? `${clock(job.ended)}, ${ago(job.ended)}` : undefined, href: to(`jobs/${job.job}`) });
+    const text = html`${jobTitle(job)} failed: ${prose(job.error ?? "")}`;
+    all.push({ tone: "bad", text, when: job.ended ? `${clock(job.ended)}, ${ago(job.ended)}` : undefined, href: jobLink(job) });
   }
   const moreProblems = whole ? whole.problem_count - whole.problems.length : 0;
   const moreJobs = site.failed_job_count - failed_jobs.length;

@@ -102,6 +102,16 @@ test("a project's token sees only its own, and a refused one can sign in again",
   }
 });
 
+test("the last rehearsal's report is shown", async () => {
+  await west.go("protection");
+  await west.shows("#rehearsal", /No failover to this site has been rehearsed/);
+  /** @type {Api.Rehearsal} */
+  const { job, passed, failed, flocks } = await lab.run("site rehearse east west --match acme/s*");
+  assert.deepEqual([passed, failed], [1, 0]);
+  await west.shows("#rehearsal", new RegExp(`done east → west, ended .* 1 passed 0 failed .*acme/shop done.* ${flocks[0]?.snapshot} .*Job ${job}, only acme/s\\*`));
+  await west.fitPhone(["protection"], "rehearsed");
+});
+
 test("a quota that is too small shows before the disaster, as in the dry run", async () => {
   await lab.run("project set west globex --cpus 14");
   await west.go("protection");
