@@ -19,7 +19,7 @@ and all ran in one process behind relays, so that [its own queue](estate-on-mach
 
 ## What it still does not play
 
-- Rehearsals, which the product lacks, a lost rack, and a site that dies during an evacuation. Their rows say `not run`.
+- The boots of a rehearsal, a lost rack, and a site that dies during an evacuation. Their rows say `not run`.
 - The 3 TB flock. `bench/sites/measure.sh` moves one beside a `hold`.
 - A paused or isolated host. `host` only kills one.
 - A disk holds 128 MiB of base and at most 64 MiB of its own, so hosts' caches serve more of a boot than real ones would, and a first copy is small.
@@ -38,3 +38,16 @@ One machine, shared with builds, could not finish [an evacuation of 1,000 flocks
 
 The smallest cluster for that has about 140 cores a site: 50 for storage nodes, 48 for hosts, 24 for link nodes and 16 for voters. That is about what [the sizing rules](../docs/scale.md#sizing) ask for.
 Several nodes share each machine, so that their count is a true quarter. At 280 cores, 25 minutes cost 117 core-hours, and the full size would cost about 470. [The answers](where-the-time-goes.md#a-quarter-of-the-target-on-89-machines) showed that the storage machines were too small, and that the steps need 40 minutes.
+
+## The questions for a second run
+
+That run missed the targets for freshness and cost, and its evacuation never finished. Since then came [a brake on journals' moves](laggards.md), [admission of moves](admission.md) by the destination's lag, convoys on the link, rehearsals and waves.
+Each was measured on one crowded machine or on virtual time, with at most a few tens of MB/s. None has met the load that it was made for, and that load took over 100 cores. So:
+
+1. Do repeat copies keep up with 250 MB/s of writes now? How old are they, and what does a GB cost?
+2. Does the evacuation end? Do journals stay where they are, and what do the places for moves do?
+3. How long does a failover take with whole boots, how much work do the disks show as lost, and does every disk then read back right?
+4. What is busy and what waits in each of those, and would the full size be worth its cost yet?
+
+The cluster is the same but for two things. Storage machines have 4 cores, since their own overhead left too little of 2, and four voters share two machines. That is 360 cores, and 30 minutes cost 180 core-hours.
+So a gain is that of the code and of the cores together, and only processor seconds and counts compare fairly.
