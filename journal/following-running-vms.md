@@ -41,6 +41,9 @@ The mirror's socket was first to be passed as a descriptor, as the NBD server's 
 The import's lease decides who runs. A cancel, or the follower's parting, ends it in the transaction that finds it uncommitted. A follower whose commit has failed starts no guest until the site has said which happened.
 The site's own job launches the flock, so a follower that dies after the commit leaves nothing undone but its halted QEMUs.
 
+At first only a report could tell the follower of a cancel. On an idle machine the last upload heard of it sooner, and the follower ended with "the import has ended" in place of its job's outcome.
+The case had passed four times under a load of over 100, and then failed three times of three.
+
 A failed cutover goes back to following, since ending the job would cost the first copy again. The hosts are asked for room and networks before any guest is stopped.
 
 ## Figures

@@ -114,6 +114,20 @@ impl Line {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        self.left.run_until_cancelled(work).await.unwrap_or(Err(Error::Interrupted))
+        match self.left.run_until_cancelled(work).await {
+            Some(outcome) if !outcome.as_ref().is_err_and(is_end) => outcome,
+            _ => {
+                self.leave();
+                Err(Error::Interrupted)
+            }
+        }
+    }
+}
+
+/// Whether it says only that the follower is to leave. An upload may hear of a cancel before a report does.
+pub fn is_end(error: &Error) -> bool {
+    match error {
+        Error::Site(cause) => cause.code() == Code::NotFound,
+        _ => matches!(error, Error::Interrupted),
     }
 }

@@ -123,7 +123,7 @@ impl Follower {
         };
         join_all(self.guests.into_iter().map(detach)).await;
         match line.part(parting(&error)).await {
-            Ok(_) if matches!(error, Error::Interrupted) => Ok(()),
+            Ok(_) if line::is_end(&error) => Ok(()),
             _ => Err(error),
         }
     }
