@@ -1009,6 +1009,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
+- [A follower could start its guests again beside their flock](wrong-follower-restarts-guests-after-a-week.md)
 - [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
 - [A whole disk with a leftover GPT was called cut short](wrong-import-calls-whole-disk-with-stale-gpt-cut-short.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)

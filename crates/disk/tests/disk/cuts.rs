@@ -80,6 +80,18 @@ async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
     excess.await.unwrap();
     assert_ne!(testing::state(&site, "d").await.root, blank);
 
+    let kept_at = |node| {
+        let paths = crate::segments(&cluster, node);
+        let parts = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
+        let files = parts.map(|part| part.path()).chain(paths.clone()).flat_map(std::fs::metadata);
+        files.map(|file| std::os::unix::fs::MetadataExt::blocks(&file) * 512).sum::<u64>()
+    };
+    let is_freed = async || (1..256 << 20).contains(&(0..3).map(kept_at).max().unwrap());
+    for _ in 0..64 {
+        disk.write(0, data.clone(), false).await.unwrap();
+    }
+    eventually("a folded stream is freed", async || (0..3).all(|it| kept_at(it) < 256 << 20)).await;
+
     // What the nodes drop counts for an eighth, so even a stream that is never flushed ends its segment.
     let first = testing::journal_files(&cluster, "d").await.pop().unwrap();
     let mut written = 0;
@@ -89,13 +101,7 @@ async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
         written += data.len();
     }
     disk.write(0, data.clone(), false).await.unwrap();
-    let kept_bytes = || {
-        let paths = crate::segments(&cluster, 0);
-        let parts = paths.iter().flat_map(std::fs::read_dir).flatten().flatten();
-        let files = parts.map(|part| part.path()).chain(paths.clone()).flat_map(std::fs::metadata);
-        files.map(|file| std::os::unix::fs::MetadataExt::blocks(&file) * 512).sum::<u64>()
-    };
-    eventually("a folded stream is freed", async || (1..256 << 20).contains(&kept_bytes())).await;
+    eventually("only the new segment is kept", is_freed).await;
 
     // A segment ends once it holds 256 MiB, and holds only what was synced.
     let first = testing::journal_files(&cluster, "d").await.pop().unwrap();

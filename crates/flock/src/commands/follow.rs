@@ -73,7 +73,12 @@ impl Follows<'_> {
             match Lease::find(&tx, project, import).await?.map(|lease| lease.purpose) {
                 Some(Purpose::Import { .. }) => {}
                 Some(Purpose::Imported(_)) => return Ok(Order::Committed),
-                _ => return Ok(Order::Ended),
+                // A committed import is forgotten in time, so only its job can say that it never was.
+                _ => {
+                    let job = tx.get::<Job>(id).await?.filter(|job| job.flock.project == *project);
+                    let snapshot = job.ok_or_else(|| no_such_job(id))?.snapshot;
+                    return Ok(snapshot.map_or(Order::Ended, |_| Order::Committed));
+                }
             }
             let mut job = Job::<FollowTask>::load(&tx, id).await?;
             if let Some(parting) = &report.parting {
@@ -285,6 +290,25 @@ mod tests {
         flocks.catalog().put(&import, &lease).await.unwrap();
         flocks.job_cancel(None, &job).await.unwrap_err();
         assert_eq!(follows.report(acme, &import, parting).await, Ok(Order::Committed));
+    }
+
+    #[tokio::test]
+    async fn a_follower_that_is_back_after_a_week_does_not_restart_its_guests() {
+        let (west, acme) = (West::start().await, &name("acme"));
+        let (flocks, report) = (&west.flocks, &Report::default());
+        let (import, job) = &follow(flocks, "shop").await;
+        let commit_and_forget = |tx: Txn| async move {
+            let mut job: Job = Job { snapshot: Some(name("s")), ..Job::load(&tx, job).await? };
+            job.finish(&tx, None, Outcome::Done);
+            tx.delete::<Lease>(import);
+            Ok(())
+        };
+        flocks.transact(commit_and_forget).await.unwrap();
+        assert_eq!(Follows(flocks).report(acme, import, report).await, Ok(Order::Committed));
+
+        flocks.catalog().delete::<Job>(job).await.unwrap();
+        let forgotten = Follows(flocks).report(acme, import, report).await;
+        assert!(matches!(forgotten, Err(Error::NotFound(_))), "{forgotten:?}");
     }
 
     #[tokio::test]
