@@ -69,7 +69,7 @@ These are single runs, and the outages are as the moves report them.
 | A destination host is paused | 2.0, 5.3 | 1.1, 2.0 |
 
 **The first row misses the aim of 3 s, but the kill was not the cause.** Its three slowest flocks ended 30 s after the kill, and no job of theirs was taken over. Those that ended in the 10 s around the kill took at most 5.9 s, as did those before it.
-The machine was starved, and the run passed its time limit, so its disks were not read back. The other two runs' were. It has to be repeated on a quiet machine.
+The machine was starved, and the run passed its time limit, so its disks were not read back. The other two runs' were. [On a quiet machine](beside-the-release.md#200-flocks-evacuate-and-a-node-fails) the worst outage was 0.3 s.
 
 ## What is left
 
