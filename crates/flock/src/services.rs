@@ -9,6 +9,7 @@ use tokio_util::sync::CancellationToken;
 use crate::flocks::{Wiring, clock, outages, queue};
 use crate::{
     Flocks, commands, guests, homes, lock, pairing, plan, protect, repair, runner, tidy, transfer,
+    wave,
 };
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -41,6 +42,7 @@ pub fn start(
     transfer::start(&wiring);
     homes::start(&wiring);
     protect::start(&wiring);
+    wave::start(&wiring);
     plan::start(&wiring);
     flocks
 }

@@ -41,6 +41,7 @@ use std::path::Path;
 pub use agent::{MayAttach, end_guests, inherit_guests, kill_guests, start};
 pub use client::{Hosts, Warm};
 pub use config::Config;
+pub use cut::cut_each;
 pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
 pub use hook::HookError;
 pub use hypervisor::Doubt;

@@ -60,12 +60,8 @@ impl<'a> Pace<'a> {
     }
 
     fn precedence(&self) -> Precedence {
-        match self.priority {
-            _ if self.last_outran || self.outruns.load(Relaxed) => Precedence::Last,
-            Priority::High => Precedence::High,
-            Priority::Normal => Precedence::Normal,
-            Priority::Low => Precedence::Low,
-        }
+        let outruns = self.last_outran || self.outruns.load(Relaxed);
+        if outruns { Precedence::Last } else { precedence_of(self.priority) }
     }
 
     /// Runs `pull` at its precedence, and keeps the verdict for the flock's next copy.
@@ -103,6 +99,14 @@ impl<'a> Pace<'a> {
             Ok(())
         };
         self.runner.update(store).await
+    }
+}
+
+pub fn precedence_of(priority: Priority) -> Precedence {
+    match priority {
+        Priority::High => Precedence::High,
+        Priority::Normal => Precedence::Normal,
+        Priority::Low => Precedence::Low,
     }
 }
 

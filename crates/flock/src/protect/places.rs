@@ -37,9 +37,12 @@ impl Places {
     }
 
     /// A place in the backlog is good for one cut.
-    pub fn leave(&mut self) -> Leave {
-        let is_granted = std::mem::take(&mut self.is_granted);
-        if self.is_backed_up && !is_granted { Leave::Wait } else { Leave::All }
+    pub fn leave(&mut self, may_ride: bool) -> Leave {
+        match (self.is_backed_up, std::mem::take(&mut self.is_granted)) {
+            (true, false) => Leave::Wait,
+            (false, false) if may_ride => Leave::Wave,
+            _ => Leave::All,
+        }
     }
 
     /// Keeps the place of a `cut` that is under way, and any in the backlog for that or for a copy.

@@ -4,7 +4,7 @@
 //! is kept in memory, so any node can take a schedule over, and two that both do start nothing twice.
 //!
 //! Snapshots do not wait for copies: they go on while the link is down, and the next copy sends the
-//! newest. See journal/schedules.md.
+//! newest. See journal/schedules.md. Among many schedules, a routine turn is left to a [`wave`].
 
 use std::collections::BTreeMap;
 use std::future::pending;
@@ -34,6 +34,7 @@ use crate::repair::{mend, reprieve};
 use crate::retention::pruning::Pruning;
 use crate::runner::interrupt;
 use crate::transfer::{self, outgoing};
+use crate::wave::{self, Rider, Seat, Waves};
 use crate::{Error, Flocks, Result, Usage};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -61,6 +62,11 @@ struct Followed {
 }
 
 pub async fn run(flocks: Flocks) {
+    let (waves, rolling) = Waves::new(flocks.clone());
+    tokio::join!(follow_all(flocks, waves), rolling);
+}
+
+async fn follow_all(flocks: Flocks, waves: Waves) {
     let catalog = flocks.catalog();
     let (mut schedules, mut members) =
         tokio::join!(catalog.mirror::<Schedule>(""), catalog.members_loaded());
@@ -83,8 +89,13 @@ pub async fn run(flocks: Flocks) {
             let time = unchanged.as_ref().map(|(_, time)| *time);
             let followed = tasks.entry(path.clone()).or_insert_with(|| {
                 let (unchanged, changes) = watch::channel(time);
-                let task =
-                    tokio::spawn(follow(flocks.clone(), path.clone(), plan.clone(), changes));
+                let task = tokio::spawn(follow(
+                    flocks.clone(),
+                    path.clone(),
+                    plan.clone(),
+                    changes,
+                    waves.seat(),
+                ));
                 let task = AbortOnDropHandle::new(task);
                 Followed { task, plan: plan.clone(), is_owed: *is_owed, unchanged }
             });
@@ -102,20 +113,20 @@ pub async fn run(flocks: Flocks) {
     }
 }
 
-async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged) {
+async fn follow(flocks: Flocks, path: String, plan: Plan, unchanged: Unchanged, seat: Seat) {
     let flocks = flocks.errand_from_known();
     let checks = stock::watch(&flocks, &path, &plan, unchanged.clone());
     tokio::select! {
         biased;
-        () = Priority::Background.run(take_turns(&flocks, &path, unchanged)) => {}
+        () = Priority::Background.run(take_turns(&flocks, &path, unchanged, seat)) => {}
         () = Priority::Background.run(checks) => {}
     }
 }
 
-async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
+async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged, mut seat: Seat) {
     let (deadline, mut places) = (flocks.deadlines.add(path), Places::default());
     loop {
-        match take_turn(flocks, path, &deadline, &mut unchanged, &mut places).await {
+        match take_turn(flocks, path, &deadline, &mut unchanged, &mut places, &mut seat).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -130,6 +141,8 @@ async fn take_turns(flocks: &Flocks, path: &str, mut unchanged: Unchanged) {
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Leave {
     All,
+    /// The same, but a cut that a wave can make is left to one.
+    Wave,
     /// Nothing that would join the standby's queue, unless the cut is [`DEFERRAL_MAX`] late.
     Wait,
     /// No cut.
@@ -144,6 +157,7 @@ pub(super) struct Rest {
     copy: Option<String>,
     next_cut: Option<Duration>,
     put_off: Option<PutOff>,
+    rider: Option<Rider>,
     /// See [`Plan::restored`].
     restored: BTreeMap<Name, Term>,
 }
@@ -159,6 +173,8 @@ enum PutOff {
     Queued,
     /// See [`Leave::Wait`].
     Unplaced,
+    /// See [`Leave::Wave`].
+    Riding,
 }
 
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
@@ -168,10 +184,11 @@ async fn take_turn(
     deadline: &Deadline,
     unchanged: &mut Unchanged,
     places: &mut Places,
+    seat: &mut Seat,
 ) -> Result<bool> {
-    let (entered, leave) = (places.enter(flocks).await, places.leave());
+    let (entered, leave) = (places.enter(flocks).await, places.leave(seat.is_open()));
     let rest = |tx| async move { act(flocks, &tx, path, Timestamp::now(), leave).await };
-    let Some(Rest { flock, protection, copy, next_cut, put_off, restored }) =
+    let Some(Rest { flock, protection, copy, next_cut, put_off, rider, restored }) =
         flocks.transact(rest).await?
     else {
         return Ok(false);
@@ -180,6 +197,10 @@ async fn take_turn(
     places.keep(is_cutting.then_some(entered), copy.is_some());
     places.note(&flock, protection.as_ref(), put_off == Some(PutOff::Queued));
     deadline.set(protection.as_ref());
+    if let Some(rider) = rider {
+        seat.ride(rider).await;
+        return Ok(true);
+    }
     let catalog = flocks.catalog();
     let copied = async {
         let Some(id) = &copy else { return pending().await };
@@ -252,7 +273,7 @@ pub(super) async fn act(
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     schedule.plan.follow_home(&flock);
-    let (mut rest, mut put_off) = ((None, None), None);
+    let (mut rest, mut put_off, mut rider) = ((None, None), None, None);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         let awaits_locks = prune(tx, &mut flock, &schedule, &flocks.name).await?;
         let (slot, left) = slot(&flock, rule.every, now);
@@ -271,6 +292,7 @@ pub(super) async fn act(
                 cuts.into_iter().flatten().all(|at| self::slot(&flock, rule.every, at).0 != slot);
             let retry = retry::pause(flocks, tx, &flock, &schedule, now).await?;
             if leave != Leave::Copy && (is_due || retry == Some(Duration::ZERO)) {
+                let leave = if leave == Leave::Wave && !is_due { Leave::All } else { leave };
                 put_off =
                     cut_if_changed(flocks, tx, (&mut flock, &mut schedule), now, leave).await?;
                 if !is_due && put_off.is_none() {
@@ -286,11 +308,15 @@ pub(super) async fn act(
             let cutting =
                 schedule.cut.as_ref().filter(|(_, job)| job.is_some() && *job == flock.busy);
             let awaited = cutting.and_then(|(began, _)| left_of(CUT_PATIENCE, *began, now));
-            let may_begin = awaited.is_none() && put_off != Some(PutOff::Unplaced);
+            let may_begin =
+                awaited.is_none() && !matches!(put_off, Some(PutOff::Unplaced | PutOff::Riding));
             let copy = copy(flocks, tx, &flock, &mut schedule, rule, may_begin).await?;
             let refused = was_refused_here(tx, &schedule).await?.then_some(REFUSAL_PERIOD);
             let retry = retry.filter(|pause| !pause.is_zero());
             rest = (copy, [Some(left), refused, awaited, retry].into_iter().flatten().min());
+            if put_off == Some(PutOff::Riding) {
+                rider = Some(Rider::new(tx, &flock, &schedule, rule).await?);
+            }
         }
     }
     if flock != before.0 {
@@ -307,6 +333,7 @@ pub(super) async fn act(
         copy: rest.0,
         next_cut: rest.1,
         put_off,
+        rider,
         restored: schedule.plan.restored,
     }))
 }
@@ -333,6 +360,9 @@ async fn cut_if_changed(
     }
     if may_wait && leave == Leave::Wait {
         return Ok(Some(PutOff::Unplaced));
+    }
+    if leave == Leave::Wave && wave::can_cut(flocks, flock, schedule) {
+        return Ok(Some(PutOff::Riding));
     }
     schedule.cut = Some((now, cut(flocks, tx, flock).await?));
     // A job prunes when it lists its snapshot.
@@ -489,8 +519,9 @@ async fn copy(
     {
         schedule.is_owed = true;
     }
-    let was_tried = !schedule.is_owed
-        && schedule.copy.as_ref().is_some_and(|(tried, _)| *tried == entry.label.id);
+    // A wave gives no reason for what it has left behind, so that was no try.
+    let is_try = |(sent, by): &(String, String)| *sent == entry.label.id && !wave::is_id(by);
+    let was_tried = !schedule.is_owed && schedule.copy.as_ref().is_some_and(is_try);
     if was_tried && !was_refused_here(tx, schedule).await? {
         return Ok(None);
     }

@@ -7,17 +7,20 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Node, Txn};
+use format::Name;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use rpc::Router;
 use serde::{Deserialize, Serialize};
+use site::HoldRecord;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::handover::Arrival;
 use crate::network::DEFAULT_PROJECT;
 use crate::records::{Cargo, Flock, Incoming, Job, Key, Run};
-use crate::{Flocks, Result};
+use crate::{Flocks, Result, wave};
 
 /// Several times what a small copy takes across an ocean.
 const ROUND_TIME_MIN: Duration = Duration::from_secs(2);
@@ -26,7 +29,7 @@ const NOISE_MAX: Duration = Duration::from_secs(1);
 /// A failover then goes on with the snapshot before.
 const LIFTING_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// The rounds at this node that have all their data, and only wait to be committed. By job.
+/// The rounds at this node that have all their data, and only wait to be committed. By job or wave.
 #[derive(Default)]
 pub struct Veils(Mutex<HashMap<String, CancellationToken>>);
 
@@ -59,31 +62,42 @@ pub fn serve(flocks: &Flocks, router: &Router) {
     });
 }
 
-/// Has the flock's newest snapshot committed now, if all of it is here.
+/// Has the flock's newest snapshots committed now, if all of them is here.
 ///
 /// Only for a failover, which takes an admin. A project could time it to learn when the last chunk came.
 pub async fn lift(flocks: &Flocks, key: &Key) -> Result<()> {
     let find = |tx: Txn| async move {
-        let newest = Flock::find(&tx, key).await?.and_then(|mut flock| flock.snapshots.pop());
-        let Some(transfer) = newest.and_then(|entry| entry.arriving) else { return Ok(None) };
-        Ok(tx.get::<Run>(&transfer.id).await?.map(|run| (transfer.id, run.runner)))
+        let Some(mut flock) = Flock::find(&tx, key).await? else { return Ok((None, Vec::new())) };
+        let waves = wave::holds::of_site(&tx, &flock.standing.term.home).await?;
+        let job = match flock.snapshots.pop().and_then(|entry| entry.arriving) {
+            Some(it) => tx.get::<Run>(&it.id).await?.map(|run| (it.id, run.runner)),
+            None => None,
+        };
+        Ok((job, waves))
     };
-    let (found, members) = (flocks.transact(find).await?, flocks.members());
-    let Some((job, node)) = found.and_then(|(job, node)| Some((job, members.get(&node)?.peer())))
-    else {
-        return Ok(());
+    let ((job, waves), members) = (flocks.transact(find).await?, flocks.members());
+    let had_veil = async |id: &String, node: &Name| {
+        let Some(node) = members.get(node).map(Node::peer) else { return false };
+        let lifted = flocks.site.endpoint().call(&node, &Lift(id.clone()), LIFTING_TIME_MAX).await;
+        lifted.unwrap_or(false)
     };
-    let lifted = async {
+    let of_job = async {
         let is_closed = |job: Option<&Job>| {
             job.and_then(Job::narrow::<Incoming>).is_none_or(|job| job.task.transfer.is_none())
         };
-        if let Ok(true) =
-            flocks.site.endpoint().call(&node, &Lift(job.clone()), LIFTING_TIME_MAX).await
+        if let Some((job, node)) = &job
+            && had_veil(job, node).await
         {
-            _ = flocks.catalog().wait(&job, is_closed).await;
+            _ = flocks.catalog().wait(job, is_closed).await;
         }
     };
-    _ = timeout(LIFTING_TIME_MAX, lifted).await;
+    let of_wave = async |(wave, node): &(String, Name)| {
+        if members.is_running(node) && had_veil(wave, node).await {
+            _ = flocks.catalog().wait::<HoldRecord>(wave, |hold| hold.is_none()).await;
+        }
+    };
+    let of_waves = join_all(Vec::from_iter(waves.iter().map(of_wave)));
+    _ = timeout(LIFTING_TIME_MAX, join(of_job, of_waves)).await;
     Ok(())
 }
 
@@ -91,7 +105,14 @@ pub async fn lift(flocks: &Flocks, key: &Key) -> Result<()> {
 pub async fn wait(job: &Job<Incoming>, cargo: &Cargo, began: Instant) {
     let sets_pause =
         job.task.arrival == Some(Arrival::Expected) && (cargo.urgent || cargo.round > 1);
-    if !sets_pause && job.flock.project.as_str() != DEFAULT_PROJECT {
+    if !sets_pause {
+        hide_from([&job.flock.project], began).await;
+    }
+}
+
+/// Waits before the commit of what these projects' copies have brought since they `began`.
+pub async fn hide_from(projects: impl IntoIterator<Item = &Name>, began: Instant) {
+    if projects.into_iter().any(|project| project.as_str() != DEFAULT_PROJECT) {
         let noise = NOISE_MAX.mul_f64(rand::random());
         tokio::time::sleep_until(Instant::now().max(began + ROUND_TIME_MIN) + noise).await;
     }

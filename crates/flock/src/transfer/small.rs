@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use catalog::Txn;
+use format::Name;
 use link::Wanted;
 use tokio::time::timeout;
 
 use super::room;
 use super::wire::{Body, Letter, Small, Want};
-use crate::records::{Cargo, Job, LIMITS_KEY, Outgoing, SnapshotRef, is_scheduled};
+use crate::records::{Cargo, Flock, Job, LIMITS_KEY, Outgoing, SnapshotRef, is_scheduled};
 use crate::{Flocks, Limits, Result};
 
 /// A copy that takes longer to measure counts as large.
@@ -21,14 +22,17 @@ pub async fn without_waiting(flocks: &Flocks, letter: &Letter) -> Result<Option<
     if asked.until != Want::ClosedSoon {
         return Ok(None);
     }
-    let is_held =
-        flocks.catalog().get::<Limits>(LIMITS_KEY).await?.is_some_and(|it| it.copies == 0);
+    let is_held = is_queue_held(flocks).await?;
     let mut offer = letter.clone();
     if let Body::Job(asked) = &mut offer.body {
         asked.until = Want::Nothing;
         asked.small.take_if(|_| is_held);
     }
     Ok(Some(offer))
+}
+
+pub async fn is_queue_held(flocks: &Flocks) -> Result<bool> {
+    Ok(flocks.catalog().get::<Limits>(LIMITS_KEY).await?.is_some_and(|it| it.copies == 0))
 }
 
 /// What a copy's disks are to be compared with.
@@ -45,24 +49,34 @@ impl Unmeasured {
             asked.cargo.as_ref().filter(|_| is_scheduled(&job.id) && !job.task.is_unoffered);
         let Some(cargo) = offered else { return Ok(None) };
         let Some(flock) = job.find_flock(tx).await? else { return Ok(None) };
+        Self::against_shared(tx, &flock, &job.task.to, cargo).await.map(Some)
+    }
+
+    /// Compares them with the flock's newest snapshot that site `to` holds.
+    pub async fn against_shared(tx: &Txn, flock: &Flock, to: &Name, cargo: &Cargo) -> Result<Self> {
         let is_shared = |base: &&SnapshotRef| {
-            flock.entry_by_id(&base.id).is_some_and(|entry| entry.shared.contains(&job.task.to))
+            flock.entry_by_id(&base.id).is_some_and(|entry| entry.shared.contains(to))
         };
         let basis = cargo.bases.iter().find(is_shared);
         let cargo = Cargo { bases: Vec::from_iter(basis.cloned()), ..cargo.clone() };
-        let mut wanted = super::cargo::unpack(&cargo, tx, &job.flock, None).await?;
+        let mut wanted = super::cargo::unpack(&cargo, tx, &flock.key, None).await?;
         wanted.retain(|it| Some(it.root) != it.basis);
-        Ok(Some(Self { basis: basis.map(|it| it.id.clone()), wanted }))
+        Ok(Self { basis: basis.map(|it| it.id.clone()), wanted })
+    }
+
+    /// `None` unless the copy is found to be small within this time.
+    pub async fn measure(self, flocks: &Flocks, time: Duration) -> Option<Small> {
+        let added_bytes =
+            timeout(time, room::added_bytes(flocks, &self.wanted)).await.ok()?.ok()?;
+        (added_bytes <= Small::BYTES_MAX).then_some(Small { basis: self.basis, added_bytes })
     }
 
     /// Has the offer say so if the copy is small, and then wait for its end.
     pub async fn mark(self, flocks: &Flocks, offer: &mut Letter) {
-        let measured = timeout(MEASURING_TIME_MAX, room::added_bytes(flocks, &self.wanted)).await;
-        if let (Ok(Ok(added_bytes @ ..=Small::BYTES_MAX)), Body::Job(asked)) =
-            (measured, &mut offer.body)
+        if let (Some(small), Body::Job(asked)) =
+            (self.measure(flocks, MEASURING_TIME_MAX).await, &mut offer.body)
         {
-            asked.small = Some(Small { basis: self.basis, added_bytes });
-            asked.until = Want::ClosedSoon;
+            (asked.small, asked.until) = (Some(small), Want::ClosedSoon);
         }
     }
 }

@@ -205,6 +205,14 @@ impl Writers for Cutting {
         check_disks(vms, is_forced).await
     }
 
+    async fn check(&self, vms: &[VmId]) -> Result<(), HostError> {
+        let served = |id: &VmId| {
+            let vm = self.0.find(id).filter(|vm| vm.is_served());
+            vm.ok_or_else(|| HostError::NotAssigned { vm: id.vm.clone() })
+        };
+        check_disks(vms.iter().map(served).collect::<Result<_, _>>()?, false).await
+    }
+
     fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError> {
         let (mut found, mut held) = (Vec::new(), Vec::new());
         for id in vms {

@@ -60,6 +60,9 @@ pub trait Writers: Send + Sync + 'static {
         is_forced: bool,
     ) -> impl Future<Output = Result<(), HostError>> + Send;
 
+    /// As [`Self::ready`], for a coordinator that has not locked the flock. It starts and reads nothing.
+    fn check(&self, vms: &[VmId]) -> impl Future<Output = Result<(), HostError>> + Send;
+
     fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError>;
 
     /// Lets writes go on before it first waits, then makes the noted positions durable.
@@ -115,31 +118,55 @@ impl Drop for Pause {
     }
 }
 
-/// Answers coordinators on `router`. `first_ticket` should be random.
-pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: Ticket) {
-    let side = Arc::new((writers, Mutex::new(Participant::<(W::Held, Pause)>::new(first_ticket))));
-    router.handle_with(&side, |side, _, Ready { vms, is_forced }| async move {
-        side.0.ready(&vms, is_forced).await
-    });
-    router.handle_with(&side, |side, call: Call, HoldWrites(vms)| async move {
+/// A host's part in every cut.
+pub(super) struct Side<W: Writers> {
+    pub writers: Arc<W>,
+    holds: Mutex<Participant<(W::Held, Pause)>>,
+}
+
+impl<W: Writers> Side<W> {
+    pub fn hold(self: &Arc<Self>, call: &Call, vms: &[VmId]) -> Result<Ticket, HostError> {
         let (watchdog, ended) = oneshot::channel();
-        let held = (side.0.hold(&vms)?, Pause { began: Instant::now(), _watchdog: watchdog });
-        let ticket = side.1.lock().hold(held);
+        let held = (self.writers.hold(vms)?, Pause { began: Instant::now(), _watchdog: watchdog });
+        let ticket = self.holds.lock().hold(held);
+        let (side, closed) = (self.clone(), call.closed.clone());
         tokio::spawn(async move {
-            let waiting = call.closed.run_until_cancelled(ended);
+            let waiting = closed.run_until_cancelled(ended);
             let _whichever_came_first = tokio::time::timeout(HOLD_TIME_MAX, waiting).await;
-            side.1.lock().release(ticket);
+            side.abandon(ticket);
         });
         Ok(ticket)
-    });
-    router.handle_with(&side, |side, _, Release { ticket, hold, is_forced }| async move {
-        let (held, pause) = side.1.lock().release(ticket)?;
+    }
+
+    /// `None` if the hold was broken.
+    pub async fn release(
+        &self,
+        ticket: Ticket,
+        hold: &Hold,
+        is_forced: bool,
+    ) -> Option<Result<Share, HostError>> {
+        let (held, pause) = self.holds.lock().release(ticket)?;
         drop(pause);
-        Some(side.0.finish(held, &hold, is_forced).await)
+        Some(self.writers.finish(held, hold, is_forced).await)
+    }
+
+    pub fn abandon(&self, ticket: Ticket) {
+        self.holds.lock().release(ticket);
+    }
+}
+
+/// Answers coordinators on `router`. `first_ticket` should be random.
+pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: Ticket) {
+    let side = Arc::new(Side { writers, holds: Mutex::new(Participant::new(first_ticket)) });
+    router.handle_with(&side, |side, _, Ready { vms, is_forced }| async move {
+        side.writers.ready(&vms, is_forced).await
     });
-    router.handle_with(&side, |side, _, Abandon(ticket)| async move {
-        side.1.lock().release(ticket);
+    router.handle_with(&side, |side, call, HoldWrites(vms)| async move { side.hold(&call, &vms) });
+    router.handle_with(&side, |side, _, Release { ticket, hold, is_forced }| async move {
+        side.release(ticket, &hold, is_forced).await
     });
+    router.handle_with(&side, |side, _, Abandon(ticket)| async move { side.abandon(ticket) });
+    super::bundle::serve(router, &side);
 }
 
 /// Runs one cut. Once writes may be held it carries on even if this future is dropped, so that

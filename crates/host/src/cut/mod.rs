@@ -6,8 +6,10 @@
 //! by itself, and that voids the cut. So timeouts decide how long guests may pause, and never
 //! whether a cut is right.
 //!
-//! `machine` makes the decisions, and `driver` carries them over the network.
+//! `machine` makes the decisions, and `driver` carries them over the network. `bundle` does that for
+//! many flocks at once.
 
+mod bundle;
 mod driver;
 mod machine;
 #[cfg(test)]
@@ -15,4 +17,5 @@ mod model;
 #[cfg(test)]
 mod simulation;
 
+pub use bundle::cut_each;
 pub use driver::{Writers, coordinate, participate};

@@ -44,6 +44,10 @@ impl Writers for Arc<Counter> {
         Ok(())
     }
 
+    async fn check(&self, _: &[VmId]) -> Result<(), HostError> {
+        Ok(())
+    }
+
     fn hold(&self, _: &[VmId]) -> Result<Held, HostError> {
         self.holds.fetch_add(1, Relaxed);
         Ok(Held(self.clone(), self.written.load(Relaxed)))

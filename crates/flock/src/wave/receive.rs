@@ -1,0 +1,232 @@
+//! The standby's half of a wave: admitting its copies, bringing them under one hold, and listing them.
+//!
+//! A wave may be late or repeated. It can add only a snapshot that is newer than all that its flock has had here, from
+//! the home that the flock has here, so it never brings back what was deleted, and never overtakes a promotion.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::Txn;
+use format::Name;
+use futures::future::join_all;
+use link::{Transfer, Wanted};
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+use site::{Damage, Hold};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+
+use super::holds;
+use super::together::together;
+use crate::handover::{Standing, Term};
+use crate::pairing::partner::{self, Epochs};
+use crate::pairing::site_list;
+use crate::project::turnover::{self, Uncounted};
+use crate::protect::{pace, scheduler};
+use crate::records::{Cargo, Flock, Key, News, Schedule};
+use crate::transfer::wire::{Body, Letter, Small, decode};
+use crate::transfer::{answer, blur, cargo, hold, room, small};
+use crate::{Error, Flocks, Priority, Result};
+
+/// After half of it each copy goes on by itself, so that a slow one takes no other with it.
+pub const PULL_TIME_MAX: Duration = Duration::from_secs(12);
+const STATS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A [`Wave`], encoded as a letter is. The answer has, for each copy that is now listed, its part of the link's bytes.
+#[derive(Serialize, Deserialize)]
+pub struct Post(pub Epochs, pub Bytes);
+
+rpc::method!(Post, "flock.wave.v1" -> Result<Vec<Option<u64>>>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Wave {
+    pub priority: Priority,
+    pub offers: Vec<(Offer, Small)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Offer {
+    pub flock: Key,
+    pub lineage: String,
+    pub term: Term,
+    /// The version of its schedule's plan.
+    pub plan: (Term, u64),
+    pub news: News,
+    pub cargo: Cargo,
+}
+
+/// A copy that has been admitted.
+struct Coming<'a> {
+    /// Among the wave's offers.
+    place: usize,
+    offer: &'a Offer,
+    added_bytes: u64,
+    wanted: Vec<Wanted>,
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, Post(epochs, bytes)| async move {
+        let (from, wave) = (&flocks.caller(&call).await?, &decode(&bytes)?);
+        let receiver = Receiver { flocks: &flocks, from, epochs };
+        catalog::Priority::Background.run(Box::pin(receiver.receive(wave))).await
+    });
+}
+
+pub(super) struct Receiver<'a> {
+    pub flocks: &'a Flocks,
+    pub from: &'a Name,
+    pub epochs: Epochs,
+}
+
+impl Receiver<'_> {
+    pub async fn receive(&self, wave: &Wave) -> Result<Vec<Option<u64>>> {
+        let (flocks, mut costs) = (self.flocks, vec![None; wave.offers.len()]);
+        if small::is_queue_held(flocks).await? {
+            return Ok(costs);
+        }
+        let admitted = together(flocks, &wave.offers, |tx, (offer, small)| async move {
+            Box::pin(self.admit(&tx, offer, small)).await
+        });
+        let mut projects = BTreeMap::<_, Vec<_>>::new();
+        for (place, (wanted, (offer, small))) in
+            admitted.await.into_iter().zip(&wave.offers).enumerate()
+        {
+            if let Some(wanted) = wanted {
+                site_list::learn(flocks, &offer.cargo.sites).await?;
+                let coming = Coming { place, offer, added_bytes: small.added_bytes, wanted };
+                projects.entry(&offer.flock.project).or_default().push(coming);
+            }
+        }
+        let bytes = projects.values().flatten().map(|it| it.added_bytes).sum();
+        let room = room::ample_for(flocks, bytes).await.filter(|_| !projects.is_empty());
+        let (Some(room), id) = (room, &holds::new_id(flocks, self.from)) else { return Ok(costs) };
+        let open = |tx: Txn| async move {
+            let (hold, reserved) = tokio::try_join!(
+                holds::open(&tx, id, Hold::TRANSFER),
+                room::reserve(&tx, id, bytes, Some(room))
+            )?;
+            reserved.map(|()| hold).map_err(|_| Error::Full("its room is reserved".into()))
+        };
+        let (hold, began) = (&flocks.transact(open).await?, Instant::now());
+        let transfer = |project: &Name| Transfer {
+            id: format!("{id}/{project}"),
+            from: self.from.clone(),
+            hold: hold.clone(),
+            project: Some(project.clone()),
+        };
+        let shares = Vec::from_iter(projects.iter().map(|(project, all)| (transfer(project), all)));
+        let pulls = shares.iter().map(|(transfer, all)| self.bring(transfer, all, wave.priority));
+        let whole = join_all(Vec::from_iter(pulls)).await.concat();
+        flocks.veils.wear(id, blur::hide_from(projects.keys().copied(), began)).await;
+        let listed = together(flocks, &whole, |tx, (coming, transfer, _)| async move {
+            Box::pin(self.list(&tx, coming.offer, transfer)).await
+        });
+        for (listed, (coming, _, link_bytes)) in listed.await.into_iter().zip(&whole) {
+            costs[coming.place] = listed.map(|()| *link_bytes);
+        }
+        holds::close(flocks, id).await;
+        Ok(costs)
+    }
+
+    /// The flock, if the offer's snapshot is simply the next of a copy that is at rest.
+    async fn expecting(&self, tx: &Txn, offer: &Offer) -> Result<Option<Flock>> {
+        let path = &offer.flock.path();
+        let (flock, schedule, damage, is_admitted, is_paired) = tokio::join!(
+            Flock::find_of(tx, &offer.flock, &offer.lineage),
+            tx.get::<Schedule>(path),
+            tx.get::<Damage>(path),
+            partner::admits(tx, self.from, self.epochs),
+            self.flocks.require_destination(tx, self.from)
+        );
+        let (Some(flock), Some(schedule), Some(label)) = (flock?, schedule?, &offer.cargo.snapshot)
+        else {
+            return Ok(None);
+        };
+        let is_expected = is_admitted?
+            && is_paired.is_ok()
+            && offer.term.home == *self.from
+            && flock.standing == (Standing { term: offer.term.clone(), live: false })
+            && (flock.disks.is_none() && flock.moving.is_none() && !flock.unconfirmed)
+            && flock.snapshots.iter().all(|it| it.arriving.is_none() && it.label.id != label.id)
+            && (label.is_scheduled() && label.term.as_ref() == Some(&offer.term))
+            && Some(label.order()) > flock.last_order()
+            && flock.require_free(&label.name).is_ok()
+            && offer.cargo.description.with_holes().is_empty()
+            && schedule.plan.version == offer.plan
+            && schedule.rule_at(&flock, &self.flocks.name).is_some()
+            && !schedule.outruns
+            && damage?.is_none_or(|it| it == Damage::default());
+        Ok(is_expected.then_some(flock))
+    }
+
+    /// What to ask the link for, unless the offer of a job would be refused or queued. It stores nothing.
+    async fn admit(&self, tx: &Txn, offer: &Offer, small: &Small) -> Result<Option<Vec<Wanted>>> {
+        let is_small =
+            |flock: &Flock| small.added_bytes <= Small::BYTES_MAX && small.holds_for(flock);
+        let Some(flock) = self.expecting(tx, offer).await?.filter(is_small) else {
+            return Ok(None);
+        };
+        let Offer { flock: key, lineage, cargo, .. } = offer;
+        let letter = Letter::with_no_term(self.flocks, key, lineage, Body::Notice);
+        let refusal = answer::obstacle(self.flocks, tx, &letter, false, cargo, &flock).await;
+        // The commit takes what it needs of a quota.
+        tx.discard_writes();
+        if refusal?.is_some() {
+            return Ok(None);
+        }
+        cargo::unpack(cargo, tx, key, None).await.map(Some)
+    }
+
+    /// Brings one project's copies. Returns those that are whole, each with its part of the link's bytes.
+    async fn bring<'c>(
+        &self,
+        transfer: &'c Transfer,
+        all: &'c [Coming<'c>],
+        priority: Priority,
+    ) -> Vec<(&'c Coming<'c>, &'c Transfer, u64)> {
+        let (flocks, project) = (self.flocks, &all[0].offer.flock.project);
+        if turnover::require_modest(flocks, project).await.is_err() {
+            return Vec::new();
+        }
+        let arrives = async |wanted: &[Wanted]| {
+            let pull = flocks.link.pull(transfer, wanted, watch::Sender::default());
+            matches!(timeout(PULL_TIME_MAX / 2, pull).await, Ok(Ok(())))
+        };
+        let pulling = async {
+            if arrives(&Vec::from_iter(all.iter().flat_map(|it| &it.wanted).copied())).await {
+                return vec![true; all.len()];
+            }
+            join_all(Vec::from_iter(all.iter().map(|it| arrives(&it.wanted)))).await
+        };
+        let are_whole = tokio::select! {
+            biased;
+            are_whole = pulling => are_whole,
+            () = flocks.link.keep_precedence(transfer, || pace::precedence_of(priority)) => Vec::new(),
+        };
+        let stats =
+            timeout(STATS_TIMEOUT, flocks.link.stats(&transfer.id)).await.unwrap_or_default();
+        drop(Uncounted { flocks, project, bytes: stats.landed_bytes });
+        let added = all.iter().map(|it| it.added_bytes).sum::<u64>().max(1);
+        let part =
+            |it: &Coming| (stats.link_bytes as f64 * it.added_bytes as f64 / added as f64) as u64;
+        let whole = all.iter().zip(are_whole).filter(|(_, is_whole)| *is_whole);
+        whole.map(|(it, _)| (it, transfer, part(it))).collect()
+    }
+
+    pub async fn list(&self, tx: &Txn, offer: &Offer, walked: &Transfer) -> Result<Option<()>> {
+        let (flock, is_intact) =
+            tokio::join!(self.expecting(tx, offer), hold::is_intact(tx, walked));
+        let (Some(mut flock), Some(label), Ok(true)) = (flock?, &offer.cargo.snapshot, is_intact)
+        else {
+            return Ok(None);
+        };
+        flock.hear(&offer.news);
+        let entry = flock.put_snapshot(tx, label, &offer.cargo.description, None);
+        entry.shared.insert(self.from.clone());
+        Schedule::note_arrival(tx, &flock, label).await?;
+        scheduler::displace(tx, &mut flock, &self.flocks.name).await?;
+        flock.save(tx);
+        Ok(Some(()))
+    }
+}
