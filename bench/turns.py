@@ -147,7 +147,7 @@ class Estate:
         list(POOL.map(lambda name: self.call("east", f"flocks/{name}/protect", rule), self.names))
 
     def copies(self, began: float, ended: float) -> list[float]:
-        """How long each copy took that ended well in that time."""
+        """How long each copy's job took that ended well in that time."""
         times, after = [], ""
         while True:
             page = self.apis["east"].ok("GET", f"/v1/jobs?limit=1000&state=done{after}")
@@ -185,6 +185,8 @@ def spent(node: dict[str, Any]) -> Counter[str]:
     ):
         if name == "rpc_answered_total":
             counts.update({"calls": int(value), f"call {label}": int(value)})
+        elif name == "wave_turns_total":
+            counts[f"wave {label}"] = int(value)
         elif name in COUNTERS:
             counts[COUNTERS[name]] = int(value)
     ticks = Path(f"/proc/{node['pid']}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
@@ -198,16 +200,20 @@ def print_cost(estate: Estate) -> None:
     before, began = sum(POOL.map(spent, nodes), Counter[str]()), time.time()
     time.sleep(estate.given.seconds)
     cost, ended = sum(POOL.map(spent, nodes), Counter[str]()) - before, time.time()
-    copies = estate.copies(began, ended) or sys.exit("no copy ended")
-    each = {name: count / len(copies) for name, count in cost.most_common()}
-    for kind, most in ("call ", 16), ("ms ", 4):
+    jobs = estate.copies(began, ended)
+    turns = len(jobs) + cost["wave copied"] or sys.exit("no copy ended")
+    each = {name: count / turns for name, count in cost.most_common()}
+    for kind, most in ("call ", 24), ("ms ", 4):
         parts = [
             f"{name[len(kind) :]} {n:.1f}" for name, n in each.items() if name.startswith(kind)
         ]
         print(f"{kind.strip()}: {', '.join(parts[:most])}")
     print(
-        f"{len(copies) / (ended - began):.1f} turns a second on {cost['ms'] / 1e3 / (ended - began):.1f} "
-        f"cores; a copy takes {copies[len(copies) // 2]:.2f} s, and at most {copies[-1]:.2f} s\n"
+        f"{turns / (ended - began):.1f} turns a second on {cost['ms'] / 1e3 / (ended - began):.1f} "
+        f"cores, at a load of {os.getloadavg()[0]:.0f}\n"
+        f"waves made {cost['wave copied']} copies, only cut {cost['wave cut']} flocks, "
+        f"and left {cost['wave left']} out; jobs made {len(jobs)}"
+        + (f", typically in {jobs[len(jobs) // 2]:.2f} s\n" if jobs else "\n") +
         f"a turn: {each['commits']:.1f} commits ({each.get('conflicts', 0):.1f} in vain), "
         f"{each['reads']:.0f} reads, {each['calls']:.0f} calls, {each['bytes'] / 1e3:.0f} kB, "
         f"{each['ms']:.0f} ms"

@@ -19,13 +19,13 @@ use crate::protect::{idle, scheduler};
 use crate::records::{Flock, SCHEDULED, Schedule};
 use crate::{Description, Flocks, Image, Result};
 
-type Disks = BTreeMap<DiskId, Unkept>;
+pub type Disks = BTreeMap<DiskId, Unkept>;
 
 /// What the wave's cuts have in common.
-struct Moment<'a> {
-    hold: &'a Hold,
-    began: Timestamp,
-    clock: clock::Answer,
+pub struct Moment<'a> {
+    pub hold: &'a Hold,
+    pub began: Timestamp,
+    pub clock: clock::Answer,
 }
 
 /// For each rider, `None` if it was not cut. Otherwise its copy, if the wave is to make one.
@@ -47,7 +47,7 @@ pub async fn all(flocks: &Flocks, riders: &[Rider], hold: &Hold) -> Vec<Option<O
 }
 
 /// `None` unless the cut has each of the flock's disks, from the only writer that it had then.
-async fn describe(
+pub async fn describe(
     tx: &Txn,
     rider: &Rider,
     cut: &Disks,
@@ -81,7 +81,7 @@ async fn describe(
     Ok((fits && is_true.is_ok()).then_some(description))
 }
 
-async fn list(
+pub async fn list(
     flocks: &Flocks,
     tx: &Txn,
     rider: &Rider,

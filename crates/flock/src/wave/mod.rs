@@ -12,6 +12,8 @@ mod cut;
 pub mod holds;
 mod receive;
 mod send;
+#[cfg(test)]
+mod tests;
 mod together;
 
 use std::collections::BTreeMap;

@@ -45,7 +45,7 @@ pub struct Wave {
     pub offers: Vec<(Offer, Small)>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Offer {
     pub flock: Key,
     pub lineage: String,

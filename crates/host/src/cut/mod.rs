@@ -10,6 +10,8 @@
 //! many flocks at once.
 
 mod bundle;
+#[cfg(test)]
+mod bundle_simulation;
 mod driver;
 mod machine;
 #[cfg(test)]

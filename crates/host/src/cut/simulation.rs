@@ -23,13 +23,13 @@ const TICK: Duration = Duration::from_millis(5);
 
 /// A disk that only counts its writes, and reports the count as its root's size.
 #[derive(Default)]
-struct Counter {
-    name: String,
-    written: AtomicU64,
-    holds: AtomicU64,
+pub(super) struct Counter {
+    pub name: String,
+    pub written: AtomicU64,
+    pub holds: AtomicU64,
 }
 
-struct Held(Arc<Counter>, u64);
+pub(super) struct Held(Arc<Counter>, u64);
 
 impl Drop for Held {
     fn drop(&mut self) {

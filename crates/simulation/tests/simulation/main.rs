@@ -19,6 +19,7 @@ mod restarts;
 mod scenarios;
 mod system;
 mod transfers;
+mod waves;
 mod world;
 
 use std::collections::BTreeMap;
@@ -92,6 +93,13 @@ fn project_schedules() {
 fn rehearsals() {
     let races = ["crashes", "host crashes", "checked clones", "clones begun again", "plans"];
     simulate("rehearsals", &["east", "west"], rehearsals::rehearsals, &races);
+}
+
+#[test]
+fn waves() {
+    let races =
+        ["crashes", "collections", "copies by waves", "flocks left out", "moves", "restores"];
+    simulate("waves", &["east", "west"], waves::waves, &races);
 }
 
 #[test]
