@@ -191,6 +191,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Many schedules](many-schedules.md) | An idle flock's turn notes only the time |
 | [Fresh copies of a thousand flocks](fresh-copies.md) | Small copies take no place, and a backlog waits uncut. A turn has half the calls, which is far from enough: what waves should be |
 | [The web page](the-web-page.md) | Small replies from a survey that is renewed while someone looks. A plan's forecast goes by its recent pace |
+| [Waves](waves.md) | Routine turns share their calls and commits, lock nothing, and leave every other case to jobs |
 | [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
 | [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
 | [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
