@@ -152,7 +152,7 @@ impl Seat {
             let barred = every.saturating_mul((1 << self.strikes) - 1);
             self.barred_until = Instant::now() + barred.min(Duration::from_secs(3600));
             (self.strikes, self.is_left) = ((self.strikes + 1).min(STRIKES_MAX), true);
-        } else if end == End::Copied || self.strikes == 1 {
+        } else if end == End::Copied {
             self.strikes = self.strikes.saturating_sub(1);
         }
     }
@@ -198,7 +198,9 @@ fn next_beat(now: Duration, every: Duration) -> Duration {
 
 /// Keeps each project's flocks together, since they share a transfer.
 fn divide(mut due: Vec<Boarded>) -> Vec<Vec<Boarded>> {
-    due.sort_by(|one, other| one.0.flock.key.project.cmp(&other.0.flock.key.project));
+    due.sort_by_cached_key(|(rider, _)| rider.flock.key.path());
+    // A schedule that has been changed meanwhile has boarded again.
+    due.dedup_by(|one, other| one.0.flock.key == other.0.flock.key);
     let (mut waves, mut disks) = (Vec::<Vec<_>>::new(), 0);
     for boarded in due {
         disks += boarded.0.disk_count();

@@ -3,7 +3,7 @@
 //! A wave may be late or repeated. It can add only a snapshot that is newer than all that its flock has had here, from
 //! the home that the flock has here, so it never brings back what was deleted, and never overtakes a promotion.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -82,6 +82,10 @@ pub(super) struct Receiver<'a> {
 impl Receiver<'_> {
     pub async fn receive(&self, wave: &Wave) -> Result<Vec<Option<u64>>> {
         let (flocks, mut costs) = (self.flocks, vec![None; wave.offers.len()]);
+        let paths = BTreeSet::from_iter(wave.offers.iter().map(|(it, _)| it.flock.path()));
+        if paths.len() < wave.offers.len() {
+            return Err(Error::Invalid("a wave names a flock twice".into()));
+        }
         if small::is_queue_held(flocks).await? {
             return Ok(costs);
         }

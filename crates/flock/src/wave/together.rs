@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use crate::{Error, Flocks, Result};
 
 /// Runs `body` on all the `items` in one transaction, which is held to their projects' quotas. If that fails or keeps
-/// conflicting, each half is tried by itself.
+/// conflicting, each half is tried by itself. The bodies interleave, so no two may change the same record.
 ///
 /// A body declines with `None`, and must then have written nothing. An item also gets `None` if it fails alone, or
 /// if the catalog does not answer. Only in that last case may its writes have been made.
