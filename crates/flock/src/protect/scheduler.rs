@@ -308,8 +308,13 @@ pub(super) async fn act(
             let cutting =
                 schedule.cut.as_ref().filter(|(_, job)| job.is_some() && *job == flock.busy);
             let awaited = cutting.and_then(|(began, _)| left_of(CUT_PATIENCE, *began, now));
-            let may_begin =
-                awaited.is_none() && !matches!(put_off, Some(PutOff::Unplaced | PutOff::Riding));
+            let awaits_wave = leave == Leave::Wave
+                && left <= CUT_PATIENCE
+                && wave::can_cut(flocks, &flock, &schedule)
+                && has_just_caught_up(tx, &schedule, now).await?;
+            let may_begin = awaited.is_none()
+                && !awaits_wave
+                && !matches!(put_off, Some(PutOff::Unplaced | PutOff::Riding));
             let copy = copy(flocks, tx, &flock, &mut schedule, rule, may_begin).await?;
             let refused = was_refused_here(tx, &schedule).await?.then_some(REFUSAL_PERIOD);
             let retry = retry.filter(|pause| !pause.is_zero());
@@ -370,6 +375,15 @@ async fn cut_if_changed(
         prune(tx, flock, schedule, &flocks.name).await?;
     }
     Ok(None)
+}
+
+/// Whether a job's copy has just ended well, since the last cut. If the next job began at once, a flock whose
+/// copies take longer than its interval would never get back into a wave.
+async fn has_just_caught_up(tx: &Txn, schedule: &Schedule, now: Timestamp) -> Result<bool> {
+    let (Some((cut, _)), Some((_, id))) = (&schedule.cut, &schedule.copy) else { return Ok(false) };
+    let done = tx.get::<Job>(id).await?.filter(|job| job.outcome == Some(Outcome::Done));
+    let is_recent = |ended| ended > *cut && left_of(CUT_PATIENCE, ended, now).is_some();
+    Ok(!schedule.is_owed && done.and_then(|job| job.ended).is_some_and(is_recent))
 }
 
 /// What is left of a `time` that began at `since`. A clock that has been set either way ends it.

@@ -97,8 +97,7 @@ fn rehearsals() {
 
 #[test]
 fn waves() {
-    let races =
-        ["crashes", "collections", "copies by waves", "flocks left out", "moves", "restores"];
+    let races = ["crashes", "flocks left out", "rivals of a wave's cut", "rivals of a wave's copy"];
     simulate("waves", &["east", "west"], waves::waves, &races);
 }
 

@@ -36,6 +36,17 @@ const RARE: u64 = 40;
 /// One more than a site takes without waves.
 const OTHERS: usize = 51;
 const RIVALS: usize = 7;
+const AIMING_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// Of a schedule's record, its last copy's snapshot and what makes that.
+#[derive(PartialEq, serde::Serialize, serde::Deserialize)]
+struct Schedule {
+    copy: Option<(String, String)>,
+}
+
+impl catalog::Record for Schedule {
+    const TABLE: &str = "flock_schedule";
+}
 
 /// What the three disks hold.
 type Numbers = [u64; 3];
@@ -114,17 +125,17 @@ async fn add_schedules(side: &Side) -> Result<()> {
     try_join_all((0..OTHERS).map(add)).await.map(drop)
 }
 
-/// Each flock meets each rival once, in an order of its own.
+/// Each rival meets at least one of the flocks.
 async fn meet_rivals(flocks: &[Flock<'_>]) -> Result<()> {
-    let meet = async |flock: &Flock<'_>| {
-        let first = rand::random_range(0..RIVALS);
-        for rival in first..first + RIVALS {
+    let (first, each) = (rand::random_range(0..RIVALS), RIVALS.div_ceil(flocks.len()));
+    let meet = async |(place, flock): (usize, &Flock<'_>)| {
+        for rival in (first + place * each..).take(each) {
             flock.await_wave().await;
             Box::pin(flock.meet(rival % RIVALS)).await?;
         }
         Ok(())
     };
-    try_join_all(flocks.iter().map(meet)).await.map(drop)
+    try_join_all(flocks.iter().enumerate().map(meet)).await.map(drop)
 }
 
 /// Runs `work` while the guests write, and each new snapshot is checked.
@@ -287,15 +298,32 @@ impl Flock<'_> {
         Ok(())
     }
 
-    /// Returns a moment after the home's next wave has begun, or after some time without one.
+    /// Returns while a wave copies the flock, or as the next one cuts it. Under faults it may give up.
     async fn await_wave(&self) {
-        sleep(Duration::from_secs(4)).await;
-        let prefix = format!("wave/{}/", self.home().plan.name);
-        let mut holds = self.home().site.catalog().mirror::<HoldRecord>(&prefix).await;
-        let known = holds.borrow().clone();
-        let begun = holds.wait_for(|now| now.keys().any(|id| !known.contains_key(id)));
-        _ = timeout(Duration::from_secs(5), begun).await;
-        pause(3000).await;
+        let (catalog, path) = (self.home().site.catalog(), &format!("p/{}", self.name));
+        let aim = async {
+            let known = catalog.get::<Schedule>(path).await?;
+            let is_new = |now: &Schedule| {
+                Some(now) != known.as_ref() && now.copy.iter().any(|it| it.1.starts_with("wave/"))
+            };
+            let Schedule { copy } =
+                catalog.wait(path, |now| now.is_some_and(is_new)).await?.context("gone")?;
+            if rand::random() {
+                pause(3000).await;
+                return anyhow::Ok("rivals of a wave's copy");
+            }
+            // The flock's link node is the one that runs its waves.
+            let wave = copy.context("no copy")?.1;
+            let mut holds =
+                catalog.mirror::<HoldRecord>(wave.rsplit_once('/').context("no node")?.0).await;
+            sleep(Duration::from_secs(2)).await;
+            holds.wait_for(|now| !now.is_empty()).await?;
+            pause(100).await;
+            Ok("rivals of a wave's cut")
+        };
+        if let Ok(Ok(what)) = timeout(AIMING_TIME_MAX, aim).await {
+            self.stage.note(what, &self.name);
+        }
     }
 
     async fn stop(&self, vms: &[&str]) -> Result<()> {
