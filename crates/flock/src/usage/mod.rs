@@ -99,6 +99,13 @@ pub async fn keep_link_bytes(tx: &Txn, jobs: impl Iterator<Item = &Job>) -> Resu
     Ok(())
 }
 
+/// For copies that have no job, in the commit that records them.
+pub fn count_link(tx: &Txn, project: &Name, sent: u64, received: u64) {
+    if sent > 0 || received > 0 {
+        post(tx, project, Timestamp::now(), What::Crossed(LinkBytes { sent, received }));
+    }
+}
+
 /// A site's meter.
 pub struct Meter<'a>(pub &'a Flocks);
 

@@ -18,7 +18,7 @@ use crate::{Flocks, Result};
 
 const PREFIX: &str = "wave/";
 /// No wave needs its hold for longer, so that of a dead node then holds no collection back, and is closed.
-const LIFE: Duration = Duration::from_secs(30);
+const LIFE: Duration = Duration::from_secs(60);
 
 /// Whether a wave has this id, and not a job.
 pub fn is_id(id: &str) -> bool {

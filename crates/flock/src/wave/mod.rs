@@ -10,6 +10,7 @@
 
 mod cut;
 pub mod holds;
+mod line;
 mod receive;
 mod send;
 #[cfg(test)]
@@ -22,26 +23,21 @@ use std::time::Duration;
 
 use catalog::Txn;
 use disk::{DiskId, DiskState};
-use format::Name;
+use futures::future::join;
 use host::{Assignment, Mode};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 pub use self::holds::is_id;
+use self::line::{Line, Route, Waiting};
 use crate::flocks::Wiring;
 use crate::records::{Flock, Rule, Schedule};
 use crate::{Flocks, Priority, Result};
 
-/// A turn waits for the next beat, to have company. Its cut comes after that, so its copy is no older for it.
-const BEATS_PER_INTERVAL: u32 = 5;
-const BEAT_MAX: Duration = Duration::from_secs(2);
-/// They bound a wave's commits, and the folds that it asks for at once.
-const FLOCKS_MAX: usize = 64;
-const DISKS_MAX: usize = 2048;
-/// At one node, and as many again of a high priority. Under overload the others wait uncut.
+/// At one node, and as many again of a high priority. Under overload the others wait uncut, and waves grow.
 const CUTTING_AT_ONCE: usize = 2;
 /// A flock that keeps being left out sits out twice as many turns each time, up to two to this power.
 const STRIKES_MAX: u32 = 4;
@@ -107,24 +103,29 @@ enum End {
 
 type Boarded = (Rider, oneshot::Sender<End>);
 
-/// One link node's.
-pub struct Waves(mpsc::UnboundedSender<Boarded>);
+/// One link node's. Flocks of a high priority have a line of their own.
+#[derive(Clone)]
+pub struct Waves {
+    high: mpsc::UnboundedSender<Boarded>,
+    others: mpsc::UnboundedSender<Boarded>,
+}
 
 impl Waves {
     /// They roll for as long as the future is polled.
-    pub fn new(flocks: Flocks) -> (Self, impl Future<Output = ()>) {
-        let (sender, riders) = mpsc::unbounded_channel();
-        (Self(sender), gather(flocks, riders))
+    pub fn new(flocks: Flocks) -> (Self, impl Future<Output = ((), ())>) {
+        let ((high, first), (others, second)) =
+            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        (Self { high, others }, join(gather(flocks.clone(), first), gather(flocks, second)))
     }
 
     pub fn seat(&self) -> Seat {
-        Seat { waves: self.0.clone(), strikes: 0, is_left: false, barred_until: Instant::now() }
+        Seat { waves: self.clone(), strikes: 0, is_left: false, barred_until: Instant::now() }
     }
 }
 
 /// One schedule's way into waves. It has one rider at a time.
 pub struct Seat {
-    waves: mpsc::UnboundedSender<Boarded>,
+    waves: Waves,
     strikes: u32,
     is_left: bool,
     barred_until: Instant,
@@ -139,7 +140,8 @@ impl Seat {
     /// Returns once the wave has ended. The records show what is left to do.
     pub async fn ride(&mut self, rider: Rider) {
         let ((reply, end), every) = (oneshot::channel(), rider.rule.every);
-        _ = self.waves.send((rider, reply));
+        let is_high = rider.flock.priority == Priority::High;
+        _ = if is_high { &self.waves.high } else { &self.waves.others }.send((rider, reply));
         let end = end.await.unwrap_or(End::Left);
         let name = match end {
             End::Left => "left",
@@ -158,31 +160,27 @@ impl Seat {
     }
 }
 
-/// What the flocks of one wave have in common.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Route {
-    priority: Priority,
-    to: Name,
-}
-
 async fn gather(flocks: Flocks, mut riders: mpsc::UnboundedReceiver<Boarded>) {
-    let (origin, mut rolling) = (Instant::now(), JoinSet::new());
-    let mut waiting = BTreeMap::<(Instant, Route), Vec<Boarded>>::new();
-    let places = [(); 2].map(|()| Arc::new(Semaphore::new(CUTTING_AT_ONCE)));
+    let (mut line, mut rolling) = (Line::new(), JoinSet::new());
+    let places = Arc::new(Semaphore::new(CUTTING_AT_ONCE));
     loop {
-        let next = waiting.keys().next().map(|(beat, _)| *beat);
+        let next = line.next_beat();
+        let place = async {
+            sleep_until(next?).await;
+            places.clone().acquire_owned().await.ok()
+        };
         tokio::select! {
+            biased;
             boarded = riders.recv() => {
-                let Some((rider, reply)) = boarded else { return };
-                let (priority, to) = (rider.flock.priority, rider.rule.standby(&rider.flock).clone());
-                let beat = origin + next_beat(origin.elapsed(), rider.rule.every);
-                waiting.entry((beat, Route { priority, to })).or_default().push((rider, reply));
+                let Some(boarded) = boarded else { return };
+                let Rider { flock, rule, .. } = &boarded.0;
+                let route = Route { priority: flock.priority, to: rule.standby(flock).clone() };
+                let (path, disks) = (flock.key.path(), boarded.0.disk_count());
+                line.join(rule.every, path, Waiting { route, disks, rider: boarded });
             }
-            () = sleep_until(next.unwrap_or(origin)), if next.is_some() => {
-                let ((_, route), due) = waiting.pop_first().expect("it has a next beat");
-                let places = &places[usize::from(route.priority == Priority::High)];
-                for wave in divide(due) {
-                    let wave = roll(flocks.clone(), route.clone(), wave, places.clone());
+            Some(place) = place => {
+                if let Some((route, wave)) = line.take_wave() {
+                    let wave = roll(flocks.clone(), route, wave, place);
                     rolling.spawn(catalog::Priority::Background.run(Box::pin(wave)));
                 }
             }
@@ -191,33 +189,7 @@ async fn gather(flocks: Flocks, mut riders: mpsc::UnboundedReceiver<Boarded>) {
     }
 }
 
-fn next_beat(now: Duration, every: Duration) -> Duration {
-    let beat_ms = (every / BEATS_PER_INTERVAL).min(BEAT_MAX).as_millis().max(1) as u64;
-    Duration::from_millis((now.as_millis() as u64 + 1).next_multiple_of(beat_ms))
-}
-
-/// Keeps each project's flocks together, since they share a transfer.
-fn divide(mut due: Vec<Boarded>) -> Vec<Vec<Boarded>> {
-    due.sort_by_cached_key(|(rider, _)| rider.flock.key.path());
-    // A schedule that has been changed meanwhile has boarded again.
-    due.dedup_by(|one, other| one.0.flock.key == other.0.flock.key);
-    let (mut waves, mut disks) = (Vec::<Vec<_>>::new(), 0);
-    for boarded in due {
-        disks += boarded.0.disk_count();
-        match waves.last_mut().filter(|wave| wave.len() < FLOCKS_MAX && disks <= DISKS_MAX) {
-            Some(wave) => wave.push(boarded),
-            None => {
-                disks = boarded.0.disk_count();
-                waves.push(vec![boarded]);
-            }
-        }
-    }
-    waves
-}
-
-async fn roll(flocks: Flocks, route: Route, mut wave: Vec<Boarded>, places: Arc<Semaphore>) {
-    let place = places.acquire().await;
-    wave.retain(|(_, reply)| !reply.is_closed());
+async fn roll(flocks: Flocks, route: Route, wave: Vec<Boarded>, place: OwnedSemaphorePermit) {
     let (riders, replies): (Vec<_>, Vec<_>) = wave.into_iter().unzip();
     let hold = match holds::open_for_cut(&flocks).await {
         Ok(hold) => hold,

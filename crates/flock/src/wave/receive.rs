@@ -9,13 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use catalog::Txn;
 use format::Name;
+use futures::FutureExt;
 use futures::future::join_all;
 use link::{Transfer, Wanted};
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use site::{Damage, Hold};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::holds;
 use super::together::together;
@@ -27,13 +28,18 @@ use crate::protect::{pace, scheduler};
 use crate::records::{Cargo, Flock, Key, News, Schedule};
 use crate::transfer::wire::{Body, Letter, Small, decode};
 use crate::transfer::{answer, blur, cargo, hold, room, small};
-use crate::{Error, Flocks, Priority, Result};
+use crate::{Error, Flocks, Priority, Result, usage};
 
-/// After half of it each copy goes on by itself, so that a slow one takes no other with it.
-pub const PULL_TIME_MAX: Duration = Duration::from_secs(12);
+/// Under overload all of a wave's copies are slow, and jobs would bring them no sooner.
+pub const PULL_TIME_MAX: Duration = Duration::from_secs(40);
+/// How often a wave that is still pulling looks for stragglers.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
+/// For the pull that confirms a copy which looks whole.
+const LAST_LOOK_TIME: Duration = Duration::from_secs(3);
 const STATS_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A [`Wave`], encoded as a letter is. The answer has, for each copy that is now listed, its part of the link's bytes.
+/// A [`Wave`], encoded as a letter is. The answer has a number for each copy that is now listed: for a project's
+/// first, the bytes that all of that project's have put on the link.
 #[derive(Serialize, Deserialize)]
 pub struct Post(pub Epochs, pub Bytes);
 
@@ -63,6 +69,31 @@ struct Coming<'a> {
     offer: &'a Offer,
     added_bytes: u64,
     wanted: Vec<Wanted>,
+}
+
+impl Coming<'_> {
+    /// Whether the top pages of its changed disks are sealed. It costs no work on the link.
+    async fn looks_whole(&self, flocks: &Flocks, hold: &Hold) -> bool {
+        let changed = self.wanted.iter().filter(|it| Some(it.root) != it.basis);
+        let tops = Vec::from_iter(changed.filter_map(|it| Some(it.root.top?.page)));
+        let sealed = timeout(LOOK_PERIOD, flocks.site.sealed(&tops, hold.floor)).await;
+        matches!(sealed, Ok(Ok(sealed)) if !sealed.contains(&false))
+    }
+}
+
+/// Returns once half of the copies look whole and the rest have had as long again, or when the wave's time is up.
+async fn out_of_patience(flocks: &Flocks, all: &[&Coming<'_>], hold: &Hold) {
+    let began = Instant::now();
+    let only_stragglers = async {
+        loop {
+            sleep(LOOK_PERIOD).await;
+            let looks = join_all(Vec::from_iter(all.iter().map(|it| it.looks_whole(flocks, hold))));
+            if 2 * looks.await.iter().filter(|is_whole| **is_whole).count() >= all.len() {
+                return sleep(began.elapsed()).await;
+            }
+        }
+    };
+    _ = timeout(PULL_TIME_MAX, only_stragglers).await;
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
@@ -120,11 +151,15 @@ impl Receiver<'_> {
             project: Some(project.clone()),
         };
         let shares = Vec::from_iter(projects.iter().map(|(project, all)| (transfer(project), all)));
-        let pulls = shares.iter().map(|(transfer, all)| self.bring(transfer, all, wave.priority));
+        let everyone = Vec::from_iter(projects.values().flatten());
+        let patience = out_of_patience(flocks, &everyone, hold).boxed().shared();
+        let bring = |(transfer, all)| self.bring(transfer, all, wave.priority, patience.clone());
+        let pulls = shares.iter().map(|(transfer, all)| bring((transfer, &all[..])));
         let whole = join_all(Vec::from_iter(pulls)).await.concat();
         flocks.veils.wear(id, blur::hide_from(projects.keys().copied(), began)).await;
-        let listed = together(flocks, &whole, |tx, (coming, transfer, _)| async move {
-            Box::pin(self.list(&tx, coming.offer, transfer)).await
+        let listed = together(flocks, &whole, |tx, (coming, transfer, link_bytes)| async move {
+            let listed = Box::pin(self.list(&tx, coming.offer, transfer)).await?;
+            Ok(listed.map(|()| usage::count_link(&tx, &coming.offer.flock.project, 0, *link_bytes)))
         });
         for (listed, (coming, _, link_bytes)) in listed.await.into_iter().zip(&whole) {
             costs[coming.place] = listed.map(|()| *link_bytes);
@@ -182,40 +217,40 @@ impl Receiver<'_> {
         cargo::unpack(cargo, tx, key, None).await.map(Some)
     }
 
-    /// Brings one project's copies. Returns those that are whole, each with its part of the link's bytes.
+    /// Brings one project's copies. Returns those that are whole, and with the first the bytes that have crossed.
     async fn bring<'c>(
         &self,
         transfer: &'c Transfer,
         all: &'c [Coming<'c>],
         priority: Priority,
+        patience: impl Future<Output = ()>,
     ) -> Vec<(&'c Coming<'c>, &'c Transfer, u64)> {
         let (flocks, project) = (self.flocks, &all[0].offer.flock.project);
         if turnover::require_modest(flocks, project).await.is_err() {
             return Vec::new();
         }
         let arrives = async |wanted: &[Wanted]| {
-            let pull = flocks.link.pull(transfer, wanted, watch::Sender::default());
-            matches!(timeout(PULL_TIME_MAX / 2, pull).await, Ok(Ok(())))
+            flocks.link.pull(transfer, wanted, watch::Sender::default()).await.is_ok()
         };
-        let pulling = async {
-            if arrives(&Vec::from_iter(all.iter().flat_map(|it| &it.wanted).copied())).await {
-                return vec![true; all.len()];
-            }
-            join_all(Vec::from_iter(all.iter().map(|it| arrives(&it.wanted)))).await
-        };
-        let are_whole = tokio::select! {
+        let wanted = Vec::from_iter(all.iter().flat_map(|it| &it.wanted).copied());
+        let have_all_come = tokio::select! {
             biased;
-            are_whole = pulling => are_whole,
-            () = flocks.link.keep_precedence(transfer, || pace::precedence_of(priority)) => Vec::new(),
+            have_come = arrives(&wanted) => have_come,
+            () = patience => false,
+            () = flocks.link.keep_precedence(transfer, || pace::precedence_of(priority)) => false,
         };
+        let is_whole = async |it: &Coming<'_>| {
+            have_all_come
+                || (it.looks_whole(flocks, &transfer.hold).await
+                    && timeout(LAST_LOOK_TIME, arrives(&it.wanted)).await == Ok(true))
+        };
+        let are_whole = join_all(Vec::from_iter(all.iter().map(is_whole))).await;
         let stats =
             timeout(STATS_TIMEOUT, flocks.link.stats(&transfer.id)).await.unwrap_or_default();
         drop(Uncounted { flocks, project, bytes: stats.landed_bytes });
-        let added = all.iter().map(|it| it.added_bytes).sum::<u64>().max(1);
-        let part =
-            |it: &Coming| (stats.link_bytes as f64 * it.added_bytes as f64 / added as f64) as u64;
         let whole = all.iter().zip(are_whole).filter(|(_, is_whole)| *is_whole);
-        whole.map(|(it, _)| (it, transfer, part(it))).collect()
+        let bytes = [stats.link_bytes].into_iter().chain(std::iter::repeat(0));
+        whole.zip(bytes).map(|((it, _), bytes)| (it, transfer, bytes)).collect()
     }
 
     pub async fn list(&self, tx: &Txn, offer: &Offer, walked: &Transfer) -> Result<Option<()>> {

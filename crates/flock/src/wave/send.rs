@@ -18,12 +18,12 @@ use crate::records::{Flock, Job, Label, Plan, Schedule};
 use crate::transfer::cargo;
 use crate::transfer::small::Unmeasured;
 use crate::transfer::wire::encode;
-use crate::{Description, Flocks, Result, Usage};
+use crate::{Description, Flocks, Result, Usage, usage};
 
 /// A whole wave is measured at once, which takes longer than one copy.
-const MEASURING_TIME_MAX: Duration = Duration::from_secs(5);
-/// For the trip there and back, the standby's delay and its commits.
-const CALL_TIMEOUT: Duration = Duration::from_secs(8);
+const MEASURING_TIME_MAX: Duration = Duration::from_secs(8);
+/// For the trip there and back, the standby's last look, its delay and its commits. A cut link ends the call sooner.
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Whether the copy of a new snapshot would tell the standby nothing but that. A job has then made a copy in this
 /// term, and so has introduced the flock, its home and how it runs.
@@ -133,12 +133,11 @@ async fn note_shared(
         flocks.require_destination(tx, to)
     )?;
     let schedule = schedule.filter(|it| !it.is_owed && it.plan.version == offer.plan);
-    let Some((mut flock, mut schedule)) = flock.zip(schedule) else { return Ok(None) };
+    let Some((mut flock, schedule)) = flock.zip(schedule) else { return Ok(None) };
     let sent = schedule.copy.as_ref().filter(|(_, by)| by == wave && now == Some(epochs));
     let Some(entry) = sent.and_then(|(id, _)| flock.entry_mut(id)) else { return Ok(None) };
     entry.shared.insert(to.clone());
-    schedule.wave_bytes = schedule.wave_bytes.saturating_add(link_bytes);
-    tx.put(path, &schedule);
+    usage::count_link(tx, &offer.flock.project, link_bytes, 0);
     scheduler::displace(tx, &mut flock, &flocks.name).await?;
     flock.save(tx);
     Ok(Some(()))

@@ -183,12 +183,3 @@ async fn a_home_lists_only_a_cut_that_no_job_has_got_ahead_of() {
         assert_eq!(added, usize::from(what == "nothing"), "after {what}");
     }
 }
-
-#[test]
-fn turns_that_fall_due_within_a_beat_meet_at_its_end() {
-    let beat = |ms, every_s| {
-        next_beat(Duration::from_millis(ms), Duration::from_secs(every_s)).as_millis()
-    };
-    assert_eq!([0, 1, 999, 1000].map(|ms| beat(ms, 5)), [1000, 1000, 1000, 2000]);
-    assert_eq!([5, 10, 3600].map(|every_s| beat(3500, every_s)), [4000; 3]);
-}
