@@ -229,8 +229,15 @@ impl Receiver<'_> {
         if turnover::require_modest(flocks, project).await.is_err() {
             return Vec::new();
         }
+        // A stall ends it. Jobs then show why, and what is whole does not wait for a home that may be lost.
         let arrives = async |wanted: &[Wanted]| {
-            flocks.link.pull(transfer, wanted, watch::Sender::default()).await.is_ok()
+            let (sender, mut progress) = watch::channel(link::Progress::default());
+            let stalls = async { progress.wait_for(|it| it.stalled.is_some()).await.is_ok() };
+            tokio::select! {
+                biased;
+                pulled = flocks.link.pull(transfer, wanted, sender) => pulled.is_ok(),
+                true = stalls => false,
+            }
         };
         let wanted = Vec::from_iter(all.iter().flat_map(|it| &it.wanted).copied());
         let have_all_come = tokio::select! {
