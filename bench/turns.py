@@ -213,8 +213,8 @@ def print_cost(estate: Estate) -> None:
         f"cores, at a load of {os.getloadavg()[0]:.0f}\n"
         f"waves made {cost['wave copied']} copies, only cut {cost['wave cut']} flocks, "
         f"and left {cost['wave left']} out; jobs made {len(jobs)}"
-        + (f", typically in {jobs[len(jobs) // 2]:.2f} s\n" if jobs else "\n") +
-        f"a turn: {each['commits']:.1f} commits ({each.get('conflicts', 0):.1f} in vain), "
+        + (f", typically in {jobs[len(jobs) // 2]:.2f} s\n" if jobs else "\n")
+        + f"a turn: {each['commits']:.1f} commits ({each.get('conflicts', 0):.1f} in vain), "
         f"{each['reads']:.0f} reads, {each['calls']:.0f} calls, {each['bytes'] / 1e3:.0f} kB, "
         f"{each['ms']:.0f} ms"
     )

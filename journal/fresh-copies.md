@@ -118,6 +118,8 @@ which has about 45 kB with the default history. Splitting that record was not tr
 
 ## What waves should be
 
+[Waves](waves.md) says what became of this.
+
 1. **No jobs for a turn.** Jobs, runs, holds, cargo and their mirrors are five of the eight commits and most reads. A wave needs one of each.
 2. **Take the history out of the flock's record first.** Otherwise a wave of 200 flocks rewrites 9 MB at each site, on five voters. A snapshot should add one small row.
 3. **One call to each host for each phase,** for all flocks that are due, with idle disks answered by a digest. That removes 47 calls a flock.

@@ -75,12 +75,13 @@ def trial() -> str:
         pid = next(node["pid"] for node in c.nodes("east", "host") if node["name"] == host)
         os.kill(pid, signal.SIGSTOP)
         try:
-            error = until(lambda: protection("east")["error"], 180, 0.5)
+            is_shown = until(lambda: host in (protection("east")["error"] or ""), 180, 0.5)
         finally:
             os.kill(pid, signal.SIGCONT)
-        require(error and host in error, f"a silent host was shown as {error!r}")
+        require(is_shown, f"a silent host was shown as {protection('east')['error']!r}")
         routine_copy("last")
-        require(protection("east")["error"] is None, "a failure has outlasted its cause")
+        is_cleared = until(lambda: protection("east")["error"] is None, 180, 0.5)
+        require(is_cleared, "a failure has outlasted its cause")
 
         c.run("site", "failover", "east", "west", "--force", "--even-if-up", "--match", "shop")
         require(get(c, "west:shop", offset=4096) == block("last"), "the failover lacks a write")
