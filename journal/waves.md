@@ -15,9 +15,20 @@ So 32 cores could carry about 180 turns a second with nothing left for guests. T
 | 100, every 10 s, by jobs, [on an idle machine](fresh-copies.md) | | 10 | | 9.1 | 470 | 188 | |
 | 100, every 10 s, by the first waves | 95 | 10 | 1.4 | 3.1 | 217 | 135 | 5.6 s, 10.0 s |
 | 400, every 5 s, the same | 208 | 73 | 3.7 | 1.1 | 90 | 50 | |
-| **1,000, every 5 s, the same** | 91 | 187 | 8.9 | **0.8** | **87** | **47** | **1.9 s, 7.2 s** |
+| 1,000, every 5 s, the same | 91 | 187 | 8.9 | 0.8 | 87 | 47 | 1.9 s, 7.2 s |
+| **1,000, every 5 s, now** | 85 | 211 | 7.0 | **0.7** | **46** | **33** | **2.7 s, 7.8 s** |
 
-So the aims for work lost, commits and calls are met at 1,000 flocks, and that of 30 ms is missed. Few flocks have few to share a wave with, and carry more of what an idle site costs.
+| 60 flocks, every disk busy, every 5 s | Load | Turns a second | Cores | Commits | Calls | ms | Work lost |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| By jobs, which fell behind | 191 | 5.6 | 5.5 | 59 | 3,441 | 980 | |
+| The first waves, which fell further | 160 | 2.5 | 4.2 | 32 | 5,878 | 1,674 | 20 s, 32 s |
+| **Now** | 81 | 12 | 3.6 | 10.8 | 945 | **301** | 2.7 s, 5.7 s |
+
+"Now" has the three mends below, and also the link's [convoys](convoys.md), which batch a pull's slightly changed disks. No run left only those out, but calls to storage nodes fell from 37 to 7 a nearly idle turn.
+Of a busy turn's 945 calls, 596 are the guests' own writes.
+
+So the aims for work lost, commits and calls are met at 1,000 flocks, and those of 30 and 220 ms are missed. Few flocks have few to share a wave with, and carry more of what an idle site costs.
+Not run: 1,000 flocks with every disk busy, a minute's cut of the link, and an evacuation beside waves.
 
 ## The design
 
@@ -59,7 +70,7 @@ Folds needed nothing new: a host's simultaneous ones already share commits, and 
 | First try | What showed it | Now |
 |---|---|---|
 | A copy that ended began the next by a job, if a snapshot had been made meanwhile | The simulation made only nine copies by waves in a run. With copies slower than the interval, a flock that had left once never came back, and overload would have kept itself going | The next copy waits up to 5 s for the next wave |
-| A pull had 6 s, and then each flock had 6 s by itself | With every disk busy on four cores, a third of the flocks were left out, and a turn cost 1,674 ms where jobs took 980 | A wave goes on for 40 s while all are slow. It gives up only on the slower half, once that has had twice the time |
+| A pull had 6 s, and then each flock had 6 s by itself | With every disk busy on four cores, a third of the flocks were left out, and a turn cost 1,674 ms where jobs took 980 | A wave goes on for 40 s while all are slow. It gives up only at a stall, or on the slower half once that has had twice the time |
 | Waves were formed at the beat, and then waited for a place | At an interval of 1 s on a starved machine, small waves queued and each turn took 3 commits | A wave is formed when it gets its place, so waves grow under load |
 
 ## The history in the flock's record
@@ -71,7 +82,7 @@ It will matter with a full default history. Two runs side by side, with 12 snaps
 
 ## What is left
 
-- **Calls to storage nodes** are now the largest part, for a fold, a measurement and a pull of each changed disk. They are nearly all of a busy turn.
+- **Reads of the catalog** are now the most numerous calls of a nearly idle turn: twelve, mostly as each schedule looks at its own records before and after its wave. A busy turn is mostly the guests' writes and their folds.
 - A flock that is wholly idle takes no wave, and still costs two commits a turn.
 - A flock with a guest to freeze is cut by a job.
-- A straggler delays its wave by at least 4 s, and at most as long as the others took. It then sits out, for longer each time.
+- A straggler delays its wave by 4 s, or by about as long as the others took if that is more. It then sits out, for longer each time.
