@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::SHORT_PATIENCE;
 use crate::record::{HostFacts, Load};
-use crate::wire::LANE;
+use crate::wire::{LANE, Status};
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -41,7 +41,15 @@ pub async fn shows_life(catalog: &Catalog, host: &Name) -> bool {
         endpoint.call_on(LANE, &peer, &ListStalled, SHORT_PATIENCE),
         endpoint.other_protocol(&peer, SHORT_PATIENCE)
     );
-    stalled.is_ok_and(|disks| disks.is_empty()) || other_release.is_some()
+    // A new agent that cannot take its disks up has none that is stalled.
+    let serves_any = async || {
+        let loads = catalog.list::<Load>(&format!("{host}/")).await.unwrap_or_default();
+        let vms = Status(loads.into_iter().map(|(_, load)| load.id).collect());
+        let status = endpoint.call_on(LANE, &peer, &vms, SHORT_PATIENCE).await;
+        // Only a clear no counts against it.
+        !matches!(status, Ok(Ok(all)) if !all.is_empty() && all.iter().all(|it| !it.is_served))
+    };
+    other_release.is_some() || (stalled.is_ok_and(|disks| disks.is_empty()) && serves_any().await)
 }
 
 /// Each host that is down or has been removed and still has VMs, with their flocks.

@@ -26,6 +26,8 @@ const WARMED_FILES_AT_ONCE: usize = 4;
 
 /// How long a status request waits for a new agent to find its guests.
 const RECOVERY_WAIT: Duration = Duration::from_secs(1);
+/// How long a cut, which has its flock's lock, waits for a new agent to serve the flock's disks.
+const SERVE_WAIT: Duration = Duration::from_secs(30);
 /// How long a cut waits for a busy hypervisor to say where its guest writes. No write is held meanwhile.
 const DISK_CHECK_WAIT: Duration = Duration::from_secs(10);
 /// The same for a forced cut, which then goes on without the answer.
@@ -201,7 +203,9 @@ impl Writers for Cutting {
     async fn ready(&self, vms: &[VmId], is_forced: bool) -> Result<(), HostError> {
         let vms = self.0.open_revised(vms).await?;
         let waiting = Vec::from_iter(vms.iter().filter(|vm| !vm.is_served()).cloned());
-        all(waiting.into_iter().map(|vm| async move { vm.serve().await })).await?;
+        let served = all(waiting.into_iter().map(|vm| async move { vm.serve().await }));
+        let late = |_| HostError::Unavailable("it has yet to take up the flock's disks".into());
+        tokio::time::timeout(SERVE_WAIT, served).await.map_err(late)??;
         check_disks(vms, is_forced).await
     }
 
