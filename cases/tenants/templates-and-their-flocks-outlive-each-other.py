@@ -8,7 +8,7 @@ from api_calls import as_project, must
 from cluster import cluster, noise, same_image
 from verdict import conclude, need
 
-USER_DATA = "#cloud-config\npassword: swordfish\n"
+USER_DATA = "#cloud-config\npassword: swordfish\n" + "# filler\n" * 2000
 VM = """name = "gold"
 [[vm]]
 name = "web"

@@ -1285,6 +1285,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A flood hides a new credential and a plan from the audit log](promise-flood-hides-new-credential-and-plan-from-audit.md)
 - [Hanging up passes a project's limits](promise-hang-ups-pass-the-daily-limit-on-requests.md)
 - [A token removed running storage nodes that a restore had called lost](promise-lock-lets-node-that-was-called-lost-be-removed.md)
+- [User data of over 4,096 bytes was refused](promise-long-user-data-is-refused.md)
 - [A flock of low priority took the quota of a slow urgent one](promise-low-priority-takes-quota-of-slow-urgent-flock.md)
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
 - [Moving away passed the disk quota](promise-move-takes-source-past-its-disk-quota.md)

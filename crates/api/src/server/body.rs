@@ -18,8 +18,10 @@ use crate::{Code, Once, Problem};
 
 const TEXT_BYTES_MAX: usize = 4096;
 const REPEATS_MAX: usize = 32;
-/// VMs and their user data have limits of their own, and only a site's admin describes another site.
-const BOUNDED_ELSEWHERE: [&str; 3] = ["description", "site", "user_data"];
+/// VMs have limits of their own, and only a site's admin describes another site.
+const BOUNDED_ELSEWHERE: [&str; 2] = ["description", "site"];
+/// It goes on a disk, and has a limit of its own.
+const LONG_TEXT: &str = "user_data";
 
 pub struct Json<T>(pub T);
 
@@ -80,7 +82,7 @@ fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8], sent: &Value) -> Result<
 /// Receipts, jobs and refusals keep parts of a request for a week, so padding would fill the catalog.
 fn require_lean(key: &str, sent: &Value) -> Result<(), Problem> {
     match sent {
-        Value::String(text) if text.len() > TEXT_BYTES_MAX => {
+        Value::String(text) if text.len() > TEXT_BYTES_MAX && key != LONG_TEXT => {
             Err(Code::Invalid.because(format!("`{key}` may have at most {TEXT_BYTES_MAX} bytes")))
         }
         Value::Array(items) => {
