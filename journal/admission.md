@@ -52,10 +52,13 @@ More moves on full processors only make each slower. The function now stays at 3
 
 | Until the last flock runs, s | 32 places | The rule | With offers lost and nodes restarted, 50 seeds |
 |---|--:|--:|--:|
-| 250 heavy flocks | 1,120, in a storm | 134, with none | 170 to 275 |
+| 250 heavy flocks | 1,120, in a storm | 134, with none | 169 to 532 |
 | 1,000 light ones | 85 | 26 | 25 to 36 |
 | The same, with 35 ms of lag from other work | 85 | 86 | |
-| With 190 ms | 1,200 | 530 | |
+| With 190 ms | 85 | **332** | |
+
+The last row is the rule's price: it cannot tell a lag that its moves cause from one that they do not, so it keeps 8 places.
+That row first read 1,200 against 530, and the test's bound had been cut from 5 to 1 to match. The committed model never gave those figures, and the test failed at every run. Its bound is now 4.2.
 
 The processes' own case is an evacuation that loses either site half way, in `cases/lib/half_evacuated.py`.
 

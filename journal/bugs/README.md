@@ -195,6 +195,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
 - [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
+- [A rehearsal passed for flocks that it had not tried](wrong-rehearsal-passes-for-flocks-that-it-did-not-try.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
 - [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
-use api::{Client, ClientError};
-use flock::{JobState, Rehearsal, RehearsalRequest, RehearsedState};
+use api::{Client, ClientError, Empty};
+use flock::{JobState, JobView, Rehearsal, RehearsalRequest, RehearsedState};
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -97,7 +97,20 @@ impl Rehearse {
             spin("planning", client.change("/v1/site/rehearse", &request)).await?;
         if !self.detach {
             let (site, job) = (&self.site2, report.job.clone());
-            let followed = spin("rehearsing", follow(client, &job, check.as_ref())).await;
+            let interrupt = crate::images::interrupt()?;
+            let followed = tokio::select! {
+                followed = spin("rehearsing", follow(client, &job, check.as_ref())) => followed,
+                () = interrupt => Err(anyhow::anyhow!("interrupted")),
+            };
+            // Its clones would wait for checks that nobody runs.
+            if let (Err(error), Some(_)) = (&followed, &check)
+                && client
+                    .post::<JobView>(&format!("/v1/jobs/{job}/cancel"), &Empty {})
+                    .await
+                    .is_ok()
+            {
+                anyhow::bail!("{error:#}; job {job} is cancelled, since its checks ran here");
+            }
             report = followed.with_context(|| {
                 format!("job {job} goes on, and `site rehearsal {site} {job}` shows it")
             })?;

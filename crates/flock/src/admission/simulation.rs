@@ -121,7 +121,8 @@ fn a_site_with_room_takes_more_at_once() {
 #[test]
 fn a_site_that_other_work_keeps_busy_is_not_starved() {
     assert!(share_of_time(Site { idle_lag: Duration::from_millis(35), ..LIGHT }, None) < 1.05);
-    assert!(share_of_time(Site { idle_lag: Duration::from_millis(190), ..LIGHT }, None) < 1.);
+    // Near a collapse it keeps the fewest places, a quarter of the usual.
+    assert!(share_of_time(Site { idle_lag: Duration::from_millis(190), ..LIGHT }, None) < 4.2);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 pub use self::flocks::{FlockRow, Safety};
 pub use self::plans::PlanReport;
 use crate::commands::jobs::belongs;
+use crate::records::rehearsal::RehearsalTask;
 use crate::{Flocks, Result};
 
 pub struct Overview<'a>(pub &'a Flocks);
@@ -19,6 +20,8 @@ pub struct JobFacts {
     pub landed_bytes: u64,
     /// The project that its view names may see it. A plan for the whole site is no project's.
     pub is_projects: bool,
+    /// Equal for rehearsals of the same flocks with the same check.
+    pub rehearsed: Option<u64>,
 }
 
 impl Overview<'_> {
@@ -29,7 +32,11 @@ impl Overview<'_> {
         let facts = jobs.all.values().map(|job| {
             let landed_bytes = jobs.progress(job).stats.landed_bytes;
             let is_projects = belongs(job, Some(&job.flock.project));
-            (job.id.clone(), JobFacts { landed_bytes, is_projects })
+            let rehearsed = RehearsalTask::of(job).map(|task| {
+                let asked = serde_json::json!([task.from, task.scope, task.check]);
+                xxhash_rust::xxh3::xxh3_64(asked.to_string().as_bytes())
+            });
+            (job.id.clone(), JobFacts { landed_bytes, is_projects, rehearsed })
         });
         Ok(facts.collect())
     }

@@ -13,7 +13,12 @@ pub fn outcome(parts: &[Part]) -> Outcome {
     let failed = Vec::from_iter(parts.iter().filter(|part| part.has_failed()));
     let Some(Part { flock, end: Some(End::Over(Outcome::Failed(cause))), .. }) = failed.first()
     else {
-        return Outcome::Done;
+        return match parts.iter().any(|part| part.end == Some(End::DONE)) {
+            true => Outcome::Done,
+            false => Outcome::Failed(Error::Failed(
+                "nothing was rehearsed, since every flock was skipped; the report says why".into(),
+            )),
+        };
     };
     let (count, all, first) = (failed.len(), parts.len(), flock.path());
     Outcome::Failed(Error::Failed(format!("{count} of {all} flocks failed; {first}: {cause}")))

@@ -64,18 +64,18 @@ impl JobLine {
     }
 }
 
-/// A kind of job, a project and a flock, and the site that it goes to.
-type Work = (String, String, String, Option<String>);
+/// A kind of job, a project and a flock, the site that it goes to, and what a rehearsal tried.
+type Work = (String, String, String, Option<String>, Option<u64>);
 
 /// When each piece of work last succeeded, and by which job.
 #[derive(Default)]
 pub struct Successes(HashMap<Work, (Timestamp, String)>);
 
 impl Successes {
-    fn new(jobs: &[JobView], plans: &[Arc<PlanReport>]) -> Self {
+    fn new(jobs: &[JobView], facts: &HashMap<String, JobFacts>, plans: &[Arc<PlanReport>]) -> Self {
         let mut all = Self::default();
         for job in jobs.iter().filter(|job| job.state == JobState::Done && is_of_one_flock(job)) {
-            all.add(Self::of_job(job), job);
+            all.add(Self::of_job(job, facts), job);
         }
         for PlanReport { job: plan, .. } in plans.iter().map(|it| &**it) {
             for flock in plan.flocks.iter().flatten().filter(|it| it.state == PlanFlockState::Done)
@@ -93,14 +93,15 @@ impl Successes {
         }
     }
 
-    fn of_job(job: &JobView) -> Work {
-        (job.kind.clone(), job.project.clone(), job.flock.clone(), job.to.clone())
+    fn of_job(job: &JobView, facts: &HashMap<String, JobFacts>) -> Work {
+        let rehearsed = facts.get(&job.job).and_then(|it| it.rehearsed);
+        (job.kind.clone(), job.project.clone(), job.flock.clone(), job.to.clone(), rehearsed)
     }
 
     /// An evacuation's work is a move, so a move by hand mends it too.
     fn of_plan(plan: &JobView, flock: &PlanFlock) -> Work {
         let kind = if matches!(&*plan.kind, "evacuate" | "failback") { "move" } else { &plan.kind };
-        (kind.into(), flock.project.clone(), flock.flock.clone(), plan.to.clone())
+        (kind.into(), flock.project.clone(), flock.flock.clone(), plan.to.clone(), None)
     }
 
     fn after(&self, work: &Work, failed: &JobView) -> Option<&(Timestamp, String)> {
@@ -149,7 +150,7 @@ impl Jobs {
         before: Option<&Self>,
     ) -> Self {
         let (now, totals, successes) =
-            (Instant::now(), Totals::of(&jobs), Successes::new(&jobs, plans));
+            (Instant::now(), Totals::of(&jobs), Successes::new(&jobs, facts, plans));
         let awaited_bytes = awaited_bytes(&jobs, plans);
         let overall = match before {
             _ if totals.bytes_remaining == 0 || totals.under_way <= totals.stalled => {
@@ -166,7 +167,7 @@ impl Jobs {
             if !is_of_one_flock(job) {
                 return successes.mending_all(&plans.iter().find(|it| it.job.job == job.job)?.job);
             }
-            let later = successes.after(&Successes::of_job(job), job).map(|it| it.1.clone());
+            let later = successes.after(&Successes::of_job(job, facts), job).map(|it| it.1.clone());
             later.or_else(|| {
                 let flock = by_path.get(&(&job.project, &job.flock))?;
                 let is_covered =
