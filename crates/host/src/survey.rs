@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::client::SHORT_PATIENCE;
 use crate::record::{HostFacts, Load};
-use crate::wire::{LANE, Status};
+use crate::wire::LANE;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 
@@ -19,6 +19,12 @@ const PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) struct ListStalled;
 
 rpc::method!(ListStalled, "host.stalled.v1" -> Vec<DiskId>);
+
+/// Whether the host serves some VM, and none of its disks is stalled.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsAtWork;
+
+rpc::method!(IsAtWork, "host.at_work.v1" -> bool);
 
 /// The [stalled](disk::Disks::stalled) disks of each host that is up, or `None` if it does not answer.
 #[rpc::boxed]
@@ -31,25 +37,17 @@ pub async fn stalled_disks(catalog: &Catalog) -> Vec<(Name, Option<Vec<DiskId>>)
     join_all(Vec::from_iter(members.up_with_role(Role::Host).map(ask))).await
 }
 
-/// Whether a host that shows as down is running another release, or answers this node and has no stalled
-/// disk. Its guests are then only waiting for an upgrade, or are well.
+/// Whether a host that shows as down is running another release, or answers this node and is
+/// [at work](IsAtWork). Its guests are then only waiting for an upgrade, or are well.
 #[rpc::boxed]
 pub async fn shows_life(catalog: &Catalog, host: &Name) -> bool {
     let Some(peer) = catalog.members().borrow().get(host).map(Node::peer) else { return false };
     let endpoint = catalog.endpoint();
-    let (stalled, other_release) = tokio::join!(
-        endpoint.call_on(LANE, &peer, &ListStalled, SHORT_PATIENCE),
+    let (is_at_work, other_release) = tokio::join!(
+        endpoint.call_on(LANE, &peer, &IsAtWork, SHORT_PATIENCE),
         endpoint.other_protocol(&peer, SHORT_PATIENCE)
     );
-    // A new agent that cannot take its disks up has none that is stalled.
-    let serves_any = async || {
-        let loads = catalog.list::<Load>(&format!("{host}/")).await.unwrap_or_default();
-        let vms = Status(loads.into_iter().map(|(_, load)| load.id).collect());
-        let status = endpoint.call_on(LANE, &peer, &vms, SHORT_PATIENCE).await;
-        // Only a clear no counts against it.
-        !matches!(status, Ok(Ok(all)) if !all.is_empty() && all.iter().all(|it| !it.is_served))
-    };
-    other_release.is_some() || (stalled.is_ok_and(|disks| disks.is_empty()) && serves_any().await)
+    is_at_work.unwrap_or(false) || other_release.is_some()
 }
 
 /// Each host that is down or has been removed and still has VMs, with their flocks.

@@ -18,7 +18,7 @@ use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::last_roots::{Ending, HandIn, Settle};
 use crate::record::VmId;
-use crate::survey::ListStalled;
+use crate::survey::{IsAtWork, ListStalled};
 use crate::{HostError, grant, qemu, wire};
 
 /// Each file that is being fetched has some of its bytes in memory.
@@ -36,6 +36,10 @@ const FORCED_DISK_CHECK_WAIT: Duration = Duration::from_secs(2);
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
     router.handle_with(agent, |agent, _, ListStalled| async move { agent.host.disks.stalled() });
+    router.handle_with(agent, |agent, _, IsAtWork| async move {
+        let vms = Vec::from_iter(agent.vms.lock().values().cloned());
+        vms.iter().any(|vm| vm.is_served()) && agent.host.disks.stalled().is_empty()
+    });
     router.handle_with(agent, |agent, call, wire::Follow { vms, patience }| async move {
         let (wants, ids): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
         let vms = agent.open(&ids).await?;

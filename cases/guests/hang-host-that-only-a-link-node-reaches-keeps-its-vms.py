@@ -1,0 +1,35 @@
+"""A host that reaches only the link node, and whose agent has restarted, can serve nothing. Its VM is restarted elsewhere."""
+
+from lost_hosts import AFTER_S, PATIENCE_S, Served, await_nodes
+from partitioned_sites import PartitionedSites, main
+from verdict import need
+
+
+def trial(s: PartitionedSites, control: bool) -> tuple[bool, str]:
+    s.found("east", "s1", "catalog,link,storage")
+    for name in "s2", "s3":
+        s.join("east", name, "catalog,storage")
+    for name in "h1", "h2":
+        s.join("east", name, "host")
+    await_nodes(s)
+    need(lambda: len(s.voters("s1")) == 3, PATIENCE_S, "three voters")
+    flock = Served(s, "shop")
+    old = flock.host
+
+    # A host that reaches the leader counts as up.
+    s.stop("s1")
+    need(lambda: "leading the catalog" in s.log("s2") + s.log("s3"), PATIENCE_S, "another leader")
+    s.start("s1")
+    await_nodes(s)
+
+    s.stop(old)
+    s.cut([old], ["s2", "s3"])
+    s.start(old)
+    s.run("site", "set", "east", "--restart-after", f"{AFTER_S}s")
+    if not flock.await_restart():
+        return False, f"the VM is still on {old}"
+    lost = flock.lost_writes()
+    return not lost, f"it went to {flock.host}, and lost the writes {lost}"
+
+
+main(trial)

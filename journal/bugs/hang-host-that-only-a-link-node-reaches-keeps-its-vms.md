@@ -1,0 +1,13 @@
+# A host that only a link node reached kept VMs that it could not serve
+
+Found by the simulation's `lost_hosts`, when other changes had shifted its faults. One fault's end let a cut-off host reach one node again, and another restarted its agent.
+
+**Cause.** A host that the leader cannot hear was spared if it answered the link node and had no stalled disk. An agent that cannot attach a disk has none.
+
+**Fix.** It must also serve some VM. One that serves none has no guest to spare.
+
+**What is left.** A host that reaches the leader and too few storage nodes counts as up, so its VMs wait.
+
+**Test.** The case of this name.
+
+<!-- area: guests -->
