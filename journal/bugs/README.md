@@ -407,6 +407,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
+- [A seed of the simulation had two traces](flaky-simulation-depends-on-addresses.md)
 - [Two moves missed their limit by a hair](flaky-two-moves-miss-their-limit-by-a-hair.md)
 - [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)

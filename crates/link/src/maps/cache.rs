@@ -1,9 +1,10 @@
 //! This site's pages, behind a small cache.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use format::{Chunk, Fingerprint, Page};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -74,7 +75,7 @@ impl Pages {
         ids: impl IntoIterator<Item = Fingerprint>,
     ) -> HashMap<Fingerprint, Chunk> {
         let (mut found, mut absent) = (HashMap::default(), Vec::new());
-        for id in HashSet::from_iter(ids) {
+        for id in BTreeSet::from_iter(ids) {
             match self.cache.get(&id) {
                 Some(page) => _ = found.insert(id, page),
                 None => absent.push(id),

@@ -3,9 +3,10 @@
 //! Pages and chunks cross as any others do, under claims and within the cap. Nothing is sealed until
 //! all of it is durable.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Root};
 
 use super::LinkNode;
@@ -68,7 +69,7 @@ impl LinkNode {
             let Some(Difference { chunks, opened, .. }) = member else { continue };
             let basis = disk.basis.map(|basis| Arc::new(basis.map()));
             wants.extend(chunks.iter().map(|(span, extent)| chunk(basis.as_ref(), *span, extent)));
-            levels.resize(levels.len().max(opened.len()), HashSet::default());
+            levels.resize(levels.len().max(opened.len()), BTreeSet::new());
             levels.iter_mut().zip(opened).for_each(|(level, pages)| level.extend(pages));
         }
         self.bring(errand, wants).await?;

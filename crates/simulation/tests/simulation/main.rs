@@ -159,6 +159,7 @@ fn run_seeds(
 }
 
 fn run_apart(test: &str, seed: u64) -> Tally {
+    system::fix_addresses();
     let mut child = Command::new(std::env::current_exe().unwrap());
     child.args(["--exact", test, "--nocapture"]).env(CHILD_SEED, seed.to_string());
     let printed =

@@ -29,6 +29,12 @@ pub fn take_over(seed: u64) {
     DRAWS.set(Some((seed, 0)));
 }
 
+/// For the processes that this thread starts. `foldhash` takes its seeds from addresses.
+pub fn fix_addresses() {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::personality(libc::ADDR_NO_RANDOMIZE as _) };
+}
+
 pub fn set_elapsed(time: Duration) {
     ELAPSED.set(time);
     READINGS.set(0);
