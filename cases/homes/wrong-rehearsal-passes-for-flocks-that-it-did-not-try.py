@@ -1,4 +1,4 @@
-"""A failed rehearsal counts as mended only once the same one has passed, and one that skips every flock fails.
+"""A failed rehearsal counts as mended only once the same one has passed, and one with nothing to try fails.
 An interrupted one with a check is cancelled."""
 
 import os

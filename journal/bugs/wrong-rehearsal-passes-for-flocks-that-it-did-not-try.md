@@ -7,6 +7,6 @@ The same tester found that Ctrl-C left clones waiting six minutes for a check.
 
 **Fix.** Only a rehearsal of the same flocks with the same check mends one. One in which no flock passes fails. A command that can no longer run its checks cancels its job.
 
-**Test.** The case of this name.
+**Tests.** The case of this name, and `a_rehearsal_passes_only_if_some_flock_has`.
 
 <!-- area: homes -->

@@ -110,3 +110,19 @@ fn row(part: &Part) -> RehearsedFlock {
         clone: part.double.as_ref().map(|double| double.shown.clone()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::Key;
+    use crate::samples::name;
+
+    #[test]
+    fn a_rehearsal_passes_only_if_some_flock_has() {
+        let key = Key::new(&name("acme"), &name("shop"));
+        let part = |end| Part { end: Some(end), ..Part::new(key.clone(), String::new(), 0) };
+        let skipped = || part(End::Skipped("it lives here".into()));
+        assert!(matches!(outcome(&[skipped(), skipped()]), Outcome::Failed(_)));
+        assert_eq!(outcome(&[skipped(), part(End::DONE)]), Outcome::Done);
+    }
+}
