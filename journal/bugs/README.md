@@ -652,7 +652,6 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
 - [Guests stalled once their agent had another group](hang-guests-stall-once-agent-has-another-group.md)
 - [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
-- [A host that only one node reached kept its VMs down for good](hang-host-that-serves-nothing-counts-as-at-work.md)
 - [A host that only a link node reached kept VMs that it could not serve](hang-host-that-only-a-link-node-reaches-keeps-its-vms.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
 - [A launch waits without end for a monitor that never dials](hang-launch-waits-for-monitor-that-never-dials.md) (open)
