@@ -19,7 +19,10 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **Jobs.** `bytes_remaining` jumps back to its first value for some seconds after a job's takeover. On starved nodes a copy fell to 70 kB/s.
 - **Hosts that wake.** An old host whose VM had been restarted elsewhere answered one queued read with stale data. It refused the write.
 - **Keep rules** that 0.9.0 narrowed can still prune a former standby after a move there.
-- **Two more tests that a second model judged weaker.** `a_guest_that_never_pauses_is_folded_or_made_to_wait` no longer shows that an unflushed stream's segment ends, and passes if it finds no files. Two moves with racing reads may send 1.17 times their minimum, where it was 1.15.
+- **More tests that a second model judged weaker.** Two moves with racing reads may send 1.17 times their minimum, where it was 1.15. Four checks of seals read the stores, and no longer go through `Site::sealed`. The page's test lets problems stand 800 px from the top, where it was 100.
+- **Waves.** A failover with `--even-if-up` can pass over a copy that has wholly arrived, while its wave waits up to 40 s for a slow neighbour. It takes the snapshot before.
+- **Restarts.** One look decides whether a host that the leader cannot hear is at work, so a new agent that is still attaching its disks loses its guests. A move or a snapshot now fails if a new agent takes over 30 s to attach them.
+- **MAC addresses.** Two moves that are handed over at the same moment can both bring one address.
 - **Salvage.** Unchanged blocks in chunks that 0.9.0 joined in a compaction can still become holes.
 - **Flocks with no home** are named only by the site that knows of their move, and not by the restored site or its failback.
 - **The simulation** reads the real free space of `TMPDIR`, so on a nearly full disk a seed does not replay.

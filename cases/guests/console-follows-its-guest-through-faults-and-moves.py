@@ -97,7 +97,7 @@ def check():
             faults.append(f"it showed {seen!r}, and the guest printed {printed!r}")
         got, is_warned = (
             re.findall(r"GOT (\S+)\.", seen.decode()),
-            (c.scratch / "warnings").stat().st_size,
+            "may not have arrived" in (c.scratch / "warnings").read_text(),
         )
         if got != typed and not (
             is_warned and got == [it for it in typed if it != f"before-{host}"]

@@ -38,7 +38,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle_with(agent, |agent, _, ListStalled| async move { agent.host.disks.stalled() });
     router.handle_with(agent, |agent, _, IsAtWork| async move {
         let vms = Vec::from_iter(agent.vms.lock().values().cloned());
-        vms.iter().any(|vm| vm.is_served()) && agent.host.disks.stalled().is_empty()
+        vms.iter().any(|vm| vm.disks().is_some()) && agent.host.disks.stalled().is_empty()
     });
     router.handle_with(agent, |agent, call, wire::Follow { vms, patience }| async move {
         let (wants, ids): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
