@@ -41,3 +41,8 @@ Of 2,354 jobs nine failed. Two were tests that a new refusal or rule had outdate
 
 A whole run of c8ba7bb6, with its dependencies built already and `--ignore-load`, took 2,593 s and 35,660 processor seconds. The builds took 968 s of that, beside other builds, and for ten minutes the host stole about half the machine's time or more.
 Of 2,444 jobs that passed or failed, three failed: a man page's long line, a test that had missed the journal's new files, and a set-up that was too slow.
+
+A clean checkout of a008778a then took 1,788 s and 34,011 processor seconds on an idle machine. Of 2,447 jobs one failed, for [a race in its own set-up](bugs/flaky-agent-is-back-before-the-reboot.md).
+
+A run of b5bcae1b, with its dependencies built and other builds beside it, took 2,263 s. Of 2,530 jobs three failed, and each would have failed every time: a wrong message, a bound that [had never been run](admission.md#on-virtual-time), and a page's command that the manual's check cannot run.
+Running the simulation apart meanwhile found two more, which that run had passed: [a fault of restarts](bugs/hang-host-that-only-a-link-node-reaches-keeps-its-vms.md), once other changes had shifted a seed, and [a seed with two traces](bugs/flaky-simulation-depends-on-addresses.md).
