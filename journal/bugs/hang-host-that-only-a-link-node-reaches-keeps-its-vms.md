@@ -7,8 +7,8 @@ A scheduled cut also waited for that agent for as long as it answered pings, wit
 
 **Fix.** It must also serve some VM. One that serves none has no guest to spare. A cut waits 30 s at most for disks to be served.
 
-**What is left.** A host that reaches the leader and too few storage nodes counts as up, so its VMs wait.
+**What is left.** A host that reaches the leader and too few storage nodes counts as up, so its VMs wait. One that has attached its disks is spared until a request stalls.
 
-**Test.** The case of this name.
+**Test.** The case of this name, which fails without the fix. Its first form failed with the fix too: the node that the host reached had a copy of the journal, so the agent served the disk, and no guest wrote to it.
 
 <!-- area: guests -->
