@@ -297,7 +297,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Figures of an estate](estate-figures.md) | A restart and placement meet their targets. Evacuation and repeat moves miss theirs, and failover was not measured |
 | [An estate on separate machines](estate-on-machines.md) | At a tenth of the bytes, failover and evacuation meet the target. A lost rack costs too much, and a large move is no cheaper for each GB |
 | [A benchmark that plays the target](playing-the-target.md) | Guests run beside their hosts, replay whole boots, and find by a search which of their writes a disk kept |
-| [Where the time goes](where-the-time-goes.md) | The main job beside its limit. With few bytes an evacuation waits in its queue. With a quarter of the writes, full storage nodes set off a storm of journal moves |
+| [Where the time goes](where-the-time-goes.md) | The main job beside its limit. With few bytes an evacuation waits in its queue. With a quarter of the writes, full storage nodes set off a storm of journal moves. Without that, priorities halve the link and boots wait for the hosts |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |

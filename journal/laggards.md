@@ -57,7 +57,7 @@ With real processes, a write waited 0.27 to 0.30 s for each of three paused node
 | Before | 838 | 29 | 0.20 | 2.04 | 40 |
 | After | 7 | 16 | 0.15 | 0.91 | 95 |
 
-The evacuation itself has not been run again.
+[The evacuation](where-the-time-goes.md#a-quarter-of-the-target-again-on-84-machines) then ended, with 512 such moves in all, but on storage machines of twice the size.
 
 ## Probes
 

@@ -50,4 +50,4 @@ Each was measured on one crowded machine or on virtual time, with at most a few 
 4. What is busy and what waits in each of those, and would the full size be worth its cost yet?
 
 The cluster is the same but for two things. Storage machines have 4 cores, since their own overhead left too little of 2, and four voters share two machines. That is 360 cores, and 30 minutes cost 180 core-hours.
-So a gain is that of the code and of the cores together, and only processor seconds and counts compare fairly.
+So a gain is that of the code and of the cores together, and only counts compare fairly. [The answers](where-the-time-goes.md#a-quarter-of-the-target-again-on-84-machines) are that the evacuation ends, and that priorities halve the link.

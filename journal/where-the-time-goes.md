@@ -167,3 +167,123 @@ Beyond that it is the 13,300 calls for each flock, a third of them `site.ask` an
 **The failover's last were the largest,** with 125 VMs against 31, and one host was the slowest for 57% of them. Its storage machines were the busiest, at up to 85%.
 
 First copies of the 1,000 flocks took 145 s, which is 7 a second with an idle link. The benchmark's figure for downtime, 74 s, was wrong: it counted from the last write of flocks that write once a minute. It now leaves those out. The moves reported at most 2.5 s.
+
+## A quarter of the target again, on 84 machines
+
+This answers [the questions for a second run](playing-the-target.md#the-questions-for-a-second-run). It is one run of a release build of 00b16c91 with the first version of [waves](waves.md), and took 167 core-hours.
+**The machines changed too:** storage machines have 4 cores in place of 2, and a site's four voters share two. The rest is [as before](#a-quarter-of-the-target-on-89-machines), and `bench/sites/machine.sh` set it up.
+The tunnel and the VM's agent still took 0.7 cores of each busy machine. Their hosts stole 10 to 15% on average, and half of the worst ones.
+
+```text
+flockshift bench estate --sites DIR --size 1/4 --minute 30s --seed 23 wait protect hold wait evacuate copied hold failover check
+```
+
+[The log and report](where-the-time-goes/quarter-again.txt) have each step, and [the samples](where-the-time-goes/quarter-again-samples.txt) the metrics and machines over time. Misses are in bold.
+
+| | The first run | This one | Target |
+|---|--:|--:|--:|
+| First copies of all flocks, s | 143 | 337 | |
+| The oldest copy behind a backlog, as reported: the tenth, and all, s | **18, 173** | **17, 127** | 10, 30 |
+| The same once the backlog had been [cleared by hand](#priorities-halve-the-link) | | 10, **50** | 10, 30 |
+| Work lost in the failover, from the disks | Not reached | 6.1, **128** | 10, 30 |
+| Processor seconds for each GB: unprotected, and protected | 124, **200** | 157, **236** | 150 |
+| A typical write, and the slowest 1%, ms: unprotected | 16, 1,250 | 14, 548 | |
+| Protected | 30, 770 | 11, 371 | At most double |
+| Evacuation: all run, and all is complete, s | 285, **never** | 146, 146 | 300 |
+| The most that a flock was down in it, over its first launch, s | | **84** | 10 |
+| The oldest copy during it, as reported: the tenth, and all, s | | **31, 88** | 10, 30 |
+| Failover: the tenth runs, and all, s | Not reached | **186, 187** | 30, 120 |
+| Rehearsal of all 250 flocks, which serves disks and boots nothing, s | | 18 | **Every flock boots** |
+| Journals that left a slow node, at the evacuation's destination | 12,000 a minute on 5 hosts | 512 in all on 60 | |
+
+No flock failed. All 9,758 boots read right each of three times, and the evacuation lost no acknowledged write.
+**`check` did not finish:** it had found nothing wrong when the time ran out after 7 minutes, and it does not say how far it has got.
+`copied` was cut short after 84 s, with 5 flocks to go. The rehearsal was run by hand in the second `hold`, passed every flock in two batches, and ended 20 s before the site was killed.
+Each site ran one cycle of collection, with nothing to free. No node was killed or paused but for the failover. The unprotected figures are again from just after the boots.
+
+### Steady protection
+
+| For 30 s, % | Computing | In the kernel | Interrupts | Awaiting the disk | Stolen | Idle | The nodes' processor seconds for each GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The home's storage | 11 | 29 | 5 | 6 | 10 | 37 | 98 |
+| Its hosts | 22 | 23 | 5 | 0 | 11 | 39 | 52 |
+| Its link nodes | 21 | 15 | 3 | 0 | 8 | 53 | 23 |
+| The standby's link nodes | 19 | 13 | 4 | 0 | 3 | 62 | 23 |
+| Its storage | 5 | 9 | 2 | 2 | 8 | 73 | 33 |
+
+The voters add 5. **Two thirds of the cost is the guests' writes, with or without protection.** Each of the 15,300 writes a second makes three appends, and the folds put 65,000 copies of chunks a second.
+Each storage machine's disk took 84 MB/s and 1,340 flushes a second, and in one profile three fifths of the storage nodes' time was in the kernel. So no change to protection alone can reach 150.
+
+Unprotected, the nodes other than hosts cost 43% more than in the first run, for the same number of calls. The hosts, whose machines did not change, cost 5% more. Nodes with room to spare may batch less and wake more threads, but that was not tested, and the code may be the cause.
+
+Waves copied only 3 of the 16 turns that were due each second, and 5 after the evacuation. A mean flock adds 20 MB in an interval and a wave takes at most 32 MiB, and a flock whose last copy is still queued stays with jobs. Those causes were not counted apart.
+
+### Priorities halve the link
+
+The first copies left a backlog of over 200 s, and yet the link was under half full. Every kind of machine was over a third idle, the standby's storage 78%, and the link's queue was mostly under 1 ms.
+But a link node's window swung between 1 and 50 MB about once a second. So the 25 urgent flocks were given normal priority for 158 s, with the same 5 s interval.
+
+| With a backlog | On the link, of 312 MB/s | One node's window, MB | Copies' ages |
+|---|--:|--:|---|
+| With priorities, for 200 s | **131**, and about 155 in the last minute | 1 to 50 | The oldest grew all along |
+| Without, for 120 s | 237, and 250 in the first 10 s | 48 to 89 | The median fell from 111 s to 30 |
+| With them, the other way, for 120 s after the evacuation | **115** | | The median grew from 38 s to about 50, and the oldest from 98 to 127 |
+
+The guests add about 110 MB/s once compressed. **So with priorities the site just keeps level, and does not work a backlog off.** That is why the failover lost 128 s, and probably why the first run's copies stayed old, which was put down to its storage machines alone.
+The steady figures above are from the minute after this trial, and the first copies' 337 s include its help. The last six of them had 256 VMs each.
+
+The likely mechanism is by reading, in `link/src/schedule/parts.rs`. While one node's urgent bulk wants more, that node gets seven eighths of the link and the others share the rest.
+An urgent copy begins five times a second and has about 2 MB, so it ends before it can use such a part, and the others' windows have drained meanwhile. The trial also changed the order of the queue, so it does not prove that.
+
+### The evacuation and the failover
+
+| | Evacuation | Failover |
+|---|--:|--:|
+| **Until all ran, s** | **146** | **187** |
+| **The limit, s** | **20** | **3.6** |
+| How it was counted | The bytes that arrived, on a full link, and one round trip | The boots' requests through bare sockets, on the hosts' 48 cores |
+| Out of the queue: half, 90% and the last | 38, 61, 68 | 10, 12, 12 |
+| Served | 42, 67, 72 | 12, 14, 15 |
+| Running | 105, 145, 146 | 181, 186, 187 |
+| The plan had ended, within 15 s | 75 | 15 |
+| The urgent tenth ran | 32 | 186 |
+| The first 90%, and the last 10%: mean VMs | 33, 97 | 28, 136 |
+| Their mean boots, s | 47, 78 | 137, 174 |
+| A typical write, and the slowest 1%, ms | 24, 2,490 | 10, 355 |
+
+| The destination until 90% ran: evacuation, and failover, % | Computing | In the kernel | Interrupts | Awaiting the disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Hosts | 32, 30 | 36, 29 | 5, 4 | 0, 0 | 10, 12 | 18, 25 |
+| Storage | 14, 12 | 35, 27 | 6, 5 | 5, 6 | 13, 12 | 27, 38 |
+| The leader's machine | 31, 16 | 20, 16 | 4, 3 | 0, 0 | 5, 3 | 40, 61 |
+| Other link nodes | 23, 10 | 15, 10 | 3, 3 | 0, 0 | 9, 22 | 51, 56 |
+
+**Both now wait for the hosts' processors.** Those were 85% busy in the evacuation's second half, and 92% in the failover's first 90 s. Over the failover, the agents took 3,200 processor seconds and the guests 890, where bare sockets would take 170.
+That includes the writes of the guests that already ran. A host's profile is flat, with a tenth in the sockets' copies and no other function over 3.3%.
+This cluster has 200 VMs for each core of its hosts, which no real site would, so these times say little about one with 1,000 hosts. The guests also woke up to 60 ms late in the evacuation, and skipped 1,308 writes.
+
+**Why the last were last.**
+
+1. **In the failover, a slower machine.** One host machine of twelve had 46% of its time stolen. The others' boots had ended after 85 to 120 s, and its own took until 187.
+   A flock's VMs are spread over the hosts, so 156 of the 250 flocks waited for it. Nothing moves a VM that has yet to boot.
+2. **The urgent tenth has no precedence once it is served.** All 9,758 boots began within a few seconds and shared the hosts evenly. In the evacuation the tenth had a head start in the queue.
+3. **In the evacuation, more work, and waiting for others.** The last tenth were three times as large and left the queue 27 s later. Admission kept mostly to 32 places, and the worst lag that it logged was 103 ms.
+   A ping does not show boots that queue on a full host. So it stopped guests twice as fast as the hosts could boot them, which turned time in the queue into downtime: up to 96 s, where the moves reported 4.2.
+
+The storm of journal moves did not come back. The other site's hosts left a slow node 2,400 times in 20 minutes, against 31,000. The brake and the larger machines cannot be told apart in that.
+
+The storage machines had only 24 GB free, with two effects that a real site would not have. A segment keeps its folded writes until it has 256 MiB, so journals held 2.7 times as much as chunks, and nodes closed 4,300 segments early.
+And each site logged about 2,300 times that a transfer's first estimate did not fit, and measured it.
+
+### What to try next
+
+| In order | Expected |
+|---|---|
+| Give urgent bulk only the part of the link that it can use, and leave the others' windows alone. Three link nodes on one machine, a backlog, and small urgent copies five times a second may show it | Twice the link. The trial's backlog went in 2.5 minutes |
+| Admit a move by the boots that its hosts have yet to serve, and in a failover serve the urgent tenth's reads first | Less downtime, and the tenth in a tenth of the time. The last flock gains nothing |
+| Place fewer VMs on a host that lags | About 110 s in place of 187 here |
+| Fewer calls and flushes for each write and fold, after a run of both builds on the same machines | The only way to 150 s for each GB |
+| A shorter interval than 20 s for large flocks, whose copies take as long again | The oldest copy under 30 s |
+
+**The full size is not worth its cost until the first of those is done.** In this shape it has 1,440 cores, or 24 core-hours a minute. This run had reached the failover's end after 22 minutes, which would be 540 core-hours, and 8 minutes of `check` without the lost site would add 100.
+The benchmark must change first, too. It launches 16 flocks at a time and checks 32, whatever the size, so its set-up of 227 s could take 15 minutes there. And `check` should tell its progress.
