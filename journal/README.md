@@ -286,7 +286,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The baseline](baseline.md) | The figures of the first working build, before any tuning |
 | [The main job in 0.8.0](moves-0.8.0.md) | Guests run as soon as on 0.7.0, and copies complete up to 0.7 s later. It has the figures of 0.6.0 too |
 | [What the fixes of 0.10.0 cost](cost-of-0.10.0.md) | A first move is as fast as on 0.9.0, and a repeat move completes 0.2 s later. An estate of 200 flocks differs within the noise |
-| [Beside the release](beside-the-release.md) | On an idle machine 500 flocks move a fifth sooner than on 0.9.0, and each is down twice as long. A paused host costs 4 s instead of 23 |
+| [Beside the release](beside-the-release.md) | 1,000 flocks lose at most 7.5 s where 0.9.0 lost 104. A crowd of 500 moves a fifth sooner, and each is down twice as long. Scattered changes gain only a sixth |
 | [Figures of releases 0.2.0 to 0.5.0](figures-0.5.0.md) | The earlier manual's measurements on one machine. [Performance](../docs/performance.md) has the present ones |
 | [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
 | [Time to the first start](time-to-start.md) | Half of it was a nearly full site measuring what it lacked. It now asks the source, in one round trip |

@@ -28,6 +28,7 @@ So 32 cores could carry about 180 turns a second with nothing left for guests. T
 Of a busy turn's 945 calls, 596 are the guests' own writes.
 
 So the aims for work lost, commits and calls are met at 1,000 flocks, and those of 30 and 220 ms are missed. Few flocks have few to share a wave with, and carry more of what an idle site costs.
+A release build [on a quiet machine](beside-the-release.md#schedules) later met the 30 ms.
 Not run: 1,000 flocks with every disk busy, a minute's cut of the link, and an evacuation beside waves.
 
 ## The design
