@@ -228,6 +228,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A node exited if `site recover` had its folder](crash-node-exits-while-recovery-has-its-folder.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [The checker sampled the standby before a restore took effect](flaky-checker-samples-standby-before-the-restore.md)
+- [A host could not tell new voters that their leader was paused](flaky-host-does-not-know-new-voters.md)
 - [A node that a backup lacks hands its chunks to the restored site](flaky-newer-node-hands-over-to-restored-site.md)
 - [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
@@ -636,6 +637,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
 - [An agent came back before its guest had rebooted](flaky-agent-is-back-before-the-reboot.md)
+- [A host that was back for a moment still counted as silent](flaky-host-that-is-briefly-back-stays-silent.md)
 - [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [A backslash in a domain's XML kept it from being destroyed](hang-backslash-in-domain-xml-keeps-guest-from-being-destroyed.md)
 - [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)

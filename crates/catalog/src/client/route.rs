@@ -28,7 +28,7 @@ pub const PATIENCE: Duration = Duration::from_millis(400);
 pub const LAST_TRY: Duration = Duration::from_secs(1);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Keeps a search small in a site that gives every node the catalog role.
-const CANDIDATES_MAX: usize = 8;
+pub(super) const CANDIDATES_MAX: usize = 8;
 pub const FIND_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Route {

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
-use super::route::{LAST_TRY, RETRY_PAUSE, Route};
+use super::route::{CANDIDATES_MAX, LAST_TRY, RETRY_PAUSE, Route};
 use crate::protocol::{Leader, Suspect};
 use crate::reach;
 
@@ -15,6 +15,8 @@ const LATE: Duration = Duration::from_millis(50);
 const LOOKS: usize = 20;
 /// The voters hear of a leader that takes longer over a ping.
 const PING_TIME_MAX: Duration = Duration::from_millis(20);
+/// Fewer cannot replace their leader.
+const VOTERS_TO_ELECT_MIN: usize = 3;
 
 impl Catalog {
     /// Says that a guest waits, perhaps for the leader. If that answers no ping the other voters are
@@ -48,6 +50,10 @@ async fn pursue(route: &Route, leader: &Leader) {
     let tell = async {
         sleep(PING_TIME_MAX).await;
         let mut voters = route.voters.borrow().peers.clone();
+        // Voters that have only just been seated are known at the next heartbeat.
+        if voters.len() < VOTERS_TO_ELECT_MIN {
+            voters = route.candidates.lock().iter().take(CANDIDATES_MAX).cloned().collect();
+        }
         voters.retain(|voter| voter.name != leader.peer.name);
         join_all(Vec::from_iter(voters.iter().map(|it| endpoint.call(it, suspect, LAST_TRY)))).await
     };

@@ -59,14 +59,20 @@ impl Watch<'_> {
                 Err(_) => sleep(PERIOD).await,
             }
         };
-        let mut last = Instant::now();
+        let (mut last, mut news) = (Instant::now(), catalog.members());
         loop {
+            news.mark_unchanged();
             if let Ok(silent) = self.silent(&mut hosts).await {
                 let (members, now) = (self.flocks.members(), Instant::now());
                 let most = crowd_max(members.with_role(Role::Host).map(|it| it.rack.as_str()));
                 self.silences.lock().look(now - std::mem::replace(&mut last, now), &silent, most);
             }
-            sleep(PERIOD).await;
+            // A host may be back for less than a period.
+            tokio::select! {
+                biased;
+                Ok(()) = news.changed() => {}
+                () = sleep(PERIOD) => {}
+            }
         }
     }
 
