@@ -22,6 +22,8 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **More tests that a second model judged weaker.** Two moves with racing reads may send 1.17 times their minimum, where it was 1.15. Four checks of seals read the stores, and no longer go through `Site::sealed`. The page's test lets problems stand 800 px from the top, where it was 100.
 - **Waves.** A failover with `--even-if-up` can pass over a copy that has wholly arrived, while its wave waits up to 40 s for a slow neighbour. It takes the snapshot before.
 - **Restarts.** One look decides whether a host that the leader cannot hear is at work, so a new agent that is still attaching its disks loses its guests. A move or a snapshot now fails if a new agent takes over 30 s to attach them.
+- **Space that did not come back.** Seed 3 of the checker once ended with 13 MB stored at east, after everything was deleted and three cycles had marked and freed nothing, with no warning and no hold. The two cycles before had freed 277 MB, half a second earlier.
+  The load was about 120, and the seed passed in two other runs. The record lacks each node's bytes, so it is not known whether chunks stayed or a node's figure was late.
 - **MAC addresses.** Two moves that are handed over at the same moment can both bring one address.
 - **Salvage.** Unchanged blocks in chunks that 0.9.0 joined in a compaction can still become holes.
 - **Flocks with no home** are named only by the site that knows of their move, and not by the restored site or its failback.

@@ -46,3 +46,6 @@ A clean checkout of a008778a then took 1,788 s and 34,011 processor seconds on a
 
 A run of b5bcae1b, with its dependencies built and other builds beside it, took 2,263 s. Of 2,530 jobs three failed, and each would have failed every time: a wrong message, a bound that [had never been run](admission.md#on-virtual-time), and a page's command that the manual's check cannot run.
 Running the simulation apart meanwhile found two more, which that run had passed: [a fault of restarts](bugs/hang-host-that-only-a-link-node-reaches-keeps-its-vms.md), once other changes had shifted a seed, and [a seed with two traces](bugs/flaky-simulation-depends-on-addresses.md).
+
+A run of 06e4740e on an idle machine took 1,717 s with its dependencies built. Of 2,541 jobs one failed, a new case with a wrong set-up. The same product was then run again, and two of the first 650 jobs failed that had just passed:
+[a host's short return](bugs/flaky-host-that-is-briefly-back-stays-silent.md) and [new voters](bugs/flaky-host-does-not-know-new-voters.md). So one whole run says little about the next. The run after those fixes met [space that did not come back](leads.md).
