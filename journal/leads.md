@@ -24,6 +24,7 @@ Models found most of these by reading the code, and saw the last ones once. [An 
 - **Restarts.** One look decides whether a host that the leader cannot hear is at work, so a new agent that is still attaching its disks loses its guests. A move or a snapshot now fails if a new agent takes over 30 s to attach them.
 - **Space that did not come back.** Seed 3 of the checker once ended with 13 MB stored at east, after everything was deleted and three cycles had marked and freed nothing, with no warning and no hold. The two cycles before had freed 277 MB, half a second earlier.
   The load was about 120, and the seed passed in two other runs. The record lacks each node's bytes, so it is not known whether chunks stayed or a node's figure was late.
+- **A small copy behind bulk.** In `promise-small-scheduled-copy-waits-in-the-queue`, 4 KiB once did not cross in 90 s, beside a large copy on a link that had just fallen to 1 Mbit/s. Two whole runs that passed took 16 and 37 s. The cause is not known.
 - **MAC addresses.** Two moves that are handed over at the same moment can both bring one address.
 - **Salvage.** Unchanged blocks in chunks that 0.9.0 joined in a compaction can still become holes.
 - **Flocks with no home** are named only by the site that knows of their move, and not by the restored site or its failback.
