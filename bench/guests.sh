@@ -1,6 +1,6 @@
 # shellcheck shell=bash
 # Shared by the benchmarks that boot real Debian guests. They take FLOCKSHIFT and IMAGES as their
-# first two arguments; docs/hosts.md says what IMAGES must hold.
+# first two arguments; images.sh builds IMAGES.
 
 flockshift=$(realpath "$1")
 images=$(realpath "$2")

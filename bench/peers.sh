@@ -1,12 +1,13 @@
 #!/bin/bash
 # Moves one real VM's disk with one tool over the emulated link, and replays a real boot on it.
 #
-#   bench/peers.sh FLOCKSHIFT IMAGES flockshift|copy|rsync|casync|borg|restic|qemu [RATE]
+#   bench/peers.sh FLOCKSHIFT IMAGES flockshift|copy|rsync|casync|borg|restic|rbd|qemu [RATE]
 #
-# IMAGES holds base.raw, and its clone on two nights as web1.n1.raw and web1.n2.raw. The boot is a
-# trace of that night's, as dependent reads; Flockshift has seen only the other night's. Each result
-# is compared with its source. CASES picks among: base-missing base-held repeat. With SYNTH set, IMAGES
-# is a scratch folder, and peers/synthetic.sh says what is moved.
+# IMAGES holds base.raw, and its clone on two nights as web1.n1.raw and web1.n2.raw. images.sh builds
+# them, and peers/images.sh does so sooner. The boot is a trace of that night's, as dependent reads;
+# Flockshift has seen only the other night's. Each result is compared with its source. CASES picks
+# among: base-missing base-held repeat. With SYNTH set, IMAGES is a scratch folder, and
+# peers/synthetic.sh says what is moved.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 # shellcheck source=bench/guests.sh
@@ -78,6 +79,29 @@ restic_start() {
     mv "$west/stdin" "$disk"
 }
 
+# Both images are in one Ceph cluster, which needs what ceph-lab.sh and qemu-block-extra bring.
+# The diff is compressed on its way, and the guest boots from the image at west.
+rbd_write() { "$here/peers/rbd-diff.py" "$1" "$2" | rbd import-diff --no-progress - "$3"; }
+rbd_prepare() {
+    local side port=$((20000 + RANDOM % 10000))
+    export CEPH_CONF=$work/ceph/ceph.conf
+    "$here/ceph-lab.sh" up "$work/ceph" > /dev/null
+    for side in east west; do
+        rbd create $side --size "$(stat -c %s "$image")B"
+        [ -z "$held" ] || rbd_write /dev/zero "$held" $side
+        rbd snap create --no-progress $side@held
+    done
+    rbd_write "${held:-/dev/zero}" "$image" east
+    socat -u -b 262144 "tcp-listen:$port,bind=127.0.0.1" - | zstd -d | rbd import-diff --no-progress - west &
+    importer=$! disk=rbd:rbd/west
+    remote=$(dev link front 127.0.0.1:$port --at west | jq -r .address)
+}
+rbd_start() {
+    rbd snap create --no-progress east@new
+    rbd export-diff --no-progress --from-snap held east@new - | zstd -3 | socat -u -b 262144 - "tcp:$remote"
+    wait "$importer"
+}
+
 qemu_prepare() { serve; }
 qemu_start() {
     qemu-img create -q -f qcow2 "$west/overlay" "$(stat -c %s "$image")"
@@ -141,6 +165,7 @@ for case in ${CASES:-base-missing base-held repeat}; do
     boot "$night" "$image"
     echo "$tool $case: running $running s (local $(since "$began") s), complete $complete s," \
         "$(jq -n "$bytes / 1e5 | round / 10") MB"
+    [ "$tool" != rbd ] || "$here/ceph-lab.sh" down "$work/ceph"
     stop_daemons
     dev down > /dev/null
     rm -r "$west" "$work/cluster"

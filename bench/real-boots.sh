@@ -5,7 +5,7 @@
 #
 #   bench/real-boots.sh FLOCKSHIFT IMAGES [RATE]
 #
-# IMAGES is as docs/hosts.md says, with base.raw and each VM's next night as VM.n2.raw. The second
+# IMAGES is as images.sh builds it, with base.raw and each VM's next night as VM.n2.raw. The second
 # night is what moves. CASES picks among: base-missing base-held repeat never-booted. VMS names
 # the guests; by default it leaves out Tomcat's, whose start under emulation outlasts the whole copy.
 # GUEST_CORES, as in 0-3, pins the guests. Run this script on other cores, or the copy slows their boots.

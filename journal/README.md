@@ -6,97 +6,18 @@ An entry describes the product as it was when written, and [the manual](../docs)
 
 ## Ten to read first
 
-1. [The size of chunks](chunk-size.md)
-2. [The shape of a map](map-shape.md)
-3. [A live disk's journal](disk-journal.md)
-4. [The hand-over](hand-over.md)
-5. [Time to running](time-to-running.md)
-6. [Boot storms](boot-storms.md)
-7. [Marks, which keep collection from racing a move](marks.md)
-8. [One path for writes](one-path-for-writes.md)
-9. [One list of sites](list-of-sites.md)
-10. [Six hundred machines](six-hundred-machines.md)
+1. [The size of chunks](chunk-size.md): the unit that is stored, shared and sent, and what each size costs.
+2. [A live disk's journal](disk-journal.md): where a guest's write waits, so that a host keeps nothing.
+3. [The hand-over](hand-over.md): how a flock changes its home and never has two writers.
+4. [Time to running](time-to-running.md): what a boot needs from the link before the rest arrives.
+5. [Six hundred machines](six-hundred-machines.md): the faults that one machine had hidden.
+6. [One path for writes](one-path-for-writes.md): a fast path that lost data, and was taken out.
+7. [One list of sites](list-of-sites.md): a simple rule for failovers, in place of an inference that kept failing.
+8. [Random disasters](random-disasters.md): a simulated operator who tests that rule.
+9. [Waves](waves.md): fresh copies of a thousand flocks.
+10. [Where the time goes](where-the-time-goes.md): the main job on many machines, beside its limits, and what is still missed.
 
-## Bugs, and the designs that they changed
-
-| Entry | Outcome |
-|---|---|
-| [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
-| [One list of sites](list-of-sites.md) | Every site answers a failover or has been given up. It replaces the inference about third sites |
-| [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
-| [Protection by default](protection-by-default.md) | A project's schedule is copied into its flocks' plans, and is borrowed after a failover |
-| [An hour of minutes](an-hour-of-minutes.md) | Scheduled snapshots share their outline, and a voter's file is compressed |
-| [Ready guests](ready-guests.md) | The guest's agent says when a port listens, and no job waits for that |
-| [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
-| [Counting the silence](counting-silence.md) | A wait of 2 s for a site that had long been silent was built, and withdrawn as unsafe |
-| [A site's return](returning-site.md) | Its hosts neither serve nor read the flocks that were taken |
-| [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |
-| [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
-| [A backup is no identity](backup-is-no-identity.md) | A rebuilt machine needs one `node admit` |
-| [Final unpairing](final-unpairing.md) | An agreement cannot be taken back |
-| [Arrival receipts](arrival-receipts.md) | A restore keeps locked copies that were arriving |
-| [No automatic backups](no-automatic-backups.md) | Not built, and why |
-| [Foreign disks](foreign-disks.md) | QEMU is asked around each cut whether all writable disks are the flock's |
-| [Domain XML](domain-xml.md) | A parser places the edits |
-| [Revoking unplugs](revoking-unplugs.md) | Hosts confirm a revocation, and address ranges protect their owner |
-| [Segments name their log](segments-name-their-log.md) | A lost flush log is noticed, with no new sync |
-| [A survey after restarts](survey-after-restarts.md) | Nodes that restart together are not taken on trust |
-| [Maps before a hand-over](maps-before-a-hand-over.md) | Changed pages cross in one round trip, beside the launch |
-| [One instant of the named files](imports-are-one-instant.md) | An image is kept to its folder, and devices are read twice |
-| [Repeating a command](repeating-a-command.md) | Only what is given changes |
-| [A clock that is wrong from its start](clock-wrong-from-its-start.md) | One process's dates displace no other's, and the client is a witness |
-| [Leads](leads.md) | Suspected bugs with no case yet |
-| [One path for writes](one-path-for-writes.md) | Large writes are journalled whole. It undoes the entry on large writes |
-| [A summary of the flush log](flush-log-summary.md) | Damage to the log costs only the segments that it can hide |
-| [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
-| [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
-| [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
-| [A record, checked against every promise](promise-record/README.md) | Three loads and 50 trials by testers, with their checkers and verdicts |
-| [Room for moves](room-for-moves.md) | Copies move only as far as there is room for them |
-| [Folds without the link](folds-without-the-link.md) | An arriving disk takes writes while its source is away |
-| [A shelter for lost maps](shelter.md) | Collection goes on beside a locked snapshot that is damaged |
-| [Detours](detours.md) | A third site carries questions round a cut link |
-| [Enrolled keys](enrolled-keys.md) | The authority's key alone does not make a node |
-| [Confining guests](confined-guests.md) | Each QEMU sees only its own files, and sends only from its project's addresses |
-| [What plans owe a flock](what-is-owed.md) | Launches and ways back are stored |
-| [Which flocks of a plan fail](which-flocks-fail.md) | A run admits flocks as its dry run does |
-| [Totals of jobs](totals-of-jobs.md) | The server adds them up once |
-| [Turnover](turnover.md) | What a project stores and deletes is bounded |
-| [Open cuts](open-cuts.md) | An arriving flock's cut is recorded before its last blocks come |
-| [Sound snapshots](sound-snapshots.md) | One function says what a snapshot is good for |
-| [Doubtful dates](doubtful-dates.md) | A date that a wrong clock may have given deletes nothing |
-| [What a failover may take](failover-evidence.md) | Each promotion rests on a recent, unbroken silence, and on third sites' answers |
-| [Comparing terms](comparing-terms.md) | Each pairing finds overruled homes |
-| [What nodes remember](what-nodes-remember.md) | A restore gathers locks and revocations before it serves |
-| [A lease on the roster](roster-lease.md) | No host confirms writes by a roster that a restore may have passed |
-| [No guesses about guests](no-guesses-about-guests.md) | Silence leaves a guest's state unknown |
-| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes have about half the rate, and small writes 71 to 80% |
-| [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
-| [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
-| [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
-| [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
-| [Cases that starved each other](starved-cases.md) | CI starts no case while every core is taken |
-| [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
-| [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
-| [Remembering pairings](remembering-pairings.md) | Storage nodes keep the names of partners, so a restore learns of those that its backup lacks |
-| [One outcome](one-outcome.md) | Only the source decides how a job ends |
-| [A transfer's machines](transfer-machines.md) | Each site has one pure function of events, whose effects are catalog writes |
-| [Forecasts](forecasts.md) | A pause is forecast from the rates of writes and of the link, and guests are slowed by as much as those call for |
-| [The commits of a move](commits-of-a-move.md) | Steps share commits, and reservations and quota checks that are far from their limits do not conflict |
-| [Plans](plans.md) | One job over many flocks records ordinary jobs and follows them, so it has no say in where a flock lives |
-| [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
-| [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
-| [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |
-| [What those rules cost](cost-of-0.8.0.md) | A repeat move completes 0.1 s later, and flushed writes are 3% fewer |
-| [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
-| [Waiting for a guest that has not dialled again](absent-guests.md) | A stop goes by which processes run and who has written, and a failed one runs the start hook |
-| [What a fence leaves of a hooked launch](fenced-guests.md) | Its folder stays, and the tickets of cut-off clients are set aside |
-| [Suspicions about guests and disks](leads-about-guests.md) | Five that showed no bug, and how each was tried |
-| [Writes that cannot be folded](unfolded-writes.md) | A root stands for its disk only once its journal is closed |
-| [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |
-| [Link paths that fail](link-paths.md) | A link node that has lost one of its networks is passed over |
-| [Image headers](image-headers.md) | The import reads each format's tables itself, and QEMU reads only the data |
-| [What the fixes cost](cost-of-0.7.0.md) | Flushed writes, storms and live pauses are somewhat slower |
+The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 
 ## Chunks and maps
 
@@ -131,6 +52,11 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Presuming a page absent](unsettled.md) | A cycle passes over nodes that are down only once every copy has reached its owners since the last restart or change of layout |
 | [Collection beside open transfers](overtaking-holds.md) | A stalled transfer or import keeps only its own data, and a transfer reserves room before it starts |
 | [Sweeping while behind](sweeping-while-behind.md) | A restarted node may sweep once it has its peers' stamps, so a full one can make room to catch up |
+| [Room for moves](room-for-moves.md) | Copies move only as far as there is room for them |
+| [Room for journals](room-for-journals.md) | Journals leave room and files for what frees them |
+| [A shelter for lost maps](shelter.md) | Collection goes on beside a locked snapshot that is damaged |
+| [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
+| [A survey after restarts](survey-after-restarts.md) | Nodes that restart together are not taken on trust |
 
 ## The catalog and membership
 
@@ -147,6 +73,18 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Returning voters](returning-voters.md) | Every node keeps the latest restore, and the first leader after an outage asks them all |
 | [A year of snapshots](a-year-of-snapshots.md) | Voters compress records in memory and stream backups: 0.8 GB at rest instead of 3 |
 | [Founding and joining a site](enrolment.md) | A site is founded once, offline. A removed node's key is revoked for good |
+| [Surviving logs](surviving-logs.md) | Storage nodes vote, and losing voters loses nothing while a log survives |
+| [Epochs](epochs.md) | Storage nodes vouch for each commit, which fences an old catalog |
+| [A lease on the roster](roster-lease.md) | No host confirms writes by a roster that a restore may have passed |
+| [Blind restores](blind-restores.md) | They need the operator's word, and fencing saves the other history |
+| [What nodes remember](what-nodes-remember.md) | A restore gathers locks and revocations before it serves |
+| [Remembering pairings](remembering-pairings.md) | Storage nodes keep the names of partners, so a restore learns of those that its backup lacks |
+| [Arrival receipts](arrival-receipts.md) | A restore keeps locked copies that were arriving |
+| [No automatic backups](no-automatic-backups.md) | Not built, and why |
+| [Encrypted backups](encrypted-backups.md) | The command line encrypts them, to a key in its own configuration |
+| [A backup is no identity](backup-is-no-identity.md) | A rebuilt machine needs one `node admit` |
+| [Enrolled keys](enrolled-keys.md) | The authority's key alone does not make a node |
+| [One protocol](one-protocol.md) | Programs of different versions refuse each other, and a site restarts together |
 
 ## Live disks and hosts
 
@@ -168,17 +106,30 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Guests that outlive their agent](guests.md) | The agent binds QEMU's control socket itself, so after a restart it always finds the guest |
 | [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Removed: such a socket is now [retired](../docs/hosts.md#sockets) |
 | [Restarts](restarts.md) | A silent host's VMs are withdrawn and launched in one transaction. Silence counts only while the catalog answers, and it is off by default |
-| [Rehearsals](rehearsal.md) | Clones are no flocks, agents switch their frames, and the check runs on the caller's machine |
 | [Hot chunks in a boot storm](hot-chunks.md) | One cache for each host. Extra copies, and hosts that serve each other, both lost |
 | [Networks](networks.md) | The agent opens taps for QEMU. Each site grants networks and MAC prefixes to projects |
+| [One path for writes](one-path-for-writes.md) | Large writes are journalled whole. It undoes the entry on large writes |
+| [Segments name their log](segments-name-their-log.md) | A lost flush log is noticed, with no new sync |
+| [A summary of the flush log](flush-log-summary.md) | Damage to the log costs only the segments that it can hide |
+| [Folds without the link](folds-without-the-link.md) | An arriving disk takes writes while its source is away |
+| [Writes that cannot be folded](unfolded-writes.md) | A root stands for its disk only once its journal is closed |
+| [One owner for each guest](one-owner-for-each-guest.md) | Jobs write a want, and a function with no I/O brings the guest there. The code grew by a tenth |
+| [A guest is off on proof](guest-is-off-on-proof.md) | One trait, a status hook and a socket for each launch. It replaces the three entries on dialling, absent and fenced guests |
+| [No guesses about guests](no-guesses-about-guests.md) | Silence leaves a guest's state unknown |
+| [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
+| [Waiting for a guest that has not dialled again](absent-guests.md) | A stop goes by which processes run and who has written, and a failed one runs the start hook |
+| [What a fence leaves of a hooked launch](fenced-guests.md) | Its folder stays, and the tickets of cut-off clients are set aside |
+| [Foreign disks](foreign-disks.md) | QEMU is asked around each cut whether all writable disks are the flock's |
+| [Domain XML](domain-xml.md) | A parser places the edits |
+| [Confining guests](confined-guests.md) | Each QEMU sees only its own files, and sends only from its project's addresses |
+| [Revoking unplugs](revoking-unplugs.md) | Hosts confirm a revocation, and address ranges protect their owner |
+| [A guest's identity](guest-identity.md) | The UUID and the generation id are part of a VM's description |
 
 ## Moves and jobs
 
 | Entry | Outcome |
 |---|---|
 | [The hand-over](hand-over.md) | Both sites repeat their state until they agree: two round trips, and no lease |
-| [When a promotion's job is done](canvass.md) | The job visits every site, and passes over a silent one only once it has found the old home |
-| [Third sites' news after a restore](hearsay.md) | It is noted, and the latest decides once every partner has answered |
 | [Jobs wait for upgrades](jobs-wait-for-upgrades.md) | Each node's record has its release, and each site holds every offer while one of its link nodes or hosts is behind |
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
@@ -188,17 +139,61 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
 | [Changing a flock in place](changing-a-flock.md) | Each change is one transaction, and a running VM's host catches up with it |
 | [Waiting jobs](waiting-jobs.md) | One prober for each site wakes the jobs that need it |
+| [Silent nodes while guests are stopped](silent-nodes.md) | A paused host costs 4 s instead of 24. A link node's cost came from its silence, not its death |
+| [A transfer's machines](transfer-machines.md) | Each site has one pure function of events, whose effects are catalog writes |
+| [One outcome](one-outcome.md) | Only the source decides how a job ends |
+| [The commits of a move](commits-of-a-move.md) | Steps share commits, and reservations and quota checks that are far from their limits do not conflict |
+| [Forecasts](forecasts.md) | A pause is forecast from the rates of writes and of the link, and guests are slowed by as much as those call for |
+| [Maps before a hand-over](maps-before-a-hand-over.md) | Changed pages cross in one round trip, beside the launch |
+| [Open cuts](open-cuts.md) | An arriving flock's cut is recorded before its last blocks come |
+| [A need outlasts its job](needs.md) | A source keeps what it sent until the destination needs it no more |
+| [Salvage](salvage.md) | Holes are a second map, and one mender fills them |
+| [Totals of jobs](totals-of-jobs.md) | The server adds them up once |
+
+## Protection and schedules
+
+| Entry | Outcome |
+|---|---|
+| [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
+| [Protection by default](protection-by-default.md) | A project's schedule is copied into its flocks' plans, and is borrowed after a failover |
 | [Many schedules](many-schedules.md) | An idle flock's turn notes only the time |
 | [Fresh copies of a thousand flocks](fresh-copies.md) | Small copies take no place, and a backlog waits uncut. A turn has half the calls, which is far from enough: what waves should be |
-| [The web page](the-web-page.md) | Small replies from a survey that is renewed while someone looks. A plan's forecast goes by its recent pace |
 | [Waves](waves.md) | Routine turns share their calls and commits, lock nothing, and leave every other case to jobs |
-| [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
-| [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
-| [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
-| [Silent nodes while guests are stopped](silent-nodes.md) | A paused host costs 4 s instead of 24. A link node's cost came from its silence, not its death |
-| [Admitting moves](admission.md) | Places follow the lag of the destination's nodes, and bulk streams give way before moves do |
 | [Copies back](copies-back.md) | A move counts as its interval's copy, and none is put off beyond that |
-| [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
+| [An hour of minutes](an-hour-of-minutes.md) | Scheduled snapshots share their outline, and a voter's file is compressed |
+| [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
+| [Knowing that a failover would work](readiness.md) | A standby counts all its flocks in together, and keeps the answer |
+| [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last. Link nodes give way gradually, since parts that leapt left the link half empty |
+| [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
+| [Sound snapshots](sound-snapshots.md) | One function says what a snapshot is good for |
+| [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |
+| [Doubtful dates](doubtful-dates.md) | A date that a wrong clock may have given deletes nothing |
+| [A clock that is wrong from its start](clock-wrong-from-its-start.md) | One process's dates displace no other's, and the client is a witness |
+| [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
+
+## Failovers, plans and homes
+
+| Entry | Outcome |
+|---|---|
+| [Plans](plans.md) | One job over many flocks records ordinary jobs and follows them, so it has no say in where a flock lives |
+| [One list of sites](list-of-sites.md) | Every site answers a failover or has been given up. It replaces the inference about third sites |
+| [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
+| [A site's return](returning-site.md) | Its hosts neither serve nor read the flocks that were taken |
+| [Counting the silence](counting-silence.md) | A wait of 2 s for a site that had long been silent was built, and withdrawn as unsafe |
+| [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
+| [What a failover may take](failover-evidence.md) | Each promotion rests on a recent, unbroken silence, and on third sites' answers |
+| [Rehearsals](rehearsal.md) | Clones are no flocks, agents switch their frames, and the check runs on the caller's machine |
+| [Ready guests](ready-guests.md) | The guest's agent says when a port listens, and no job waits for that |
+| [What plans owe a flock](what-is-owed.md) | Launches and ways back are stored |
+| [Which flocks of a plan fail](which-flocks-fail.md) | A run admits flocks as its dry run does |
+| [Weighing a plan's flocks in lots](weighing-in-lots.md) | The first 32 begin while the next are weighed, by a bound from their records |
+| [Admitting moves](admission.md) | Places follow the lag of the destination's nodes, and the boots that queue on its hosts. Bulk streams give way before moves do, and a failover's urgent flocks boot first |
+| [The census](census.md) | Two agreeing rounds of questions decide a flock's home after a restore |
+| [Comparing terms](comparing-terms.md) | Each pairing finds overruled homes |
+| [Detours](detours.md) | A third site carries questions round a cut link |
+| [When a promotion's job is done](canvass.md) | The job visits every site, and passes over a silent one only once it has found the old home |
+| [Third sites' news after a restore](hearsay.md) | It is noted, and the latest decides once every partner has answered |
+| [Final unpairing](final-unpairing.md) | An agreement cannot be taken back |
 
 ## Live moves
 
@@ -243,6 +238,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Link nodes that fall behind](stragglers.md) | A task that is 4 s old also goes to a second node, and the first to end wins |
 | [The walk's mechanisms, each alone](walk-ablation.md) | Walking from the end and pacing the comparison gained nothing, and were removed. The rest stay |
 | [Bulk on the nodes kept for guests](spare-link-nodes.md) | They carried bulk while no guest missed. Superseded by [hedged misses](hedged-misses.md): all nodes carry bulk |
+| [Link paths that fail](link-paths.md) | A link node that has lost one of its networks is passed over |
 
 ## Booting while data arrives
 
@@ -278,6 +274,20 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Limits on disks](disk-limits.md) | The agent holds each disk to a rate. Beside two heavy writers, a neighbour keeps 82% of its synced writes instead of 9% |
 | [The audit log](audit-log.md) | An entry is in the catalog before its request acts, and keeps only listed words. A project's stay for a week, and a flood is refused |
 | [Timing between projects](timing-between-projects.md) | A project's copy commits after a random delay. A guest's reads of an arriving disk still show what the site holds |
+| [One instant of the named files](imports-are-one-instant.md) | An image is kept to its folder, and devices are read twice |
+| [Image headers](image-headers.md) | The import reads each format's tables itself, and QEMU reads only the data |
+| [Turnover](turnover.md) | What a project stores and deletes is bounded |
+
+## Operating a site
+
+| Entry | Outcome |
+|---|---|
+| [The web page](the-web-page.md) | Small replies from a survey that is renewed while someone looks. A plan's forecast goes by its recent pace |
+| [True reports](true-reports.md) | Where `status` learns of stalls, and what refusing `NO_HOLE` costs |
+| [`status` without waiting for the link](quick-status.md) | A large site uses what it heard in the last 3 s, and says so. It is no quicker in an evacuation |
+| [Kept reports](kept-reports.md) | Tables that fetch their changes, in place of stored indexes |
+| [Repeating a command](repeating-a-command.md) | Only what is given changes |
+| [Runbooks](runbooks.md) | A lint ties each problem to its runbook. Following the first drafts showed four to be wrong |
 
 ## Scale and measurements
 
@@ -287,6 +297,10 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The main job in 0.8.0](moves-0.8.0.md) | Guests run as soon as on 0.7.0, and copies complete up to 0.7 s later. It has the figures of 0.6.0 too |
 | [What the fixes of 0.10.0 cost](cost-of-0.10.0.md) | A first move is as fast as on 0.9.0, and a repeat move completes 0.2 s later. An estate of 200 flocks differs within the noise |
 | [Beside the release](beside-the-release.md) | 1,000 flocks lose at most 7.5 s where 0.9.0 lost 104. A crowd of 500 moves a fifth sooner, and each is down twice as long. Scattered changes gain only a sixth |
+| [The figures of 0.10.0](figures-0.10.0.md) | Every run behind the manual's figures, beside 0.9.0, Ceph and other tools, with what got worse |
+| [Figures of releases 0.6.0 and 0.8.0](figures-0.8.0.md) | The earlier manual's runs beside Ceph and other tools, over real packets and on fast links |
+| [Measurements of the parts](parts-0.6.0.md) | Commands, import, cuts, the catalog, replication and the store, in 0.6.0 to 0.8.0 |
+| [Real guests in 0.6.0](real-guests-0.6.0.md) | Live moves beside QEMU's own, and the outage as a client sees it |
 | [Figures of releases 0.2.0 to 0.5.0](figures-0.5.0.md) | The earlier manual's measurements on one machine. [Performance](../docs/performance.md) has the present ones |
 | [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
 | [Time to the first start](time-to-start.md) | Half of it was a nearly full site measuring what it lacked. It now asks the source, in one round trip |
@@ -297,7 +311,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Figures of an estate](estate-figures.md) | A restart and placement meet their targets. Evacuation and repeat moves miss theirs, and failover was not measured |
 | [An estate on separate machines](estate-on-machines.md) | At a tenth of the bytes, failover and evacuation meet the target. A lost rack costs too much, and a large move is no cheaper for each GB |
 | [A benchmark that plays the target](playing-the-target.md) | Guests run beside their hosts, replay whole boots, and find by a search which of their writes a disk kept |
-| [Where the time goes](where-the-time-goes.md) | The main job beside its limit. With few bytes an evacuation waits in its queue. With a quarter of the writes, full storage nodes set off a storm of journal moves. Without that, priorities halve the link and boots wait for the hosts |
+| [An hour at a fortieth of the load](an-hour-of-load.md) | Memory, descriptors and stored bytes level off, and the standby's records had yet to |
+| [Where the time goes](where-the-time-goes.md) | The main job beside its limit. With few bytes an evacuation waits in its queue. With a quarter of the writes, full storage nodes set off a storm of journal moves. Without that, priorities halve the link and boots wait for the hosts. At the full size the writes are carried, but copies fill only a third of the link and fall behind |
+| [The figures of 0.8.0 at scale](scale-0.8.0.md) | An estate at a tenth of the bytes, a quarter of a large flock, and the rules for sizing that came from them |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
@@ -308,6 +324,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. |
 | [Release 0.6.0 on 1,000 nodes](scale-0.6.0.md) | With recorded Debian boots a 3 TB flock runs in 6 to 9 s, and a first move fills the link. Most targets are missed, each with its measured limit |
 | [Second designs, at a quarter of the size](scale-quarter.md) | VMs start in half the time, but a first move runs no sooner. A storm is bound by its hosts' processors, and fewer link nodes save a fifth of the processor time |
+| [The cost of 0.9.0](cost-of-0.9.0.md) | Streams of writes have about half the rate, and small writes 71 to 80% |
+| [What those rules cost](cost-of-0.8.0.md) | A repeat move completes 0.1 s later, and flushed writes are 3% fewer |
+| [What the fixes cost](cost-of-0.7.0.md) | Flushed writes, storms and live pauses are somewhat slower |
 
 ## Testing
 
@@ -318,21 +337,27 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Checking past one failure](checking-past-one-failure.md) | Faults that damage every copy, take two nodes or fill a site. Each catches release 0.5.0 |
 | [Checking release 0.6.0](promise-checker-0.6.0.md) | Reading found a hang, and runs found two figures that flattered a job and a snapshot. No run lost saved data, on one machine or 29 |
 | [Checking release 0.8.0](promise-check-0.8.0.md) | Reading and aimed trials found 12 bugs, and records two. Once they were fixed, eight recorded runs broke no promise |
-| [A guest's identity](guest-identity.md) | The UUID and the generation id are part of a VM's description |
-| [Encrypted backups](encrypted-backups.md) | The command line encrypts them, to a key in its own configuration |
+| [Checking release 0.10.0](promise-check-0.10.0.md) | A checker for waves, streams, rehearsals and restarts, and one command that gives each promise a verdict |
+| [The closing runs of 0.10.0](closing-runs.md) | 200 flocks kept every byte through each step. Reading the exceptions found four second writers that random runs had missed |
 | [Simulation](simulation.md) | Replacing the C library's clock and randomness makes a seed replay exactly |
 | [systemd, libvirt and upgrades](real-systems.md) | They are run in an emulated Debian 13 machine, outside CI. The upgrade check allows no command to fail |
 | [Restores and half-working nodes in the checker](checker-restores-and-half-faults.md) | CI restores a backup under load, cuts and stalls nodes within a site, and counts chunks. The new runs found four bugs |
 | [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |
-| [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
-| [Runbooks](runbooks.md) | A lint ties each problem to its runbook. Following the first drafts showed four to be wrong |
-| [Knowing that a failover would work](readiness.md) | A standby counts all its flocks in together, and keeps the answer |
-| [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last |
 | [A quicker CI](quick-ci.md) | Stages run side by side, with their scratch folders in memory |
-| [Locks](locks.md) | One check ends every transaction, and locks run by a counter that no change of date moves |
-| [Work that is not yet whole](unfinished/README.md) | Patches for private projects and volumes, and designs for node roles and a port filter |
 | [The time of a build](build-time.md) | A release build takes 0.84 of the time. A chain of front ends is left |
 | [One queue](one-queue.md) | All of CI is admitted by measured cost |
 | [Stored sites](stored-sites.md) | Cases start from data that 0.8.0 wrote |
 | [Unsteady tests](unsteady-tests.md) | Why three tests fail on a starved machine |
 | [Random disasters](random-disasters.md) | Four sites of whole nodes under a random operator, and what the seeds found |
+| [Cases that starved each other](starved-cases.md) | CI starts no case while every core is taken |
+| [A record, checked against every promise](promise-record/README.md) | Three loads and 50 trials by testers, with their checkers and verdicts |
+
+## Bugs and open work
+
+| Entry | Outcome |
+|---|---|
+| [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
+| [Leads](leads.md) | Suspected bugs with no case yet |
+| [What was known of 0.8.0](known-in-0.8.0.md) | A verdict on each loss, wrong answer and leak that its own records admitted |
+| [Suspicions about guests and disks](leads-about-guests.md) | Those that showed no bug, and how each was tried |
+| [Work that is not yet whole](unfinished/README.md) | Patches for private projects and volumes, and designs for node roles and a port filter |

@@ -27,8 +27,11 @@ A slow catalog makes a gap too, and rightly: a failover takes it for a death. So
 | Ask only the holders of a copy | A holder can have passed the flock on and been restored or lost since. That is the inference that [the list of sites](list-of-sites.md) removed |
 | **Compare all terms with every partner** | Chosen. That code already ran after each pairing |
 
-Three kinds of flock do not wait. One with no copy cannot have been failed over. Nor can one that came after the outage, or whose promotion no other site has heard of. Without those two, west could not
+Three kinds of flock do not wait. One with no copy cannot have been failed over. Nor can one that came after the outage. One whose promotion no other site has heard of does not wait for its former home. Without those two, west could not
 start what it takes from a dead east after a blip of its own.
+
+Each of the three was at first too wide, and a tester (a model) made a second writer of each: by [a restore that forgot the copy](bugs/loss-restored-site-forgets-that-its-flock-has-a-copy.md),
+[a hand-over that lay in a socket](bugs/loss-woken-site-takes-hand-over-that-was-failed-over.md) and [a third site](bugs/loss-returned-site-runs-untold-promotion-unasked.md).
 
 A guest that outlived its host's agent gets 3 s for the answer, and then goes on. Holding it would stall every guest of a site during an upgrade, while the partner runs the other release.
 

@@ -77,7 +77,7 @@ Bytes on the wire for the next copy, both ways, of a served clone of a 4 GiB Deb
 | That VM's disk cut to 200,000,001 bytes | 3,611 |
 | That VM removed | 2,148 |
 
-Every command took 20 to 70 ms on one VM and on 60 with 180 GB of data ([the table](../docs/measurements.md#changes-to-a-flock)), where `ls` takes 20. Only those that
+Every command took 20 to 70 ms on one VM and on 60 with 180 GB of data ([the table](parts-0.6.0.md#changes-to-a-flock)), where `ls` takes 20. Only those that
 snapshot a running flock grow with it. Flocks of 3 TB were not tried.
 
 ## What the tests found

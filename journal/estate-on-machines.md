@@ -11,7 +11,7 @@ The first needs every flock and VM, since they load the catalog, but not every b
 
 The second was to run at full size, but the first took too long. A quarter of the size can still show whether the cost of a GB on the link has fallen since [0.6.0 ran there](scale-quarter.md), on 75 storage machines a site.
 
-[Scale](../docs/scale.md) has the machines and the tables, and [the log](estate-on-machines/log.txt) every command and step.
+[The figures of 0.8.0](scale-0.8.0.md) have the machines and the tables, and [the log](estate-on-machines/log.txt) every command and step.
 
 ## Three suspects from one machine
 

@@ -48,7 +48,7 @@ A failed cutover goes back to following, since ending the job would cost the fir
 
 ## Figures
 
-[The manual](../docs/measurements.md#following-and-serving) has them, from [this script](following-running-vms/measure.py). A plain import of the same stopped disks, with all their data already at the site, is the least that the old way cost:
+[The measurements](parts-0.6.0.md#following-and-serving) has them, from [this script](following-running-vms/measure.py). A plain import of the same stopped disks, with all their data already at the site, is the least that the old way cost:
 1.5 s for 100 MiB and 7.1 s for 1.6 GiB, in a run at a load of 180 where the cutovers took 0.8 s and 1.1 s, shutdown included.
 Under libvirt, with only 400 MiB of data, that run's cutover took 8.7 s and the plain import 3.1 s: for small disks on a starved machine, following gains nothing.
 

@@ -62,7 +62,7 @@ Tokio then rouses another thread. `repolling` absorbs that.
 
 ## The targets, on an idle machine
 
-Medians of three runs in turn with Ceph, at e2cdfec9. [The manual](../docs/performance.md#guests-disks-beside-ceph) has every row.
+Medians of three runs in turn with Ceph, at e2cdfec9. [The table](figures-0.8.0.md#guests-disks-beside-ceph) has every row.
 
 | Measure | Target | Measured | |
 |---|--:|--:|---|

@@ -9,6 +9,14 @@ Each was raised by a model that read the code, and was tried once on a local clu
 | A bounded move's second try stops guests that are still booting | A guest that wrote 60 MiB as it stopped, and was deaf for 20 s into its next boot | The move waited, and the guest shut down cleanly both times. With `--force --timeout 15s` it was forced off the second time, as those options say. `downtime_s` was 17.7 and 15.3, since it includes that wait, which `--max-pause 5s` does not forecast |
 | A flush misses a disk that was grown under QEMU | No cluster, but QEMU 7.2 and 10.0 on a disk that notes flushes | Writes from before and after the growth were flushed. `a_flush_covers_writes_from_before_and_after_a_disk_grew` keeps checking |
 
+## Two moves that bring one MAC address
+
+A hand-over checks the addresses in the transaction that claims them, so of two that race one starts over and is refused. In five rounds of four simultaneous moves with one address, each round ended with one guest on the bridge and three refusals.
+
+## A new agent that takes over 30 s to attach
+
+A snapshot or a move then fails with that cause, and can be repeated. The wait has a limit because a cut holds the lock that [a restart needs](bugs/hang-host-that-only-a-link-node-reaches-keeps-its-vms.md). This was not run.
+
 ## `launch --disks-only` may pick a host with no hook
 
 By the code it does, and this was not run. The manual says to give the hooks to each host, and nothing records whether a flock is meant

@@ -25,4 +25,4 @@ A shorter interval that no command gave this flock now counts as narrower.
 An agreement is dropped by default: only a command writes it, for the sites that it counted, and carries it on while the rules keep no less and the site is still the home or the standby.
 Without that, a change of priority behind a cut link would have undone a `--yes`.
 
-**Not covered.** Rules that 0.9.0 narrowed were never agreed anywhere, and a former standby that has already stored them prunes by them if the flock moves there.
+**Rules that 0.9.0 narrowed** were stored with nothing spared. So a site that had no part in them [looks again](bugs/loss-move-prunes-by-rules-that-last-release-narrowed.md) when it becomes the home.

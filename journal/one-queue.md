@@ -49,3 +49,9 @@ Running the simulation apart meanwhile found two more, which that run had passed
 
 A run of 06e4740e on an idle machine took 1,717 s with its dependencies built. Of 2,541 jobs one failed, a new case with a wrong set-up. The same product was then run again, and two of the first 650 jobs failed that had just passed:
 [a host's short return](bugs/flaky-host-that-is-briefly-back-stays-silent.md) and [new voters](bugs/flaky-host-does-not-know-new-voters.md). So one whole run says little about the next. The run after those fixes met [space that did not come back](leads.md).
+
+## What holds it at 29 minutes
+
+A run of 17c655a9 passed all 2,571 jobs in 1,720 s and 31,432 processor seconds, with its dependencies built and one other build beside its own. On 32 full cores those seconds would take 16 minutes.
+The builds take the first 7 or 8 minutes and leave most cores idle: the release build used 6.1 for 363 s, since much of compiling `flock` is on one thread. The tests then take about 21.
+So 25 minutes needs either a `flock` split into crates, which its cycles of imports prevent, or a queue that crowds the cases more. The second was not tried, since crowding is what has made cases fail.

@@ -38,4 +38,4 @@ that packets took in the middle half of that time. Each is one run, on 32 cores 
 
 A copy this short spends about two seconds starting and committing, so its fill from end to end is at most about 75%.
 
-[Sharing connections, and a floor that does not fade](shared-connections.md), came of these runs. [Performance](../docs/performance.md#real-packets-on-one-machine) has the figures since.
+[Sharing connections, and a floor that does not fade](shared-connections.md), came of these runs. [A later run](figures-0.8.0.md#real-packets-on-one-machine) has the figures since.

@@ -19,8 +19,8 @@ and all ran in one process behind relays, so that [its own queue](estate-on-mach
 
 ## What it still does not play
 
-- The boots of a rehearsal, a lost rack, and a site that dies during an evacuation. Their rows say `not run`.
-- The 3 TB flock. `bench/sites/measure.sh` moves one beside a `hold`.
+- A site that dies during an evacuation, and what a lost rack adds to a move or a failover. `rack` times only the restart of its VMs.
+- The 3 TB flock. `synth` imports and boots one, which is moved beside a `hold`.
 - A paused or isolated host. `host` only kills one.
 - A disk holds 128 MiB of base and at most 64 MiB of its own, so hosts' caches serve more of a boot than real ones would, and a first copy is small.
 - A guest has one request under way at a time, and reads only when it boots.
@@ -36,7 +36,7 @@ One machine, shared with builds, could not finish [an evacuation of 1,000 flocks
 3. How many calls and connections do 75 storage nodes and 60 hosts a site make?
 4. At the full count of flocks with few bytes, what is left of the evacuation's time when no node is starved?
 
-The smallest cluster for that has about 140 cores a site: 50 for storage nodes, 48 for hosts, 24 for link nodes and 16 for voters. That is about what [the sizing rules](../docs/scale.md#sizing) ask for.
+The smallest cluster for that has about 140 cores a site: 50 for storage nodes, 48 for hosts, 24 for link nodes and 16 for voters. That is about what [the sizing rules](scale-0.8.0.md#the-rules-for-sizing-that-followed) ask for.
 Several nodes share each machine, so that their count is a true quarter. At 280 cores, 25 minutes cost 117 core-hours, and the full size would cost about 470. [The answers](where-the-time-goes.md#a-quarter-of-the-target-on-89-machines) showed that the storage machines were too small, and that the steps need 40 minutes.
 
 ## The questions for a second run
@@ -51,3 +51,42 @@ Each was measured on one crowded machine or on virtual time, with at most a few 
 
 The cluster is the same but for two things. Storage machines have 4 cores, since their own overhead left too little of 2, and four voters share two machines. That is 360 cores, and 30 minutes cost 180 core-hours.
 So a gain is that of the code and of the cores together, and only counts compare fairly. [The answers](where-the-time-goes.md#a-quarter-of-the-target-again-on-84-machines) are that the evacuation ends, and that priorities halve the link.
+
+## The questions for the full size
+
+The quarter had 75 storage nodes, 60 hosts and three link nodes a site. Whatever grows with the product of two of those counts is 16 times larger at the full size, and whatever one leader does is four times larger. No smaller run shows which of them breaks.
+
+1. Are 1 GB/s from 40,000 VMs carried, and kept protected over 10 Gbit/s? How do calls, connections, syncs and the cost of a GB grow with 300 storage nodes and 300 hosts?
+2. Does one leader keep up with the catalog of 1,000 schedules and 40,000 writing disks?
+3. What do guests feel when the leader, a link node, a host or a rack is lost under that load, and how soon do a dead host's VMs run again? The quarter had no such fault.
+4. Does protection recover within two minutes of a minute's cut?
+5. How long do a rehearsal, an evacuation and a failover take with 40,000 whole boots, how much work do the disks show as lost, and do they read back right?
+6. How soon does an unprotected flock of 3 TB run at the other site, beside all that?
+
+| A site | Machines | Cores | Why no fewer |
+|---|--:|--:|---|
+| Three storage nodes, three hosts and their guests, in ten racks | 100 | 600 | The quarter's storage and hosts had 148 cores, and were 60% busy. A machine has 24 GB of disk, and the writes store 1.3 GB a second, so 100 machines last 27 minutes |
+| A link node | 12 | 96 | One carried 90 MB/s with 60% of its cores |
+| Two voters | 2 | 16 | The leader gets a machine that has no link node |
+
+Hosts and storage nodes now share machines, which the quarter's did not. Its shape would need 316 machines, and beyond 256 the tunnels delay a machine's first packet to each peer, by up to seconds. Sharing also lends the boots the storage nodes' idle cores.
+With one machine for the benchmark that is 229 machines and 1,432 cores, or 24 core-hours a minute. Starting and joining should take 6 minutes, and the steps 27. The lost site's machines are given up before `check`, so about 850 core-hours in all.
+
+A trial of a few minutes on 13 machines comes first, for about 10 core-hours. It asks only whether the scripts work there, how fast the imports go, and how busy a shared machine is with its hundredth of the load.
+
+[The answers](where-the-time-goes.md#the-full-size-on-229-machines) are that the writes are carried and the leader has room, but that protection falls behind. The run took 986 core-hours, and left the fourth and sixth questions open.
+
+For that run the benchmark changed:
+
+| Before | Now |
+|---|---|
+| It launched 16 flocks at a time and checked 32 | Both grow with the hosts |
+| `check` was silent until its end, and raced the guests' writes for the machines | It counts disks as it goes, and can be cut short. `quiet` stops the writes first |
+| A rehearsal booted nothing | A copy of each guest's ledger boots on the clone |
+| Given sites had no step for a fault | It finds the hosts that the operator kills, and boots their VMs elsewhere |
+| Any failed step ended the run | Only one that leaves the flocks' place in doubt |
+| A `hold` counted as steady load in the report | Only a `wait` does, since an operator may do anything in a `hold` |
+| The report had a row for what a lost rack adds, which nothing measured | It has the time until that rack's VMs run, against 45 and 30 s. **That is one row of the many that the target means,** so meeting it does not meet the target |
+
+**The trial found wrong bytes in two clones, and they were the benchmark's.** A rehearsal's report lists `vm10` before `vm2`, and the benchmark took the list by position. So most guests of large flocks booted on a neighbour's disk.
+All but two passed, since an empty place reads as a lost write, and a clone may lack any number of those. Working out every guest's places gave those same two as the nearest to their neighbours', 18 and 97 writes apart. It now goes by name, and reports the work that the clones lack.

@@ -64,7 +64,8 @@ These ran on the fixes before their last merge. `run.sh` itself has not been run
 
 ## With the fixes
 
-Seeds 0 to 249 ran, and 248 passed. Seeds 68 and 249 show the last fault below, and have not been run since its fix. The aim was 500, which a busy machine had no time for.
+Seeds 0 to 249 ran first, and 248 passed. Seeds 68 and 249 showed the last fault below. On 77d7fae5, seeds 0 to 499 all passed, with 1,047 restores and 799 flocks failed over.
+Yet a tester (a model) then found [more second writers](closing-runs.md) in that code within a quarter of an hour.
 
 | In seeds 12 to 99 | Times | Seeds |
 |---|--:|--:|

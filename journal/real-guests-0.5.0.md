@@ -11,7 +11,7 @@ CASES="base-missing base-held repeat" GUEST_CORES=28-31 taskset -c 22-27 \
 ```
 
 Four running guests, two of nginx and two of PostgreSQL, move over 100 Mbit/s at 80 ms. They hold 4 GB of data and boot a 30 MB kernel and initrd
-directly. Their boots make 6,900 reads. A guest is **ready** when its service answers. [Hosts](../docs/real-flock.md#the-images) says what `IMAGES` holds.
+directly. Their boots make 6,900 reads. A guest is **ready** when its service answers. [A later entry](real-guests-0.6.0.md#the-images) says what `IMAGES` holds.
 After each move the link is cut, and every byte of each root disk at the destination is compared with the source's.
 
 The machine is a 32-core AMD EPYC VM with 125 GiB and no KVM, so QEMU 7.2 emulates each guest's one processor. The guests have four cores, and both

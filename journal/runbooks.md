@@ -54,3 +54,15 @@ failed because the emulated machine answered too slowly. None showed an extra bo
 On an idle machine, a release build of 0.9.0 passed every step up to the closing `demo`, with five boots. The demo's move then failed with "west did not answer in time", on two emulated processors
 that also ran the installed node. The same demo passes natively. That error means that for 25 s no offer of the job was answered in time.
 The demo's own logs were not kept, so what held west up is not known. A destination that answers other letters, and is only too slow for the offer, would be called unreachable in the same words.
+
+## Procedures apart from problems
+
+In 0.9.0 the page named runbooks listed only the problems of `status`. A failover's steps were in the page on plans, between exceptions about third sites, and a model that played an operator could not follow two of its sentences.
+
+| Option | Verdict |
+|---|---|
+| Add the procedures to that page | Not done: it would pass 5,000 words, and a disaster's five steps would be hard to find |
+| **A page of procedures, with one table of refusals.** The problems move to `troubleshooting.md` | Chosen. The lint and the alerts follow the problems |
+
+The procedures run as one script in CI, from protection to a restore of the catalog. Its first draft launched a restored flock before the `confirm` job could have ended. That passed, and reading the code showed the race, so it now waits.
+The upgrade is not in that script, since `check-upgrade.sh` has it. No lint ties the quoted refusals to the code. They were compared once.

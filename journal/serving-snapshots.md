@@ -26,4 +26,4 @@ A patch that only one snapshot has makes suspects of all the spans that it reach
 
 ## Figures
 
-[The manual](../docs/measurements.md#following-and-serving) has them. `nbdcopy` of a whole disk took from 0.9 to 1.4 times as long as `export`, so there is no read-ahead.
+[The measurements](parts-0.6.0.md#following-and-serving) has them. `nbdcopy` of a whole disk took from 0.9 to 1.4 times as long as `export`, so there is no read-ahead.

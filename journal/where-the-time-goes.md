@@ -287,3 +287,149 @@ And each site logged about 2,300 times that a transfer's first estimate did not 
 
 **The full size is not worth its cost until the first of those is done.** In this shape it has 1,440 cores, or 24 core-hours a minute. This run had reached the failover's end after 22 minutes, which would be 540 core-hours, and 8 minutes of `check` without the lost site would add 100.
 The benchmark must change first, too. It launches 16 flocks at a time and checks 32, whatever the size, so its set-up of 227 s could take 15 minutes there. And `check` should tell its progress.
+
+## The full size, on 229 machines
+
+This answers [the questions for the full size](playing-the-target.md#the-questions-for-the-full-size), where the machines are described. It is one run of a release build of c47f5efd, which has the fixes to [priorities](priorities.md) and [admission](admission.md). It took 43 minutes and 986 core-hours.
+
+```text
+flockshift bench estate --sites DIR --size 1 --minute 30s --seed 41 wait protect hold wait wait kill pause host \
+  cut rack hold rehearse hold evacuate copied hold failover rack quiet check
+```
+
+[The manual](../docs/scale.md#a-whole-site) has each target beside its figure, [the log and report](where-the-time-goes/full-size.txt) each step, and [the samples](where-the-time-goes/full-size-samples.txt) the metrics and machines over time.
+**The writes were carried, and nearly every target was missed.** Protection never caught up, and each later step began behind its backlog.
+
+The tunnel and the VM's agent took 1.1 cores of a busy machine. Its host stole a tenth on average, and about half from three or more machines of each site. A flock's VMs and a batch's chunks are spread over all machines, so most things waited for those.
+How much of each miss is theirs is not known.
+
+### What was done to it
+
+It is not a clean run. Each of these was done by hand, most of them to find a cause or to reach the next step within the budget.
+
+| When | |
+|---|---|
+| 17:14:20 to 17:16:27 | The nine hosts of the three slowest machines were in maintenance, to speed the set-up. That left them the emptiest |
+| 17:16:58 | `protect` began. Its wait was cut short after 177 s, and the last first copy arrived after 760 s |
+| 17:17:40 | `job limits --copies` went from 32 to 192 |
+| 17:18:59 to 17:19:55 | The urgent tenth had normal priority. The copies that it queued then stayed behind the others, and spoil its ages until 17:23 |
+| 17:21:08 to 17:25:39 | Each link machine had a second link node. From 17:22:50 the standby's two slowest had none |
+| 17:22:04, 17:22:50, 17:23:22 | The leader was killed for 20 s, a link node and a storage node were paused for 25 s, and a host was killed. `cut` and the first `rack` were skipped |
+| 17:29:34 | The evacuation began |
+| 17:32:01 | The source's disks were held to one request a second, which cut the guests that were left to about a third of their writes |
+| 17:33:15 | Schedules' copies to the destination were stopped, and those back held to 32 |
+| 17:36:06 | The 3 TB move was refused, since its destination was being evacuated |
+| About 17:39:30 | The destination's disks were full. Ten moves had been refused for room, one never launched, and 36 stalled |
+| 17:42:01 | The destination was killed. Twelve flocks were then promoted and three failed over by hand, in the hope of ending the plan |
+| 17:45:57 | The failover began, once the benchmark had given the plan up. The lost site's guests were paused until then, so that it would not try to boot them there |
+| 17:49:02 | A rack was lost, with the leader. The budget ended a minute later, before that step, `quiet` and `check` |
+
+### How it grows
+
+| Steady and protected | A quarter | The full size | Times |
+|---|--:|--:|--:|
+| Written, and on the link, MB/s | 250, 106 | 1,000, 442 | 4.0, 4.2 |
+| Calls to the home's storage nodes a second | 91,000 | 419,000 | 4.6 |
+| Of those, for chunks | 32,000 | 186,000 | 5.8 |
+| Journals' syncs | 9,200 | 36,500 | 4.0 |
+| The disks' flushes | 34,000 | 188,000 | 5.6 |
+| The storage nodes' connections | 40,000 | 793,000 | 20 |
+| Commits, and reads of the catalog | 590, 2,800 | 2,000, 7,000 | 3.5, 2.5 |
+| Calls to the standby's link nodes | 5,000 | 34,000 | 6.9 |
+| Processor seconds for each GB: unprotected, and protected | 157, 236 | 172, 247 | 1.1, 1.05 |
+| A typical write, and the slowest 1%, ms | 11, 371 | 12, 710 | |
+
+So the cost of a GB hardly grows with the site, though connections grow with its square. **The catalog is not the limit:** the leader used 1.3 cores, and a commit took 20 to 60 ms.
+It did change hands with no fault, at least twice at one site, and twice at the other before its disks were full. Voters logged that it kept a guest waiting and answered no ping.
+
+| For 30 s, % | Computing | In the kernel | Interrupts | Awaiting the disk | Stolen | Idle | The nodes' processor seconds for each GB |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| The home's storage and hosts | 15 | 31 | 6 | 5 | 10 | 32 | 110 and 57 |
+| Its link nodes | 17 | 12 | 3 | 0 | 14 | 54 | 18 |
+| The standby's link nodes | 20 | 15 | 4 | 0 | 15 | 46 | 24 |
+| Its storage | 3 | 8 | 2 | 1 | 9 | 77 | 29 |
+
+Even with no schedule and no fault, a thousandth of the writes took over 3.2 s. So this cluster cannot show whether a fault keeps them under 1 s. Only one figure stands out from that: a write of 24 s in the 98 s around the leader's death, which was not traced.
+
+### Copies fill a third of the link
+
+The link just kept level with the writes, at best, so the backlog of the first copies stayed. No kind of machine was over two thirds busy, and the link's queue was mostly a few milliseconds.
+
+| Tried, once each and one after another | For, s | On the link, of 1,250 MB/s |
+|---|--:|--:|
+| 32 copies at once, the default | 30 | 351, and 562 at best |
+| 192 | 70 | 416 |
+| With no priorities | 50 | 521, and 631 at best |
+| With them again | 30 | 442 |
+| 24 link nodes | 90 | 305 |
+| Without the four on the standby's slowest machines | 150 | 325 |
+| 12 again, beside a rehearsal | 220 | 390 |
+
+The mix of first and repeat copies changed meanwhile, so only large differences would count. **Three guesses were wrong:** the limit on copies, priorities, and each link node's 128 pieces under way, which the second node on each machine doubled.
+Nor did the link speed up in the evacuation when the source's guests were slowed.
+
+| A bulk piece's steps, ms | A quarter, at 237 MB/s | The full size, at 442 |
+|---|--:|--:|
+| `look`, at the destination's storage nodes | 54 | 131 |
+| `claim` | 61 | 213 |
+| `read`, at the source's | 165 | 240 |
+| `gate` | 56 | 173 |
+| `store` | 49 | 141 |
+| Calls among the destination's link nodes, for each MB | 16 | 77 |
+
+The cause was not found, but two things grew. Each round with the storage nodes takes about three times as long, since a batch now waits for the slowest of hundreds, and lingers for company first.
+And the link nodes made 31,000 calls a second to deal tasks, poll and ping, for 1,000 pieces. Those seem to grow with the copies times the link nodes. With 24 link nodes they were 48,000, and the link was slower.
+In the evacuation 360 copies ran beside the moves. When they were cancelled, the link went from 120 MB/s to between 280 and 600, and launches from two a second to four, though for only a minute.
+
+The small disks may have a share. Copies of 16 GiB disks reserved terabytes by their first estimates, and the standby logged over 5,000 times that one did not fit and was being measured.
+
+### The evacuation and the failover
+
+| | Evacuation, 989 flocks | Failover, 953 flocks |
+|---|--:|--:|
+| **Until all of those ran, s** | **648** | **142** |
+| **The limit, s** | **124** | **0.7** |
+| How it was counted | The 155 GB that arrived, on a full link | The boots' requests through bare sockets, on the hosts' 600 cores |
+| Out of the queue: half, 90% and the last | 239, 444, 507 | 48, 58, 60 |
+| Served | 255, 466, 607 | 48, 59, 63 |
+| Running | 286, 517, 648 | 99, 137, 142 |
+| The urgent tenth ran | 269 | 37 |
+| The first 90%, and the last 10%: mean VMs | 36, 72 | 27, 83 |
+| Their mean boots, s | 25, 61 | 47, 81 |
+
+| The destination until 90% ran: evacuation, and failover, % | Computing | In the kernel | Interrupts | Awaiting the disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Storage and hosts | 18, 16 | 26, 27 | 5, 5 | 3, 3 | 12, 9 | 36, 39 |
+| Link nodes | 26, 7 | 18, 10 | 4, 3 | 0, 0 | 12, 13 | 40, 67 |
+| Voters | 10, 10 | 14, 14 | 3, 3 | 1, 1 | 10, 3 | 63, 69 |
+
+**The evacuation waited for the link,** which had the backlog to carry. Before it was eased, 181 flocks ran in 150 s. At that pace all would have taken 14 minutes, which is extrapolated, and flatters it, since the largest were last.
+How long it would take from fresh copies is not known.
+
+**The failover's first 35 s or so went to the urgent tenth,** which was served within 15 s and ran after 37. The machines were mostly idle meanwhile. The other 875 were then launched in about 25 s, and booted for 80.
+A head start that ended once the tenth was served and the hosts had room might meet the 120 s. The flocks that the evacuation had failed are missing from it, and they had 22% of the VMs.
+
+**The rehearsal served 968 clones in 36 s, and their boots took until 210.** Clones of `--disks-only` flocks ask for no memory, so every host ties and the first by name win. They used 129 of the 300 hosts, and one had 816 where the mean would be about 106.
+The last boots were on four machines, while the other 96 idled.
+
+**The dead host's 136 VMs were served after 27 s, and ran after 95.** Of 100 that were looked up, 87 had gone to the three slowest machines, which the maintenance had left emptiest. That is partly this run's doing, but a real site's emptiest host may be its sickest too.
+
+On the full destination, folds failed and were retried, journals were created up to 23,000 times a second, and `stop --force` had not returned after 25 s. The failover from it found no wrong byte.
+
+### Mistakes
+
+- **The steps were a fixed list, and the failover came after the evacuation.** Once the backlog was known, the failover should have come first. The stalled plan then held the whole cluster for over five minutes, at about 140 core-hours, and that cost the read-back and the rack.
+- The 3 TB flock was imported at the idle site, to be moved after the evacuation, which never ended. It had 50 disks of 60 GB on three bases, made to compress so well that three copies took about 84 GB. Importing took 4 minutes, and it could have been moved at any time before the evacuation.
+- The disks were sized for 27 minutes of writes, and that was right. The plan had no slack for a step that took three times as long.
+- Half the size would probably have shown the link's limit, and left the budget for a second run.
+
+### What to try next
+
+| In order | Expected |
+|---|---|
+| Give a small copy one or two link nodes in place of all, and send large backlogs through waves. Twelve link nodes and 200 small copies, with storage that answers in 150 ms, may show it in the simulation | Far fewer calls. It is the best lead for the link |
+| Go on with a batch without its slowest storage nodes | Rounds as short as the quarter's |
+| Stop schedules' copies of flocks that a plan is about to move | Twice the launches, as for a minute here |
+| Begin a failover's other flocks as soon as the hosts have room | About 25 s |
+| Count VMs when clones tie on memory, and weigh a host's speed in a restart | A rehearsal as quick as a failover, and a dead host's VMs running in about 35 s |
+| Let the benchmark give up on a plan, and take its next step from the operator | No lost rows |

@@ -46,7 +46,7 @@ def broken_links() -> Iterator[tuple[Path, str]]:
 
 def missing_runbooks() -> Iterator[tuple[Path, str]]:
     """A runbook has its problem's kind in a comment, or quotes the first clause of its words."""
-    runbooks = (ROOT / "docs/runbooks.md").read_text()
+    runbooks = (ROOT / "docs/troubleshooting.md").read_text()
     for source in files("crates/*.rs"):
         code = source.read_text()
         wanted = [f"<!-- {it} -->" for it in re.findall(r'Trouble::(?:new|of)\(\s*"(.*?)"', code)]

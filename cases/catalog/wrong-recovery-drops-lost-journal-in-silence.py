@@ -1,7 +1,7 @@
 # Takes 2 minutes
 """Flushed writes that are lost with all their storage nodes show as damage, also after `site recover --lost`.
 
-The operator follows "Too few storage nodes" in docs/runbooks.md. No voter is lost and no backup is restored. The
+The operator follows "Too few storage nodes" in docs/troubleshooting.md. No voter is lost and no backup is restored. The
 paired site has the flock's snapshot, so only the later write is gone. In the control that is copied too."""
 
 import os

@@ -58,15 +58,17 @@ def begin_move(s, *flags: str) -> str:
     return job
 
 
-def hand_over_to_paused_west(s) -> None:
+def hand_over_to_paused_west(s, nodes: tuple[str, ...] = ("w1",)) -> None:
     """East hands over only within a second of west's last answer. If it is slower, it stops its guest anew."""
     for _ in range(3):
-        s.signal("w1", signal.SIGSTOP)
+        for node in nodes:
+            s.signal(node, signal.SIGSTOP)
         (s.home / "off").touch()
         if until(lambda: s.run("show", "east:shop")["home"] == "west", 20):
             return
         (s.home / "off").unlink(), (s.home / "asked").unlink()
-        s.signal("w1", signal.SIGCONT)
+        for node in nodes:
+            s.signal(node, signal.SIGCONT)
         need((s.home / "asked").exists, 60, "another shutdown")
     raise SetUpFailed("gave up waiting for the hand-over")
 

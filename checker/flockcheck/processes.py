@@ -29,7 +29,7 @@ def _alive(pid: int) -> bool:
 class Processes(Cluster):
     def __init__(self, client: Client, nodes: int, link_nodes: int) -> None:
         super().__init__(client)
-        self._size = ("--nodes", str(nodes), "--link-nodes", str(link_nodes))
+        self._size: tuple[str, ...] = ("--nodes", str(nodes), "--link-nodes", str(link_nodes))
         self._pids: dict[str, int] = {}
         # The nodes that joined later, which `dev` does not know.
         self._joined: dict[Node, subprocess.Popen[bytes] | None] = {}

@@ -22,6 +22,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A failover must spare a flock that left by a pairing which the standby does not know](failover-spares-flock-that-came-by-far-pairing.md)
 - [A flock that was arriving at a rebuilt site could not be promoted](hang-arriving-flock-of-rebuilt-site-cannot-be-promoted.md)
 - [The copy of a blank flock stalled every evacuation of its source](hang-copy-of-blank-flock-stalls-every-evacuation.md)
+- [A drain after an outage left its guests paused](hang-drain-after-outage-leaves-guests-paused.md)
 - [Old news of a far site's promotion fences a restored flock that was promoted back](hang-far-sites-old-promotion-fences-flock-that-was-promoted-back.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A flock ran nowhere while its source was cut off from a third site](hang-flock-runs-nowhere-while-third-site-is-cut-off.md)
@@ -91,6 +92,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored site forgot its promise to a partner that was newer than the backup](loss-restored-site-forgets-promise-to-newer-partner.md)
 - [A restored site forgot its promise to a partner that it had paired with again](loss-restored-site-forgets-promise-to-partner-paired-again.md)
 - [A restored site forgot its promise to a partner that it had unpaired and paired again](loss-restored-site-forgets-promise-to-partner-that-it-paired-with-again.md)
+- [A restored site forgot that its flock had a copy, and ran it after a failover](loss-restored-site-forgets-that-its-flock-has-a-copy.md)
 - [A restored site misses a pairing whose witness falls silent](loss-restored-site-misses-pairing-whose-witness-falls-silent.md)
 - [A restored site ran a flock that had left, if only lost nodes knew of the pairing](loss-restored-site-runs-flock-if-only-lost-nodes-knew-of-pairing.md)
 - [A restored standby failed over a stale copy that its restored home had sent](loss-restored-standby-fails-over-stale-copy-from-restored-home.md)
@@ -99,6 +101,8 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
 - [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
 - [A restored standby never heard that a flock had gone further](loss-restored-standby-never-hears-that-flock-went-further.md)
+- [A site that returns does not ask the restored site that it took a flock from](loss-returned-site-does-not-ask-restored-former-home.md) (open)
+- [A site that was down ran a promotion that nobody had heard of, unasked](loss-returned-site-runs-untold-promotion-unasked.md)
 - [A returned site served flocks that were waiting for their fence](loss-returned-site-serves-flocks-that-wait-for-their-fence.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
@@ -108,6 +112,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Two restored sites overrule the true home](loss-two-restored-sites-overrule-the-true-home.md)
 - [Two standbys promoted one flock at once](loss-two-standbys-fail-one-flock-over-at-once.md)
 - [Two unpaired standbys both failed a flock over](loss-two-unpaired-standbys-both-fail-a-flock-over.md)
+- [A site that woke ran a flock whose hand-over had been failed over](loss-woken-site-takes-hand-over-that-was-failed-over.md)
 - [Pairing again must fence a home whose flock has since moved on](pairing-again-fences-home-of-flock-that-moved-on.md)
 - [A new site joins only once all have stored it](pairing-is-refused-until-every-site-has-heard.md)
 - [An outage at the standby does not hold up what it serves or takes](paused-site-keeps-serving-and-starts-what-it-has-taken.md)
@@ -154,6 +159,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
 - [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
+- [A failback was done over a flock that had no home](wrong-failback-is-done-over-flock-with-no-home.md)
 - [A failback left a flock that was evacuated twice](wrong-failback-leaves-flock-evacuated-twice.md)
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
 - [A failback left flocks behind, and said `done`](wrong-failback-leaves-flocks-behind.md)
@@ -170,6 +176,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
+- [A failover skipped a flock that its site had just handed to the lost one](wrong-failover-skips-flock-that-it-handed-to-lost-site.md)
 - [A failover took a stale copy once the lost site was given up](wrong-failover-takes-stale-copy-once-lost-site-is-given-up.md)
 - [A flock that was deleted after a failover ran again at its old home](wrong-flock-deleted-after-failover-runs-again.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
@@ -198,6 +205,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A rehearsal passed for flocks that it had not tried](wrong-rehearsal-passes-for-flocks-that-it-did-not-try.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
+- [A restored standby was ready by its backup's list of the lost site's flocks](wrong-restored-standby-is-ready-by-its-backups-list.md)
 - [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)
 - [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
@@ -218,6 +226,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
 - [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
+- [Two standbys each skipped a flock for the other](wrong-two-standbys-each-skip-flock-for-the-other.md)
 - [`site unpair` succeeded alone on an old agreement](wrong-unpair-succeeds-alone-on-an-old-agreement.md)
 - [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
@@ -328,6 +337,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
+- [A running voter confirmed changes to a catalog that had been deleted](loss-running-voter-confirms-changes-to-deleted-catalog.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
 - [A site of two called a snapshot saved before its second node had it](loss-two-node-site-confirms-snapshot-before-its-copy.md)
@@ -470,6 +480,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Changing a flock's priority deleted its history](loss-changing-priority-resets-retention.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A copy back reshaped a whole snapshot under its backup](loss-copy-back-reshapes-whole-snapshot-under-its-backup.md)
+- [A failover passed over a whole copy whose wave waited for others](loss-failover-passes-over-whole-copy-in-slow-wave.md)
 - [A first source freed what a third site was fetching](loss-first-source-frees-what-third-site-fetches-once-middle-is-restored.md)
 - [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
@@ -477,6 +488,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
+- [Rules that 0.9.0 narrowed pruned a former standby's history](loss-move-prunes-by-rules-that-last-release-narrowed.md)
 - [A move pruned a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
@@ -498,6 +510,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
+- [A salvage gives up all of a flock that came from a template](loss-salvage-gives-up-all-of-a-flock-from-a-template.md) (open)
 - [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
 - [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
 - [A salvage made holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md)
@@ -583,6 +596,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
 - [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
 - [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
+- [A small copy waited a minute behind what a faster link had asked for](promise-small-copy-waits-behind-window-of-faster-link.md)
 - [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
 - [An open copy kept deleted snapshots](promise-stalled-copy-keeps-deleted-snapshots.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
@@ -715,6 +729,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A move left a guest's writes in libvirt's overlay](loss-move-leaves-writes-in-libvirt-overlay.md)
 - [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
+- [One look decided whether an unheard host kept its guests](loss-one-look-at-unheard-host-restarts-its-vms.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A relay on a terminal or behind filters counted as one client](loss-probe-through-filtered-relay-passes-for-the-guest.md)
 - [A relay with several clients on one pipe counted as one client](loss-probe-through-piped-relay-passes-for-the-guest.md)
@@ -878,6 +893,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
+- [A dry run was ready for a guest whose move is always refused](wrong-evacuation-dry-run-is-ready-under-overlay.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
@@ -888,6 +904,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
 - [A guest that had lost its monitor booted again after its power-off](wrong-guest-without-monitor-boots-after-power-off.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
+- [An idle turn called a copy fresh while its guest wrote to an overlay](wrong-idle-turn-calls-copy-fresh-under-overlay.md)
 - [A late report of a retired site stops a running flock](wrong-late-report-of-retired-site-stops-running-flock.md)
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
@@ -912,6 +929,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
+- [A host that woke answered reads with stale data](wrong-woken-host-answers-read-with-stale-data.md)
 - [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
 
 ## Disks
@@ -942,6 +960,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [An import checks another file than QEMU reads](leak-import-checks-another-file-than-qemu-reads.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A customer's image could pull in a file of the operator's](leak-imported-image-pulls-in-a-file-from-outside-its-folder.md)
+- [An image that was itself a link was followed out of its folder](leak-imported-link-pulls-in-a-file-from-outside-its-folder.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
@@ -973,6 +992,7 @@ Those that are open are among [the known issues](../../docs/known-issues.md).
 - [`restore` gave up a write over a block that gave read errors](loss-restore-gives-up-write-over-unreadable-block.md)
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
+- [A running node confirmed flushes to a journal file that had been replaced](loss-running-node-confirms-flushes-to-replaced-journal.md)
 - [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
 - [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)

@@ -1,6 +1,7 @@
 # A record, checked against every promise
 
 A tester (a model) wrote `wide/`, and took the other two loads from earlier testers. [The verdicts](coverage.md) are of 1dba5e94, and another tester made [that run](#the-last-run).
+[The check of 0.10.0](../promise-check-0.10.0.md) reuses these loads, and has changed four trials to fit that release.
 
     ./run.sh path/to/flockshift [FOLDER] [ROUNDS]    # as root; writes FOLDER/coverage.md, and exits 1 unless all held
 

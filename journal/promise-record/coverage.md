@@ -50,7 +50,7 @@ A promise with only `trials` was checked by a script, and not under random fault
 | S19 | held, 2 | trials |  |
 | S20 | held, 7 | two-sites |  |
 | S21 | held, 357 | trials, two-sites |  |
-| S22 | **broken**, of 668 checks, in two230020 | trials, cross, three-sites, two-sites | By the tester's reading a false alarm, which is left as flagged. `gc` ran three times between a backup and its restore, and freed a deleted flock and a running disk's old state. `status` named both, and the load does not follow [the runbook](../../docs/runbooks.md#damage). Not repeated |
+| S22 | **broken**, of 668 checks, in two230020 | trials, cross, three-sites, two-sites | By the tester's reading a false alarm, which is left as flagged. `gc` ran three times between a backup and its restore, and freed a deleted flock and a running disk's old state. `status` named both, and the load does not follow [the runbook](../../docs/troubleshooting.md#damage). Not repeated |
 | C1 | held, 902 | two-sites |  |
 | C2 | held, 902 | two-sites |  |
 | C3 | held, 3 | trials |  |

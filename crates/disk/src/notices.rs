@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::error::Backoff;
 use crate::live::Attached;
 use crate::record::DiskRecord;
+use crate::wake::Pulse;
 
 /// A host that has had a notice looks for more only after this long, so that it rereads all its
 /// disks at most once a second however many are taken.
@@ -52,6 +53,7 @@ impl DiskRecord {
 #[derive(Default)]
 pub(crate) struct Notices {
     following: OnceLock<(Vec<watch::Receiver<u64>>, AbortOnDropHandle<()>)>,
+    pub pulse: Arc<Pulse>,
     /// By the transfer's hold.
     arrivals: Mutex<HashMap<String, WeakShared<BoxFuture<'static, bool>>>>,
 }
@@ -60,6 +62,8 @@ pub(crate) struct Notices {
 pub(crate) struct Ear {
     count: watch::Receiver<u64>,
     checked: AtomicU64,
+    /// The end of the host's last pause that has been looked into.
+    pub woke: AtomicU64,
 }
 
 impl Ear {
@@ -77,11 +81,13 @@ impl Notices {
         let (shelves, _) = self.following.get_or_init(|| {
             let (senders, receivers) = (0..=u8::MAX).map(|_| watch::channel(0)).unzip();
             let following = follow(catalog.clone(), format!("{me}/"), senders);
-            (receivers, AbortOnDropHandle::new(tokio::spawn(following)))
+            let pulse = self.pulse.clone();
+            let both = async move { _ = tokio::join!(following, pulse.keep_beating()) };
+            (receivers, AbortOnDropHandle::new(tokio::spawn(both)))
         });
         let count = shelves[usize::from(shelf(id))].clone();
         let checked = AtomicU64::new(*count.borrow());
-        Ear { count, checked }
+        Ear { count, checked, woke: self.pulse.woke().into() }
     }
 
     /// Returns true once the hold has closed. All of a transfer's disks share one wait.
@@ -137,7 +143,7 @@ impl Attached {
     }
 
     /// Takes up a new edition, and returns whether the disk is still held.
-    async fn look(&self) -> bool {
+    pub async fn look(&self) -> bool {
         let mut backoff = Backoff::default();
         let record = loop {
             match self.shared.catalog.get::<DiskRecord>(&self.lease.disk).await {

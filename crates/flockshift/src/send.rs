@@ -31,9 +31,15 @@ pub struct Move {
     target: Target,
     #[command(flatten)]
     sending: Sending,
+    // With `complete` the flock never depends on its source. It is not the default because the
+    // guests then move only once all data has crossed. Choose it if the source or the link may fail
+    // soon after. See journal/bounded-moves.md and journal/time-to-running.md.
     /// Launch as soon as it can boot, or copy all of it first while the source runs
     #[arg(long, default_value = "ready", value_parser = args::when())]
     when: When,
+    // It turns a shutdown and a boot into a pause of about a second. It is off because memory must
+    // cross too, the hosts' processors must match, and a busy guest can fail the move. Turn it on
+    // for guests that must keep their connections. See journal/live-hand-over.md.
     /// Move the running guests with their memory. They pause together once, and do not boot
     #[arg(long, conflicts_with_all = ["disks_only", "force"])]
     live: bool,

@@ -19,6 +19,8 @@ pub struct Config {
     pub bridge_helper: PathBuf,
     /// Whether guests use KVM. The default is to find out by booting a tiny one.
     pub kvm: Option<bool>,
+    // A common model lets guests move live between generations of hosts. It is unset because that
+    // hides newer instructions from them. Set it if hosts differ. See journal/live-hold.md.
     /// The processor that guests are booted on, as QEMU's `-cpu` names it. The default under KVM is
     /// the host's own, and such a guest can move live only to a host with the same.
     pub cpu_model: Option<String>,

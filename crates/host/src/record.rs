@@ -151,6 +151,9 @@ pub(crate) struct HostFacts {
     pub stamped_in: Option<String>,
     #[serde(default)]
     pub lacks_qemu_hook: bool,
+    /// It can tell whether another hypervisor's guest writes to a disk that is not the flock's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_disks: bool,
     /// Drawn by each agent as it starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<u64>,
@@ -277,6 +280,14 @@ pub async fn oust(tx: &Txn, vm: &Assignment) -> Result<(), CatalogError> {
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}
+
+/// Whether some guest of the flock may be writing elsewhere than to its disks, and its host could tell.
+#[rpc::boxed]
+pub async fn must_check_disks(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
+    let others = assignments(tx, flock).await?.into_iter().filter(|vm| vm.mode == Mode::DisksOnly);
+    let hosts = Vec::from_iter(BTreeSet::from_iter(others.map(|vm| vm.host.to_string())));
+    Ok(tx.get_many::<HostFacts>(&hosts).await?.iter().flatten().any(|it| it.checks_disks))
 }
 
 /// The flocks that have VMs on this host. A rehearsal sees to its own clones.

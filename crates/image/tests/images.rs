@@ -317,6 +317,23 @@ async fn an_image_reads_outside_its_folder_only_what_is_listed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_image_that_is_a_link_leaves_its_folder_only_for_what_is_listed() {
+    let bench = Bench::new(
+        "mkdir in; cp d.raw in/own.raw; ln -s own.raw in/near.raw; ln -s in folder
+        to qcow2 compat=1.1 d.qcow2; gzip -k d.raw
+        for name in d.raw d.qcow2 d.raw.gz; do ln -s ../$name in/$name; done",
+    );
+    bench.is_exact("in/near.raw").await;
+    bench.is_exact("folder/near.raw").await;
+    for target in ["d.raw", "d.qcow2", "d.raw.gz"] {
+        let name = format!("in/{target}");
+        bench.is_refused(&name, "did not come with it").await;
+        let options = image::ImageOptions { backing: vec![target.into()], ..Default::default() };
+        assert!(image::open(bench.folder.path(), &name, &options).await.is_ok(), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_write_to_any_file_of_an_image_is_seen_after_the_last_read() {
     let write = |file: &str| format!("printf new | dd of={file} conv=notrunc bs=1M seek=2");
     for (name, change) in [

@@ -7,7 +7,9 @@ use format::Name;
 use crate::Error;
 use crate::records::inventory::{Cover, Listed};
 use crate::records::plan::End;
-use crate::records::{Flock, Job, Schedule, Task};
+use crate::records::{Flock, Job, Key, Schedule, Task};
+
+const OTHER_STANDBY: &str = "its standby is site ";
 
 pub struct Parties {
     pub lost: Name,
@@ -65,7 +67,13 @@ impl Need {
             _ if plan.is_some_and(|plan| plan.says_deleted(flock)) => {
                 skip("it was deleted at its home".into())
             }
-            Cover::Standby(other) if other != *me && other != *lost => Some(elsewhere(&other)),
+            // This site has its last state, and no other may take it while the move is open.
+            _ if flock.moving.is_some() && flock.as_handed_over(me).is_some() => {
+                Some(Self::Promotion)
+            }
+            Cover::Standby(other) if other != *me && other != *lost => {
+                Some(Self::elsewhere(&other))
+            }
             _ => Some(Self::Promotion),
         }
     }
@@ -88,6 +96,24 @@ impl Need {
         (is_from_there && !flock.unstarted().is_empty()).then_some(Self::Launch)
     }
 
+    pub fn elsewhere(standby: &Name) -> Self {
+        Self::Nothing(End::Skipped(format!("{OTHER_STANDBY}{standby}")))
+    }
+
+    pub fn is_another_standbys(&self) -> bool {
+        matches!(self, Self::Nothing(End::Skipped(why)) if why.starts_with(OTHER_STANDBY))
+    }
+
+    /// Of a flock that its `standby`, as this site knows it, would not see to.
+    pub fn disowned(key: &Key, has_copy: bool, standby: &Name, me: &Name) -> Self {
+        let project = &key.project;
+        let cure = match has_copy {
+            true => format!("`promote {me}:{key} --force --project {project}` takes the copy here"),
+            false => "this site has no copy, so `promote --force` it at a site that has".into(),
+        };
+        failure(format!("{OTHER_STANDBY}{standby}, which would not fail it over; {cure}"))
+    }
+
     /// Of a flock of this site's that waits for the lost one's answer after an [outage](crate::outage).
     pub fn held_back(Parties { lost, me, .. }: &Parties) -> Self {
         failure(format!(
@@ -100,7 +126,7 @@ impl Need {
     pub fn without_copy(listed: &Listed, lost: &Name, me: &Name) -> Self {
         let (Listed { key, runs, .. }, project) = (listed, &listed.key.project);
         match &listed.cover {
-            Cover::Standby(other) if other != me => elsewhere(other),
+            Cover::Standby(other) if other != me => Self::elsewhere(other),
             Cover::Standby(_) => failure(format!(
                 "this site has no copy from its schedule; `show {lost}:{key} --project {project}` says why"
             )),
@@ -119,17 +145,13 @@ impl Need {
     pub fn with_stray_copy(copy: &Flock, listed: &Listed, me: &Name) -> Self {
         let (key, project, home) = (&copy.key, &copy.key.project, &copy.standing.term.home);
         match &listed.cover {
-            Cover::Standby(other) if other != me => elsewhere(other),
+            Cover::Standby(other) if other != me => Self::elsewhere(other),
             _ => failure(format!(
                 "its copy here is from when it lived at site {home}; `promote {me}:{key} --force \
                  --project {project}` takes that"
             )),
         }
     }
-}
-
-fn elsewhere(standby: &Name) -> Need {
-    Need::Nothing(End::Skipped(format!("its standby is site {standby}")))
 }
 
 fn failure(why: String) -> Need {

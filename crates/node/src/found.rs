@@ -142,7 +142,7 @@ fn with_site(
     let site = settings.site.to_string();
     ensure!(
         !has_site(path, settings)?,
-        "{} already has a credential for a site named {site}; name another file, or remove it from this one and keep a copy for its backup_key",
+        "{} already has a credential for a site named {site}; name a file in another folder, or remove it from this one and keep a copy for its backup_key",
         path.display()
     );
     let urls = settings.api_address.iter().map(|address| format!("https://{address}")).collect();

@@ -135,9 +135,14 @@ def interface(s):
     for n in s.of("east"):
         m = dict(re.findall(r"(?m)^flockshift_status_(\w+) (\S+)$", api(s, n, "GET", "/metrics")[1])); s.rule("R8", float(m["healthy"]) == 1 and float(m["stored_bytes"]) == status["stored_bytes"] and float(m["jobs_open"]) == 0, (m, status))
     mine = s.must("credential", "create", "east", "p", "--role", "admin", "--project", "p")["token"]
-    for path in "/", "/v1/night": s.rule("R9", [api(s, "e1", "GET", path, key=k)[0] for k in ("", mine, None)] == [401, 403, 200], path)
+    for path, own in ("/", 200), ("/v1/night", 403): s.rule("R9", [api(s, "e1", "GET", path, key=k)[0] for k in ("", mine, None)] == [401, own, 200], path)
     s.rule("Q15", token(s) not in (text := json.dumps(s.must("audit", "east"))) and mine not in text); load(s, "east:h", b"x", "--project", "p")
     seen = api(s, "e1", "GET", "/v1/audit", key=mine)[1]["entries"]; s.rule("Q15", seen and all("p" in (e["project"], e["credential_project"]) for e in seen), seen)
+    page = lambda path, key=mine: api(s, "e1", "GET", "/v1/overview" + path, key=key); others = lambda out: [it for it in ('"default', '"f"', '"g"', done[1]["job"]) if it in json.dumps(out)]
+    s.rule("R9", until(lambda: len(page("/flocks", None)[1]["flocks"]) == 3 and len(others([page(it, None) for it in ("/flocks", "/jobs")])) == 4, 60, 1), "the site's token must see what the project's must not")
+    for path in "", "/ages", "/flocks", "/flocks?search=g", "/flocks/h", "/jobs", "/jobs?flock=default/g", "/plans": code, out = page(path); s.rule("R9", code == 200 and not others(out), (path, code, out))
+    out = page("")[1]; s.rule("R9", (out["project"], out["whole"], out["flocks"]["total"], out["totals"]["jobs"], len(page("/flocks")[1]["flocks"])) == ("p", None, 1, 0, 1), out)
+    for want, path in (403, "/nodes"), (404, "/flocks/g"), *((403, it + "?project=default") for it in ("", "/ages", "/flocks", "/flocks/g", "/jobs", "/plans")): s.rule("R9", (got := page(path))[0] == want, (path, got))
     s.rule("Q1", not any(mine.encode() in p.read_bytes() for p in s.home.glob("e?/data/catalog/*.redb")))
     for _ in range(230): api(s, "e1", "POST", "/v1/flocks/none/stop", {})
     seen = s.must("audit", "east", "none", "stop", "--limit", 500)["entries"]; s.rule("Q17", len(seen) >= 101, len(seen))
@@ -333,7 +338,8 @@ def restores(s):
     for _ in range(2):
         s.must("link", "cap", "east", "west", "off"); generations.append(need(lambda: s.do("gc", "east")["generation"], 90, "gc", 1)); restore("b2")
     s.rule("C24", generations == sorted(set(generations)), generations); s.rule("C19 C20", until(lambda: s.do("verify", "west:c@one")["ok_"], 90, 2))
-    s.stop("e1"); s.describe("east", "n1", ALL); r = s.must("site", "init", "east", *s.options("n1"), "--backup", "b2", "--lost", "e1", "--force", "--config", s.config.rename(s.home / "kept.toml"), "--write-config", s.config); s.start("n1")
+    s.stop("e1"); s.describe("east", "n1", ALL); w = ["site", "init", "east", *s.options("n1"), "--backup", "b2", "--lost", "e1", "--force", "--complete", "--config", s.config.rename(s.home / "kept.toml"), "--write-config", s.config]
+    step = re.search(r"`flockshift (node admit .+?)` on node (\w+)", s.do(*w)["error"] or ""); s.rule("C25", step); s.must(*step[1].split(), "--dir", s.home / step[2] / "node"); r = s.must(*w); s.start("n1")
     s.rule("C25", until(lambda: root(s, "east:late@one") == late, 120, 2), r)
 
 @trial
@@ -509,7 +515,7 @@ def stale_catalog(s):
 def late_node(s):
     s.site("east", {"e1": ALL}); load(s, "east:f", data := noise(6 * MIB)); s.must("site", "backup", "east", "b")
     for n in "e2", "e3", "e4": s.join("east", n, "storage")
-    s.settle("east"); s.stop("e1", "e2", "e3", "e4"); wipe(s, "e1"); s.must("site", "restore", "b", "--dir", s.home / "e1/node", "--force", "--lost", "e2", "e3", "e4"); s.start("e1"); need(lambda: st(s)["ok_"], 90, "east", 1); s.do("verify", "east:f@one"); time.sleep(10)
+    s.settle("east"); s.stop("e1", "e2", "e3", "e4"); wipe(s, "e1"); s.must("site", "restore", "b", "--dir", s.home / "e1/node", "--force", "--complete", "--lost", "e2", "e3", "e4"); s.start("e1"); need(lambda: st(s)["ok_"], 90, "east", 1); s.do("verify", "east:f@one"); time.sleep(10)
     s.rule("C17", "is damaged" not in str(st(s)["problems"]), st(s))
     for n in "e2", "e3", "e4": s.rejoin(n); s.start(n)
     s.rule("C17 S5", until(lambda: root(s, "east:f@one") == data, 120, 2))
@@ -519,7 +525,7 @@ def one_job(s):
     s.found_pair(); load(s, "east:f", noise(4 * MIB)); up(s, "east:f"); s.must("link", "cap", "east", "west", "100kbit"); j = s.must("move", "east:f", "west", "--when", "complete", "--detach"); need(lambda: job(s, j)["link_bytes"], 60, "the move")
     s.rule("M20", no(s.do("move", "east:f", "west", "--detach"))); s.rule("M20", s.do("stop", "east:f", "--force")["ok_"] and show(s, "east:f")["state"] == "stopped"); s.do("job", "cancel", j["job"])
     s.must("link", "cap", "east", "west", "off"); s.drop(["meta l4proto udp"]); load(s, "east:g", data := noise(4 * MIB)); r = s.do("copy", "east:g", "west"); s.rule("M26", r["ok_"] and r["took_"] < 40 and root(s, "west:g") == data, r); s.heal()
-    up(s, "east:g"); k = disk(s, "east:g"); k.sock.sendall(struct.pack(">IHHQQI", 0x25609513, 2, 6, 1, 0, 4096)); s.rule("D5", struct.unpack(">IIQ", k._take(16))[1] == 95 and k.read(0, 4096) == data[:4096])
+    up(s, "east:g"); k = disk(s, "east:g"); k.sock.sendall(struct.pack(">IHHQQI", 0x25609513, 2, 6, 1, 0, 4096)); s.rule("D5", struct.unpack(">IIQ", k._take(16))[1] == 0 and k.read(0, 8192) == bytes(4096) + data[4096:8192]); data = bytes(4096) + data[4096:]
     k.read(2 * MIB, 65536); k.close(); s.must("snapshot", "east:g@profiled"); s.must("launch", "east:g@profiled", "--as", "c", "--disks-only"); s.rule("D19", read(s, "east:c", 4 * MIB) == data)
 
 @trial

@@ -85,7 +85,7 @@ export function planCard(line, isBrief) {
         total.link_bytes && { name: "crossed", value: bytes(total.link_bytes) },
       ])}
       ${job.error && !failures.length && html`<p>${prose(job.error)}</p>`}
-      ${unlisted && html`<p>Site ${job.from} never listed its flocks, so those with no copy here are not counted.</p>`}
+      ${unlisted && html`<p>Site ${job.from} has not listed its flocks, or not since a restore, so those with no copy here are not counted.</p>`}
       ${isBrief && failures.length > 0 && html`<ul class="needs">
         ${failuresByCause(failures)}
         ${more > 0 && html`<li class="plain"><a href=${planLink(job)}>${count(more)} more</a></li>`}

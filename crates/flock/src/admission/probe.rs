@@ -15,6 +15,7 @@ use crate::Flocks;
 const LANE: u8 = 80;
 /// Of each role.
 const SAMPLE_NODES: usize = 7;
+const SAMPLE_MACHINES: usize = 16;
 /// Every kind of work has its fewest places well before this.
 const PING_TIME_MAX: Duration = Duration::from_millis(500);
 /// A new round's share of the lag.
@@ -70,6 +71,12 @@ impl Probe {
     pub fn rest(&mut self) {
         (self.is_warm, self.lag) = (false, None);
     }
+}
+
+/// At the fullest of a sample of the hosts' machines, since a flock runs only once its last VM does.
+pub async fn boots_per_core(flocks: &Flocks) -> f64 {
+    let machines = flocks.hosts.boots(flocks.me.as_str(), SAMPLE_MACHINES, PING_TIME_MAX).await;
+    machines.iter().map(|it| f64::from(it.reading) / f64::from(it.cores.max(1))).fold(0., f64::max)
 }
 
 /// `None` for a node that is gone, which says nothing of the others' load.

@@ -54,7 +54,7 @@ fn evacuate(site: Site, has_rule: bool, faults: Option<u64>) -> Run {
         now += TICK;
         let tasks = (moves.len() + boots.len() + streams.len()) as f64;
         let lag = site.idle_lag + LAG_PER_TASK.mul_f64((tasks - site.capacity).max(0.));
-        let strain = Strain { lag, late_boot_sets: 0 };
+        let strain = Strain { lag, late_boot_sets: 0, boots_per_core: 0. };
         run.has_stormed |= lag > STORM_LAG;
         if faults.is_some() && random.random_ratio(1, 40) {
             silent_ticks = random.random_range(0..24);

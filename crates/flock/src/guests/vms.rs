@@ -340,7 +340,8 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             return Ok(assigned);
         }
         let transits = host::transits(&tx, &job.id).await?;
-        if transits.is_empty() {
+        // Guests that were paused here go on, as they would have if they had not been.
+        if transits.is_empty() || matches!(job.task, Task::Receive(_)) {
             comeback::require_sure(&runner.flocks, &tx, &flock, None).await?;
         }
         // A paused guest has its cards already, and a refusal now would cost it its memory.

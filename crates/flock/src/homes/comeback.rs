@@ -140,8 +140,7 @@ fn is_fresh(last: &Option<(Pulse, Instant)>) -> bool {
 /// The last step of each transaction on flocks. It does nothing unless a partner is unheard.
 pub fn note_arrivals(flocks: &Flocks, tx: &Txn) -> Result<()> {
     let last = flocks.pulse.borrow();
-    let Some((Pulse { outages, unheard, .. }, _)) =
-        last.as_ref().filter(|it| !it.0.unheard.is_empty())
+    let Some((Pulse { outages, .. }, _)) = last.as_ref().filter(|it| !it.0.unheard.is_empty())
     else {
         return Ok(());
     };
@@ -157,10 +156,8 @@ pub fn note_arrivals(flocks: &Flocks, tx: &Txn) -> Result<()> {
         let is_news = match was {
             // A move is offered.
             _ if !flock.standing.live => flock.moving != moving && source(&flock.moving).is_some(),
-            Some(was) if was.term.promotions == flock.standing.term.promotions => {
-                // One that was offered before the outage speaks only for its source.
-                !was.live && source(&moving).is_some_and(|from| unheard.iter().all(|it| it == from))
-            }
+            // A hand-over may have been sent before the outage, and failed over since.
+            Some(was) if was.term.promotions == flock.standing.term.promotions => false,
             // It is made or promoted.
             _ => true,
         };
@@ -180,24 +177,27 @@ async fn doubt(
     is_current: bool,
 ) -> Result<Option<String>> {
     let Flock { key, lineage, standing, .. } = flock;
-    let has_copy = !flock.readers.is_empty() || !flock.offered_to.is_empty();
-    if !has_copy {
+    // A restore, which counts as a promotion, may have made the site forget a copy.
+    let may_have_copy =
+        !flock.readers.is_empty() || !flock.offered_to.is_empty() || standing.term.promotions > 0;
+    if !may_have_copy {
         return Ok(None);
     }
     let me = &standing.term.home;
     if !standing.live {
         return Ok(Some(format!("{key} lives at site {me} now")));
     }
-    let (paired, came, is_untold) = tokio::join!(
+    let (paired, came, untold) = tokio::join!(
         tx.list::<PairedSite>(""),
         tx.get::<CameAfter>(lineage),
-        retraction::is_untold(tx, flock),
+        retraction::untold_home(tx, flock),
     );
-    let (mut paired, came) = (paired?, came?);
+    let (mut paired, came, untold) = (paired?, came?, untold?);
     // That one refuses the flock if it has taken it.
     paired.retain(|(_, site)| Some(&site.name) != moving_to);
-    // No other site takes this one for the flock's home.
-    if paired.is_empty() || is_untold? {
+    // That one still takes itself for the home, and so promotes nothing. Any other may have.
+    paired.retain(|(_, site)| Some(&site.name) != untold.as_ref());
+    if paired.is_empty() {
         return Ok(None);
     }
     if !is_current {

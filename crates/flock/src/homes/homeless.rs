@@ -1,9 +1,10 @@
 //! Finding the flocks that a restore has left with no home.
 //!
 //! East is evacuated to west, and west is then restored to before that. Each now takes the other for the home. Only
-//! east can notice, since only east knows of the later term.
+//! east can notice, since only east knows of the later term. So west's failback asks east.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Epoch, Txn};
@@ -25,6 +26,7 @@ use crate::records::{Flock, Key, Remnant};
 use crate::{Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
+const PLAN_TIMEOUT: Duration = Duration::from_secs(10);
 const READ_AT_ONCE: usize = 32;
 
 /// Flocks with their lineages, and terms that name the receiver as the home. It answers with the paths of those
@@ -34,19 +36,52 @@ struct Forgotten(Vec<(Key, String, Term)>);
 
 rpc::method!(Forgotten, "flock.forgotten.v1" -> Result<BTreeSet<String>>);
 
+/// It answers with its copies that name the caller as their home, and that no third site lists.
+#[derive(Serialize, Deserialize)]
+struct ListCopies;
+
+rpc::method!(ListCopies, "flock.copies-of-caller.v1" -> Result<Vec<(Key, String, Term)>>);
+
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, Forgotten(asked)| async move {
         flocks.caller(&call).await?;
-        let epoch = flocks.transact(|tx| async move { partner::own_epoch(&tx).await }).await?;
-        let mut looks = Vec::new();
-        for (key, lineage, term) in asked.iter().filter(|_| epoch != Epoch::default()) {
-            looks.push(flocks.transact(move |tx| async move {
-                Ok(has_forgotten(&tx, key, lineage, term).await?.then(|| key.path()))
-            }));
-        }
-        let found: Vec<_> = stream::iter(looks).buffered(READ_AT_ONCE).try_collect().await?;
-        Ok(found.into_iter().flatten().collect())
+        let asked = if is_restored(&flocks).await? { asked } else { Vec::new() };
+        Ok(forgotten(&flocks, &asked).await?.iter().map(|(key, _)| key.path()).collect())
     });
+    wan.handle_with(flocks, |flocks, call: Call, ListCopies| async move {
+        let home = &flocks.caller(&call).await?;
+        Ok(at(home, &Box::pin(unlisted_copies(&flocks, Some(home))).await?))
+    });
+}
+
+async fn is_restored(flocks: &Flocks) -> Result<bool> {
+    let epoch = flocks.transact(|tx| async move { partner::own_epoch(&tx).await }).await?;
+    Ok(epoch != Epoch::default())
+}
+
+async fn forgotten(flocks: &Flocks, all: &[(Key, String, Term)]) -> Result<Vec<(Key, String)>> {
+    let mut looks = Vec::new();
+    for (key, lineage, term) in all {
+        looks.push(flocks.transact(move |tx| async move {
+            let is_so = has_forgotten(&tx, key, lineage, term).await?;
+            Ok(is_so.then(|| (key.clone(), lineage.clone())))
+        }));
+    }
+    let found: Vec<_> = stream::iter(looks).buffered(READ_AT_ONCE).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
+}
+
+/// The flocks, with their lineages, that `site` takes to live here, and that a restore has made this site forget.
+/// None if `site` is silent.
+#[rpc::boxed]
+pub async fn known_to(flocks: &Flocks, site: &Name) -> Result<Vec<(Key, String)>> {
+    if flocks.link.is_cut(site) || !is_restored(flocks).await? {
+        return Ok(Vec::new());
+    }
+    match flocks.link.call(site, &ListCopies, PLAN_TIMEOUT).await {
+        Ok(copies) => forgotten(flocks, &copies?).await,
+        Err(_) => Ok(Vec::new()),
+    }
 }
 
 async fn has_forgotten(tx: &Txn, key: &Key, lineage: &str, term: &Term) -> Result<bool> {
@@ -62,9 +97,9 @@ async fn has_forgotten(tx: &Txn, key: &Key, lineage: &str, term: &Term) -> Resul
     })
 }
 
-/// For `status`, once it has the partners' inventories. It makes no call unless a copy is in none of them.
-pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
-    let (me, catalog) = (&flocks.name, flocks.catalog());
+/// The copies here whose flocks are in no partner's inventory, that of `apart` aside.
+async fn unlisted_copies(flocks: &Flocks, apart: Option<&Name>) -> Result<Vec<Arc<Flock>>> {
+    let catalog = flocks.catalog();
     let (all, schedules, partners) = tokio::try_join!(
         catalog.table::<Flock>(),
         flocks.board.schedules.now(),
@@ -75,16 +110,27 @@ pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>>
             && !schedules.get(*path).is_some_and(|it| it.plan.says_deleted(flock))
     }));
     for (_, site) in &partners {
-        if !copies.is_empty() {
+        if !copies.is_empty() && Some(&site.name) != apart {
             let listed = inventory::of(flocks, &site.name).await?.into_iter().flatten();
             let listed = BTreeSet::from_iter(listed.map(|it| it.lineage));
             copies.retain(|(_, flock)| !listed.contains(&flock.lineage));
         }
     }
+    Ok(copies.into_iter().map(|(_, flock)| flock.clone()).collect())
+}
+
+fn at(home: &Name, copies: &[Arc<Flock>]) -> Vec<(Key, String, Term)> {
+    let theirs = copies.iter().filter(|it| it.standing.term.home == *home);
+    theirs.map(|it| (it.key.clone(), it.lineage.clone(), it.standing.term.clone())).collect()
+}
+
+/// For `status`, once it has the partners' inventories. It makes no call unless a copy is in none of them.
+pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
+    let (me, partners) = (&flocks.name, flocks.catalog().list::<PairedSite>(""));
+    let (copies, partners) = tokio::join!(unlisted_copies(flocks, None), partners);
+    let (copies, partners) = (copies?, partners?);
     let ask = async |home: &Name| {
-        let theirs = copies.iter().map(|(_, it)| it).filter(|it| it.standing.term.home == *home);
-        let name = |it: &Flock| (it.key.clone(), it.lineage.clone(), it.standing.term.clone());
-        let question = Forgotten(theirs.map(|it| name(it)).collect());
+        let question = Forgotten(at(home, &copies));
         if question.0.is_empty() || cut_off.contains(home) {
             return None;
         }

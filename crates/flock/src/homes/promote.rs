@@ -16,7 +16,7 @@ use crate::homes::inquiry::{self, Finding, Inquiry, update_trace};
 use crate::homes::{comeback, retraction};
 use crate::pairing::detour::Route;
 use crate::pairing::unpair::parting;
-use crate::protect::deletion;
+use crate::protect::{deletion, narrowing};
 use crate::records::{
     Choice, Entry, Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
 };
@@ -270,6 +270,7 @@ impl Flocks {
         let term = flock.standing.term.clone();
         update_trace(tx, &flock.lineage, |trace| trace.note_terms(Some(&was.term), &term)).await?;
         let job = Job::new(&self.name, flock, Task::Announce(term));
+        narrowing::spare_at_new_home(tx, flock).await?;
         Schedule::take_over(tx, flock, &latest.home).await?;
         Ok(self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None))
     }

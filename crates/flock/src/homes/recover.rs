@@ -294,6 +294,7 @@ pub fn after_restore(
     crate::transfer::sever::in_backup(dump, me)?;
     Lease::end_all_in(dump)?;
     crate::guests::addresses::after_restore(dump)?;
+    crate::protect::inventory::after_restore(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});
     let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);
     let ever_paired = ever_paired.iter().filter(|site| gone.iter().all(|it| it.0 != site.as_str()));

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use catalog::{Record, Txn};
+use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::handover::{Promotion, Term};
@@ -67,9 +68,10 @@ pub async fn unannounced(flocks: &Flocks) -> Result<BTreeSet<String>> {
     Ok(untold.filter(|(_, it)| !it.is_retracted).map(|(lineage, _)| lineage).collect())
 }
 
-/// Whether no other site has heard of the flock's present term.
-pub async fn is_untold(tx: &Txn, flock: &Flock) -> Result<bool> {
-    Ok(find(tx, &flock.lineage, &flock.standing.term).await?.is_some())
+/// The site that the flock was taken from, if no other site has heard of its present term.
+pub async fn untold_home(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
+    let untold = find(tx, &flock.lineage, &flock.standing.term).await?;
+    Ok(untold.map(|it| it.promotion.before.home))
 }
 
 /// The term that a message must carry in place of `term`, unless that is final.

@@ -8,10 +8,10 @@ use format::Name;
 use super::record::{Action, Closure, End, Item, PlanTask, Purpose, Scope};
 use super::{Draft, SiteMoveRequest};
 use crate::handover::Departure;
-use crate::homes::probe;
+use crate::homes::{homeless, probe};
 use crate::records::{Flock, Job, Key, Outcome, Step, Task};
 use crate::runner::Runner;
-use crate::{Error, Flocks, MoveRequest, Result, transfer};
+use crate::{Error, Flocks, MoveRequest, Priority, Result, transfer};
 
 impl Flocks {
     pub(super) async fn draft_moves(
@@ -36,7 +36,10 @@ impl Flocks {
         let silence = Error::Unreachable(format!(
             "site {to} does not answer; check the link and its link nodes, or add --detach to wait for it"
         ));
-        let items = items?;
+        let mut items = items?;
+        if purpose == Purpose::Failback && answers {
+            add_homeless(self, &task, &mut items).await?;
+        }
         let fits_none = items.is_empty() && flocks_in(self, &task.scope).await?.is_empty();
         let misfit = task.scope.misfit(&format!("of site {}", self.name)).filter(|_| fits_none);
         let refusal = misfit.or((!answers).then_some(silence));
@@ -80,6 +83,23 @@ pub(super) async fn residents(flocks: &Flocks, task: &PlanTask) -> Result<Vec<It
         items.push(Item { place, end, ..Item::new(flock, Action::Move(each.clone())) });
     }
     Ok(items)
+}
+
+/// Adds a failed item for each flock that came here from the plan's destination, and that a restore has left with no home.
+async fn add_homeless(flocks: &Flocks, task: &PlanTask, items: &mut Vec<Item>) -> Result<()> {
+    let (Some(each), Some(to)) = (&task.each, &task.to) else { return Ok(()) };
+    for (key, lineage) in homeless::known_to(flocks, to).await? {
+        if task.scope.covers(&key) && items.iter().all(|item| item.flock != key) {
+            let end = Some(End::failed(Error::Conflict(format!(
+                "it has no home, since site {} was restored to before it came; `promote {to}:{key} \
+                 --project {}` takes its newest copy there",
+                flocks.name, key.project
+            ))));
+            let item = Item::named(key, lineage, Priority::Normal, Action::Move(each.clone()));
+            items.push(Item { place: items.len(), end, ..item });
+        }
+    }
+    Ok(())
 }
 
 /// Whether what a later look has found replaces an item of the same path that has ended.

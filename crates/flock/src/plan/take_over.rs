@@ -14,7 +14,8 @@ use super::{Draft, FailoverRequest, ready, site};
 use crate::homes::comeback;
 use crate::homes::fail_over::{self, Attempt, Decision, Permit};
 use crate::homes::vigil::{self, Vigil};
-use crate::protect::candidates::{self, Candidate};
+use crate::protect::candidates::Candidate;
+use crate::protect::disowned;
 use crate::records::{Flock, Job, Outcome, Outgoing, Schedule};
 use crate::{Error, Flocks, Result, transfer};
 
@@ -35,7 +36,7 @@ impl Flocks {
         let FailoverRequest { force, even_if_up, before, .. } = *request;
         let returns = vigil::returns(self, from).await?;
         comeback::give_partners_time(self).await?;
-        let mut found = candidates::of(self, from, &scope).await?;
+        let mut found = disowned::checked(self, from, &scope).await?;
         if found.all.is_empty() {
             self.transact(|tx| async move { self.require_destination(&tx, from).await }).await?;
         }
@@ -53,7 +54,7 @@ impl Flocks {
         let has_no_record = found.all.iter().all(|it| it.flock.is_none());
         if refusal.is_none() && !even_if_up && (has_no_record || found.all.iter().any(takes)) {
             refusal = Vigil::over(self, from, returns).await?.first_objection().await?;
-            found = candidates::of(self, from, &scope).await?;
+            found = disowned::checked(self, from, &scope).await?;
         }
         let task = PlanTask::new(Purpose::Failover, from, Some(self.name.clone()), scope);
         let (returns, is_unlisted) = (Some(returns), found.is_unlisted);
@@ -73,7 +74,8 @@ fn items(candidates: &[Candidate]) -> Vec<Item> {
             None => Item::named(it.key.clone(), it.lineage.clone(), it.priority, Action::TakeOver),
         };
         let end = if let Need::Nothing(end) = &it.need { Some(end.clone()) } else { None };
-        Item { place, end, figures: Figures { age_s: it.age_s, ..item.figures }, ..item }
+        let vms = it.flock.as_ref().and_then(|it| Some(it.snapshots.last()?.vm_count as u32));
+        Item { place, end, figures: Figures { age_s: it.age_s, vms, ..item.figures }, ..item }
     };
     candidates.iter().enumerate().map(item).collect()
 }
@@ -85,7 +87,7 @@ fn weight(item: &Item) -> (bool, bool) {
 
 /// What a failover that began now would still have to take or to report as failed.
 pub(super) async fn look_again(flocks: &Flocks, task: &PlanTask) -> Result<Vec<Item>> {
-    let mut items = items(&candidates::of(flocks, &task.from, &task.scope).await?.all);
+    let mut items = items(&disowned::checked(flocks, &task.from, &task.scope).await?.all);
     items.retain(|item| !item.end.as_ref().is_some_and(End::is_good));
     Ok(items)
 }

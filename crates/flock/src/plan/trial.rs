@@ -119,8 +119,8 @@ impl Flocks {
         }
         if task.is_unlisted && !is_refused {
             problems.push(format!(
-                "site {} has never listed its flocks to this one, so those with no copy here are not \
-                 known; check the link, and that both run this release",
+                "site {} has not listed its flocks to this one, or not since this one's restore, so those \
+                 with no copy here are not known; check the link, and that both run this release",
                 task.from
             ));
         }

@@ -36,18 +36,19 @@ pub struct Candidate {
 pub struct Candidates {
     /// In the order of their paths. Two have one path if the name has been given to another flock.
     pub all: Vec<Candidate>,
-    /// The site has never told this one its inventory, so only flocks with records here are known.
+    /// The site has not told this one its inventory, or not since a restore here, so it may have other flocks.
     pub is_unlisted: bool,
 }
 
 /// Those within `scope`. It asks no other site.
 pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidates> {
     // First, so that a flock which has come here since is among the records.
+    let is_unlisted = inventory::is_unsure(flocks, lost).await?;
     let listed = inventory::of(flocks, lost).await?;
     let (records, schedules) =
         tokio::try_join!(flocks.catalog().table::<Flock>(), flocks.board.schedules.now())?;
     let (jobs, damage) = tokio::try_join!(flocks.board.jobs(), Damages::read(flocks))?;
-    let (me, is_unlisted) = (&flocks.name, listed.is_none());
+    let me = &flocks.name;
     let read = |tx| async move { fail_over::parties(&tx, lost, me).await };
     let (parties, held_back) =
         tokio::try_join!(flocks.transact(read), Box::pin(comeback::awaiting(flocks, lost)))?;

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::Txn;
+use host::Mode;
 use jiff::Timestamp;
 
 use super::scheduler::slot;
@@ -24,7 +25,7 @@ pub fn manner(flock: &Flock) -> Option<(bool, bool)> {
 }
 
 /// Returns whether the last snapshot can stand for one made `now`, and if so notes that in `schedule`.
-/// Without a `cut`, the disks' records must show it.
+/// Without a `cut`, the disks' records must show it. They cannot for a guest that may be under an overlay.
 pub async fn note(
     flocks: &Flocks,
     tx: &Txn,
@@ -40,7 +41,13 @@ pub async fn note(
             let (states, saved) = tokio::try_join!(disks.states(tx), flock.contents(tx, last))?;
             let folded = disks
                 .describe_with(|id| Image { root: states[id].root, profile: states[id].profile });
-            folded == saved && states.values().all(|state| !state.has_journal)
+            let may_be_diverted = async || match flock.mode() {
+                Some(Mode::DisksOnly) => host::must_check_disks(tx, &flock.key.path()).await,
+                _ => Ok(false),
+            };
+            folded == saved
+                && states.values().all(|state| !state.has_journal)
+                && !may_be_diverted().await?
         }
     };
     if is_same {

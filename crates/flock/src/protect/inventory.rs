@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::{Changed, Txn};
+use catalog::{CatalogError, Changed, Dump, Txn};
 use format::Name;
 use link::PairedSite;
 use rpc::{Backoff, Call, Router};
@@ -24,6 +24,8 @@ use crate::transfer::wire::{decode, encode};
 use crate::{Error, Flocks, Result};
 
 const PAGES: u64 = 64;
+/// Begins the stamp of an inventory that came from a backup, until its site has sent the changes since.
+const RESTORED: &str = "restored-";
 const TIMEOUT: Duration = Duration::from_secs(10);
 /// `status` and a dry run wait no longer for a partner's latest changes.
 const REFRESH_TIME_MAX: Duration = Duration::from_secs(2);
@@ -93,6 +95,22 @@ pub async fn of(flocks: &Flocks, site: &Name) -> Result<Option<Vec<Listed>>> {
     flocks.transact(read).await
 }
 
+/// Whether `site` may have flocks that it has long had, and that this site's inventory of it lacks.
+pub async fn is_unsure(flocks: &Flocks, site: &Name) -> Result<bool> {
+    Ok(is_owed(flocks.catalog().get::<InventoryHead>(site).await?.as_ref()))
+}
+
+fn is_owed(head: Option<&InventoryHead>) -> bool {
+    head.is_none_or(|head| head.stamp.starts_with(RESTORED))
+}
+
+pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (site, head) in dump.list::<InventoryHead>()? {
+        dump.put(&site, &InventoryHead { stamp: format!("{RESTORED}{}", random_id()), ..head });
+    }
+    Ok(())
+}
+
 fn digest(page: &InventoryPage) -> u64 {
     xxh3_64(serde_json::json!(page).to_string().as_bytes())
 }
@@ -108,7 +126,7 @@ async fn changes_since(flocks: &Flocks, head: Option<&InventoryHead>) -> Result<
     }
     pages.retain(|number, page| held(number) != Some(digest(page)));
     let stamp = head.map(|head| head.stamp.clone());
-    Ok((Changes { stamp, pages: encode(&pages) }, head.is_none() || !pages.is_empty()))
+    Ok((Changes { stamp, pages: encode(&pages) }, is_owed(head) || !pages.is_empty()))
 }
 
 async fn store(flocks: &Flocks, site: &Name, changes: &Changes) -> Result<Answer> {

@@ -75,10 +75,11 @@ pub async fn spare(
     let Some(rule) = plan.rule.as_ref().filter(|_| !plan.agreed.contains(me)) else {
         return Ok(());
     };
-    let spared = match known.and_then(|it| it.plan.rule.as_ref()) {
-        Some(old) if rule.keep.covers(old.keep) && !hastens(old, rule) => {
-            given_up(tx, flock, known, rule.keep, me).await?
-        }
+    let is_covered = |old: &&Rule| rule.keep.covers(old.keep) && !hastens(old, rule);
+    let spared = match known.and_then(|it| it.plan.rule.as_ref()).filter(is_covered) {
+        Some(old) if old.names(me) => given_up(tx, flock, known, rule.keep, me).await?,
+        // A site that had no part in the old rules, and has more than they keep, got its history by wider ones.
+        Some(_) if given_up(tx, flock, None, rule.keep, me).await?.is_empty() => BTreeSet::new(),
         _ => {
             flock.committed().filter(|it| it.is_schedules()).map(|it| it.label.id.clone()).collect()
         }
@@ -88,6 +89,18 @@ pub async fn spare(
         flock.save(tx);
     }
     Ok(())
+}
+
+/// For a site that has just become the flock's home, before the plan is made to say so. Release 0.9.0 stored
+/// plans without [sparing](spare) anything.
+#[rpc::boxed]
+pub async fn spare_at_new_home(tx: &Txn, flock: &mut Flock) -> Result<()> {
+    let me = &flock.standing.term.home.clone();
+    let is_left_out = |it: &Schedule| it.plan.rule.as_ref().is_some_and(|rule| !rule.names(me));
+    match &Schedule::find(tx, flock).await?.filter(is_left_out) {
+        Some(known) => spare(tx, flock, Some(known), &known.plan, me).await,
+        None => Ok(()),
+    }
 }
 
 /// A shorter interval deletes nothing at once, but pushes the older snapshots out sooner.

@@ -51,7 +51,7 @@ pub fn compose(
     }));
     notes.extend(task.is_unlisted.then(|| {
         format!(
-            "Site {} never listed its flocks here, so it may have others that have no copy.",
+            "Site {} has not listed its flocks here, or not since a restore, so it may have others that have no copy.",
             task.from
         )
     }));

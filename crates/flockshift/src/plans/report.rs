@@ -50,7 +50,7 @@ pub fn job(job: &JobView, plan: &PlanSummary) -> String {
     lines.extend(narrowing(&plan.project, &plan.pattern));
     lines.extend(plan.unlisted.then(|| {
         format!(
-            "Site {from} never listed its flocks here, so it may have others that have no copy."
+            "Site {from} has not listed its flocks here, or not since a restore, so it may have others that have no copy."
         )
     }));
     lines.extend((!job.has_ended()).then(|| format!("It is {}.", job.step)));

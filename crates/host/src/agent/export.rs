@@ -209,6 +209,7 @@ impl nbd::Export for Export {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
+        self.throttle.boot().note_read();
         let read = pin!(async { self.admitted(len.into()).await.read(offset, len.into()).await });
         let read = match self.served {
             Some(_) => self.throttle.unless_recalled(read).await.ok_or(PAUSES_A_READ)?,

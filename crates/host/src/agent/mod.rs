@@ -299,6 +299,7 @@ impl Host {
             stops_guests: self.config.stops_guests(),
             stamped_in: Some(paths::boot()),
             lacks_qemu_hook: self.config.qemu_hook.is_none(),
+            checks_disks: self.config.qemu_hook.is_some() || self.config.disks_program().is_some(),
             agent: Some(self.agent),
         };
         self.site.catalog().put(&self.me, facts).await

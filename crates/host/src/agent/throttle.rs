@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::churn::Churn;
 use crate::DiskLimit;
+use crate::boots::BootWatch;
 use crate::brake::Brake;
 
 /// How much unused allowance a disk saves up.
@@ -49,6 +50,7 @@ impl Limiter {
             ended,
             disks: Mutex::default(),
             brake: Brake::default(),
+            boot: BootWatch::default(),
             recall: watch::Sender::new(false),
         })
     }
@@ -64,6 +66,7 @@ pub struct Throttles {
     ended: CancellationToken,
     disks: Mutex<HashMap<Name, Arc<Paid>>>,
     pub(super) brake: Brake,
+    pub(super) boot: BootWatch,
     /// While set, the guest's requests fail where they would wait, and QEMU repeats them later.
     pub(super) recall: watch::Sender<bool>,
 }
@@ -93,6 +96,10 @@ pub struct Throttle {
 impl Throttle {
     pub fn brake(&self) -> &Brake {
         &self.vm.brake
+    }
+
+    pub fn boot(&self) -> &BootWatch {
+        &self.vm.boot
     }
 
     /// Waits while the project is filling the site.

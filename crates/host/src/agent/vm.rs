@@ -324,6 +324,7 @@ impl Vm {
         }
         if served.is_none() {
             self.listen().map_err(|error| self.did_not_start(error))?;
+            self.throttles.boot.begin();
         }
         self.disks.send_replace(Some(disks));
         Ok(revised)

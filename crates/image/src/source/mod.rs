@@ -261,6 +261,7 @@ async fn open_path(
     backing: &[PathBuf],
 ) -> Result<Arc<dyn Source>, Error> {
     let path = std::path::absolute(path).map_err(Error::reading(path.display()))?;
+    reach::require_no_way_out(&path, backing)?;
     if !unpack::is_packed(&path) {
         return open_file(&path, stated, backing, false).await;
     }
@@ -350,6 +351,8 @@ fn looks_like(file: &dyn Source) -> io::Result<Option<&'static str>> {
 
 /// Opens a file that is stored as it is, such as a kernel.
 pub(crate) fn open_plain(path: &Path) -> Result<Arc<dyn Source>, Error> {
+    let path = &std::path::absolute(path).map_err(Error::reading(path.display()))?;
+    reach::require_no_way_out(path, &[])?;
     Ok(watched(Arc::new(raw::Raw::open(path)?)))
 }
 

@@ -17,10 +17,35 @@ pub(super) struct Reach {
     listed: Vec<PathBuf>,
 }
 
+/// Refuses an image that is itself a link out of its folder, as a file that it names would be.
+/// The links to devices and to open files are the machine's own.
+pub(super) fn require_no_way_out(image: &Path, listed: &[PathBuf]) -> Result<(), Error> {
+    let Some(folder) = image.parent().filter(|_| image.is_symlink()) else { return Ok(()) };
+    let folder = real(folder)?;
+    let is_machines = folder.starts_with("/proc")
+        || (folder.starts_with("/dev") && !folder.starts_with("/dev/shm"));
+    if is_machines {
+        return Ok(());
+    }
+    let target = real(image)?;
+    let listed = listed.iter().map(|path| real(path)).collect::<Result<_, _>>()?;
+    if (Reach { folder: Some(folder), listed }).allows(image).unwrap_or(false) {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!(
+        "{} is a link to {}, which did not come with it. If that is meant, name it in place of the link",
+        image.display(),
+        target.display()
+    )))
+}
+
+fn real(path: &Path) -> Result<PathBuf, Error> {
+    path.canonicalize().map_err(Error::reading(path.display()))
+}
+
 impl Reach {
     /// The files in the folder of `image`, and the `listed` files and folders.
     pub fn of(image: &Path, listed: &[PathBuf]) -> Result<Self, Error> {
-        let real = |path: &Path| path.canonicalize().map_err(Error::reading(path.display()));
         let listed = listed.iter().map(|path| real(path)).chain([real(image)]);
         // What lies beside a device are the machine's other devices.
         let folder = image.parent().filter(|_| image.is_file()).map(real).transpose()?;

@@ -20,6 +20,7 @@ use tokio::sync::OnceCell;
 use super::LinkNode;
 use super::dispatch::Credit;
 use crate::metrics::CALL_OVERHEAD_BYTES;
+use crate::remote::Way;
 use crate::source::Gates;
 use crate::wire::GateId;
 use crate::{Class, Link, LinkError, PairedSite, handle};
@@ -177,7 +178,8 @@ impl Courier {
             self.node.traffic.count(class(ticket), 0, announce.bytes);
             let (from, host) = (from.clone(), host.clone());
             let deliver = Deliver { from, host, ticket, parcel, position, parts, bytes };
-            remote.carry(&prompt, is_urgent, announce.bytes, &deliver).await.0.map_err(down)?
+            let way = if is_urgent { Way::Prompt } else { Way::Usual };
+            remote.carry(&prompt, way, announce.bytes, &deliver).await.0.map_err(down)?
         };
         let answers = try_join_all(Vec::from_iter((0..parts).map(send))).await?;
         let lost = || LinkError::Unavailable("part of a parcel came too late".into());

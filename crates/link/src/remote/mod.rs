@@ -20,8 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 use self::absence::Absence;
 use self::life::Life;
-pub use self::paths::Path;
 use self::paths::Paths;
+pub use self::paths::{Path, Way};
 use crate::LANE;
 use crate::metrics::METRICS;
 use crate::pulse::Pulse;

@@ -28,6 +28,15 @@ const PING_AFTER: Duration = Duration::from_secs(1);
 /// It is given up once the peer has answered this many probes beside it, one for each ping.
 const UNANSWERED_PINGS_MAX: u32 = 4;
 
+/// Which connection a call takes.
+#[derive(Clone, Copy)]
+pub enum Way {
+    Usual,
+    /// One that carries nothing else, or failing that the prompt one.
+    Clear,
+    Prompt,
+}
+
 pub struct Path {
     connection: Connection,
     /// Cancelled when the connection closes.
@@ -70,16 +79,19 @@ impl Remote {
         }
     }
 
-    /// Makes a call that carries about `bytes`. Also returns the traffic to count for it. An urgent
-    /// one takes the prompt connection.
+    /// Makes a call that carries about `bytes`. Also returns the traffic to count for it.
     pub async fn carry<M: Method>(
         self: &Arc<Self>,
         prompt: &Arc<Path>,
-        is_urgent: bool,
+        way: Way,
         bytes: u64,
         request: &M,
     ) -> (Result<M::Reply, RpcError>, Traffic) {
-        let path = if is_urgent { None } else { self.lightest_path() };
+        let path = match way {
+            Way::Usual => self.lightest_path(),
+            Way::Clear => self.lightest_path().filter(|path| path.load_bytes.load(Relaxed) == 0),
+            Way::Prompt => None,
+        };
         let path = path.as_ref().unwrap_or(prompt);
         let _load = Counted::new(&path.load_bytes, bytes);
         (self.call_over(&path.connection, request).await, path.count())

@@ -14,6 +14,7 @@ const CLOCK_OFFSET_S: f64 = 1234.5;
 const STEP_S: f64 = 0.0005;
 /// When other traffic begins, or the link or the work changes.
 const CHANGE_AT: f64 = 16.0;
+const URGENT: Rank = Rank { job: 1, class: Class::Bulk, tier: Tier::Sweep };
 
 #[derive(Clone, Copy)]
 struct Path {
@@ -36,6 +37,11 @@ struct Path {
     first_boots: bool,
     /// Of the first pair's bulk.
     first_precedence: Precedence,
+    /// The most that the first pair's source codes.
+    first_source_bits_per_s: f64,
+    /// From the change on, how many copies of high precedence begin each second, each at any one pair,
+    /// and about what each takes on the link.
+    urgent: (f64, f64),
     change_at: f64,
     cap_bits_per_s: Option<f64>,
     /// How long a question to storage waits for company.
@@ -60,6 +66,8 @@ struct Outcome {
     queue_p99: f64,
     /// The median and p99 of the guests' misses, in round trips.
     misses: Option<(f64, f64)>,
+    /// The median and p99 of the seconds that urgent copies took, after their look-ups.
+    urgent: Option<(f64, f64)>,
 }
 
 const IDLE: Path = Path {
@@ -75,6 +83,8 @@ const IDLE: Path = Path {
     busy_pairs: usize::MAX,
     first_boots: false,
     first_precedence: Precedence::Normal,
+    first_source_bits_per_s: f64::INFINITY,
+    urgent: (0.0, 0.0),
     change_at: CHANGE_AT,
     cap_bits_per_s: None,
     linger: 0.0,
@@ -99,6 +109,8 @@ struct Pair {
     schedule: Schedule,
     /// Its runs that have not finished.
     runs: Vec<(u64, Class)>,
+    /// Those of urgent copies, and when each one's look-up ends.
+    urgent_runs: Vec<(u64, f64)>,
     gate: Turnstile<Piece>,
     steers: VecDeque<(f64, f64)>,
     at_source: Vec<(f64, Piece)>,
@@ -113,6 +125,11 @@ fn stamp(now: f64) -> Stamp {
     Stamp { clock: 0, micros: ((now + CLOCK_OFFSET_S) * 1e6) as u64 }
 }
 
+fn new_chunks(count: u64, bytes: usize, next_chunk: &mut u64) -> Vec<Want> {
+    *next_chunk += count;
+    wants(*next_chunk - count..*next_chunk).into_iter().map(|want| Want { bytes, ..want }).collect()
+}
+
 impl Pair {
     fn new(path: Path) -> Pair {
         // Few enough pairs would otherwise be short of memory for the fastest link.
@@ -121,9 +138,21 @@ impl Pair {
         schedule.credits.cap_bytes_per_s = path.cap_bits_per_s.map(|cap| cap / 8.0);
         (schedule.credits.rate.linger_s, schedule.bulk_depth) = (path.linger, 64);
         schedule.credits.rate.on_stamp(0.5, stamp(0.499 - path.round_trip / 2.0));
-        let (runs, gate, steers, at_source, on_link, probes, queue, carried_bytes) =
+        schedule.set_precedence(URGENT.job, Precedence::High);
+        let (runs, urgent_runs, gate, steers, at_source, on_link, probes, queue, carried_bytes) =
             Default::default();
-        Pair { schedule, runs, gate, steers, at_source, on_link, probes, queue, carried_bytes }
+        Pair {
+            schedule,
+            runs,
+            urgent_runs,
+            gate,
+            steers,
+            at_source,
+            on_link,
+            probes,
+            queue,
+            carried_bytes,
+        }
     }
 
     /// Keeps more than a window of chunks waiting in `class`, and none in any other.
@@ -135,11 +164,8 @@ impl Pair {
         else {
             return;
         };
-        let (rank, chunks) =
-            (Rank { job: 0, class, tier: Tier::Sweep }, *next_chunk..*next_chunk + 1024);
-        *next_chunk = chunks.end;
-        let sized = wants(chunks).into_iter().map(|want| Want { bytes: chunk_bytes, ..want });
-        let (run, _) = self.schedule.enter(rank, sized.collect());
+        let rank = Rank { job: 0, class, tier: Tier::Sweep };
+        let (run, _) = self.schedule.enter(rank, new_chunks(1024, chunk_bytes, next_chunk));
         self.schedule.open(run, rank, std::iter::empty());
         self.runs.push((run, class));
     }
@@ -187,6 +213,7 @@ fn simulate(whole: Path) -> Outcome {
         busy_pairs: usize::MAX,
         first_boots: false,
         guests: 0,
+        urgent: (0.0, 0.0),
         restart_burst: 0.0,
         ..whole
     };
@@ -195,7 +222,8 @@ fn simulate(whole: Path) -> Outcome {
     let (mut next_chunk, chunk_bytes) = (0, (whole.bits_per_s / 4e4).clamp(16e3, 256e3) as usize);
     let (mut missed_at, mut misses) = (vec![None; whole.guests], Vec::new());
     let mut reads = recorded_misses().into_iter().cycle();
-    let mut burst = whole.restart_burst;
+    let (mut burst, mut coded_at) = (whole.restart_burst, 0.0f64);
+    let (mut urgent_due, mut urgent_took) = (0.0, Vec::new());
     for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
         let now = 1.0 + step as f64 * STEP_S;
         let path = if now > whole.change_at { whole } else { before };
@@ -218,6 +246,15 @@ fn simulate(whole: Path) -> Outcome {
             pair.at_source.push((now + one_way + 0.002, piece));
             missed_at[guest] = Some(now);
         }
+        urgent_due += path.urgent.0 * STEP_S;
+        if urgent_due >= 1.0 {
+            urgent_due -= 1.0;
+            let pair = &mut pairs[rng.random_range(0..path.pairs)];
+            let count = (path.urgent.1 * 2.75 / chunk_bytes as f64) as u64;
+            let chunks = new_chunks(count, chunk_bytes, &mut next_chunk);
+            let (run, _) = pair.schedule.enter(URGENT, chunks);
+            pair.urgent_runs.push((run, now + 0.01 + path.linger));
+        }
         let queued = |pair: &Pair| pair.queue.iter().map(|(left, ..)| left).sum::<f64>();
         let rate_max = |index| if index == 0 { path.first_bits_per_s / 8.0 } else { f64::MAX };
         let asked =
@@ -227,18 +264,30 @@ fn simulate(whole: Path) -> Outcome {
             let class = if index == 0 && path.first_boots { Class::Boot } else { Class::Bulk };
             // Nodes begin a few milliseconds apart.
             let has_work = index < path.busy_pairs && step >= 7 * index % 60;
+            for (run, _) in pair.urgent_runs.iter().filter(|(_, at)| *at <= now) {
+                pair.schedule.open(*run, URGENT, std::iter::empty());
+            }
             loop {
                 pair.feed(has_work.then_some(class), chunk_bytes, &mut next_chunk);
                 match pair.schedule.next(now) {
                     Ok(Action::Fly { trip, wants, .. }) => {
                         let raw_bytes = total_bytes(&wants) as usize;
                         let bytes = (raw_bytes as f64 / rng.random_range(2.0..3.5)) as u64;
-                        let ready =
+                        let mut ready =
                             now + one_way + 1.7 * path.linger + rng.random_range(0.002..0.04);
+                        if index == 0 {
+                            let coding_s = bytes as f64 * 8.0 / path.first_source_bits_per_s;
+                            coded_at = coded_at.max(now + one_way) + coding_s;
+                            ready = ready.max(coded_at);
+                        }
                         pair.at_source
                             .push((ready, Piece { trip, class, raw_bytes, bytes, guest: None }));
                     }
-                    Ok(Action::Finish(run, _)) => pair.runs.retain(|(other, _)| *other != run),
+                    Ok(Action::Finish(run, _)) => {
+                        pair.runs.retain(|(other, _)| *other != run);
+                        let urgent = pair.urgent_runs.extract_if(.., |(other, _)| *other == run);
+                        urgent_took.extend(urgent.map(|(_, opened_at)| now - opened_at));
+                    }
                     Ok(Action::Pace(Pace::Renew(report))) => {
                         let name = format!("node{index}").parse().unwrap();
                         pair.schedule
@@ -316,6 +365,7 @@ fn simulate(whole: Path) -> Outcome {
         queue_median,
         queue_p99,
         misses: median_and_p99(misses),
+        urgent: median_and_p99(urgent_took),
     };
     println!(
         "{:e} bit/s, {} s, {} pairs: {outcome:.4?}",
@@ -383,6 +433,29 @@ fn precedence_holds_between_nodes_and_starves_none() {
         assert!(high.fill > 0.95 * simulate(path).fill && high.queue_p99 < 0.04);
         let low = simulate(Path { first_precedence: Precedence::Low, ..path });
         assert!((0.02..0.14).contains(&low.first_share));
+    }
+}
+
+#[test]
+fn urgent_copies_cross_promptly_and_leave_the_link_full_of_a_backlog() {
+    for (pairs, bits_per_s, urgent, took_s_max) in [
+        (3, 2.5e9, (5.0, 2e6), 0.6),
+        (6, 10e9, (20.0, 2e6), 0.6),
+        (12, 10e9, (20.0, 2e6), 0.6),
+        (12, 10e9, (2.0, 60e6), 1.0),
+    ] {
+        let outcome = simulate(Path { pairs, bits_per_s, urgent, linger: 0.1, ..IDLE });
+        assert!(outcome.fill > 0.97 && outcome.queue_p99 < 0.02);
+        assert!(outcome.urgent.unwrap().1 < took_s_max);
+    }
+}
+
+#[test]
+fn an_urgent_copy_leaves_to_others_what_its_source_cannot_fill() {
+    for (pairs, bits_per_s, source) in [(3, 2.5e9, 1.2e9), (12, 10e9, 2e9)] {
+        let path = Path { pairs, bits_per_s, first_source_bits_per_s: source, ..IDLE };
+        let outcome = simulate(Path { first_precedence: Precedence::High, ..path });
+        assert!(outcome.fill > 0.92 && outcome.first_share > 0.9 * source / bits_per_s);
     }
 }
 

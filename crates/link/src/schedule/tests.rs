@@ -234,13 +234,42 @@ fn what_the_source_leaves_off_goes_next_unless_its_run_is_withdrawn() {
 fn a_new_short_job_does_not_wait_for_a_lane_to_empty() {
     let mut rig = Rig::new();
     rig.schedule.set_remaining(2, Class::Bulk, 1000);
-    (1..LANES as u64 * 4)
+    (1..PASSING_LANE as u64 * 4)
         .for_each(|run| _ = rig.run(bulk(2, Tier::Sweep), wants(run * 100..run * 100 + 99)));
     let trips = rig.fill_lanes();
-    rig.run(bulk(1, Tier::Sweep), wants([7]));
+    // Too many for the passing lane.
+    rig.run(bulk(1, Tier::Sweep), wants(7..30));
     assert!(rig.fly().is_none());
     rig.schedule.end(NOW, trips[0].0, Ok(Vec::new()));
     assert_eq!(rig.land().unwrap().due, 7);
+}
+
+#[test]
+fn a_few_chunks_pass_a_window_that_another_job_holds_one_piece_at_a_time() {
+    let mut rig = Rig::new();
+    rig.run(bulk(1, Tier::Sweep), wants(100..1000));
+    assert!(rig.fly_all().len() > 10);
+    let small = [(2, Tier::Pages, 0..2), (3, Tier::Sweep, 2..4)];
+    let runs = small.map(|(job, tier, chunks)| rig.run(bulk(job, tier), wants(chunks)));
+    for due in [0, 2, 1, 3] {
+        let (trip, lane, asked) = rig.fly().unwrap();
+        assert_eq!((lane, asked[0].due), (PASSING_LANE, due));
+        assert!(rig.schedule.board(NOW, trip, &asked, &[]).passes && rig.fly().is_none());
+        rig.schedule.end(NOW, trip, Ok(Vec::new()));
+    }
+    assert_eq!(runs.map(|run| rig.later(run)), [Some(Ok(vec![])), Some(Ok(vec![]))]);
+}
+
+#[test]
+fn nothing_passes_its_own_job_or_a_more_urgent_one() {
+    for (job, precedence) in [(1, Precedence::Normal), (2, Precedence::Low)] {
+        let mut rig = Rig::new();
+        rig.run(bulk(1, Tier::Sweep), wants(100..1000));
+        rig.fly_all();
+        rig.schedule.set_precedence(job, precedence);
+        rig.run(bulk(job, Tier::Sweep), wants([0]));
+        assert!(rig.fly().is_none());
+    }
 }
 
 #[test]

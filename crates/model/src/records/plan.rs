@@ -203,6 +203,9 @@ pub struct Figures {
     /// In a failover, the age of this site's copy when the flock was listed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub age_s: Option<f64>,
+    /// In a failover, how many VMs that copy has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vms: Option<u32>,
 }
 
 impl Item {

@@ -28,6 +28,9 @@ impl Record for RestartAfter {
 /// What an admin has chosen for the whole site.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SiteSettings {
+    // At 30 s, a dead host's VMs are back in under a minute with no operator. It is off because a
+    // needless restart costs guests their memory, and can race another system that restarts them.
+    // Turn it on where none does, well above an agent's time to restart. See journal/restarts.md.
     /// How long a host may be silent before its VMs start on others. 0 is never.
     pub restart_after_s: u64,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use catalog::{Mirror, NodeState, Role, Txn};
 use format::Name;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use model::restart::{AFTER_MIN, Silences, Verdict, crowd_max};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -17,6 +17,7 @@ use crate::flocks::heir;
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_millis(500);
+const ASK_PAUSE: Duration = Duration::from_secs(1);
 /// After a flock's VMs could start nowhere.
 const RETRY_PAUSE: Duration = Duration::from_secs(3);
 
@@ -32,6 +33,7 @@ pub async fn run(flocks: Flocks) {
             biased;
             () = async { _ = settings.wait_for(|all| all.is_empty()).await } => {}
             () = watch.keep_time() => {}
+            () = watch.keep_asking() => {}
             () = watch.keep_acting() => {}
             () = report::forget_launched(&flocks) => {}
         }
@@ -94,6 +96,27 @@ impl Watch<'_> {
             catalog.get::<Vanished>(host).await?;
         }
         Ok(silent)
+    }
+
+    /// Has a host's silence count from when it was last found at work. The last question alone could meet
+    /// an agent that is restarting. Never returns.
+    async fn keep_asking(&self) {
+        loop {
+            sleep(ASK_PAUSE).await;
+            if is_my_turn(self.flocks) {
+                let hosts =
+                    Vec::from_iter(self.silences.lock().hosts_silent_for(Duration::ZERO).cloned());
+                join_all(Vec::from_iter(hosts.iter().map(|host| self.hears(host)))).await;
+            }
+        }
+    }
+
+    async fn hears(&self, host: &Name) -> bool {
+        let shows_life = host::shows_life(self.flocks.catalog(), host).await;
+        if shows_life {
+            self.silences.lock().hear(host);
+        }
+        shows_life
     }
 
     /// Never returns.
@@ -178,8 +201,7 @@ impl Watch<'_> {
                 Verdict::AskOperator(crowd) => return Ok((Vec::new(), crowd)),
             }
         }
-        if !due.is_empty() && host::shows_life(self.flocks.catalog(), host).await {
-            self.silences.lock().hear(host);
+        if !due.is_empty() && self.hears(host).await {
             due.clear();
         }
         Ok((due, BTreeSet::new()))

@@ -20,6 +20,9 @@ use super::Machine;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
 
+// It lets a host start guests that it cannot confine. It is off because a guest that broke out of
+// QEMU would have the node's key. Set it only if every guest is trusted with the whole site.
+// See journal/confined-guests.md.
 /// A variable of the node's environment, for machines that give users no namespaces.
 const WAIVER: &str = "FLOCKSHIFT_UNCONFINED";
 

@@ -7,7 +7,7 @@ use anyhow::Context;
 use catalog::Role;
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::LOOK_EVERY;
 use super::guests::WRITE_BYTES;
@@ -18,7 +18,7 @@ use crate::harness::Lab;
 
 /// A killed host is started again after this long, as its service would be.
 const HOST_AWAY: Duration = Duration::from_secs(3);
-const RESTART_AFTER: &str = "20s";
+const RESTART_AFTER: Duration = Duration::from_secs(20);
 /// Its writes compress to under half.
 const OUTRUN_TIMES: f64 = 3.0;
 
@@ -81,35 +81,46 @@ impl Estate<'_> {
         Ok(())
     }
 
-    pub async fn lose_host(&self) -> anyhow::Result<Value> {
-        let (site, host) = (self.ground.site(self.home), self.find(Victim::Host).await?);
-        let setting = ["site", "set", self.home.name(), "--restart-after", RESTART_AFTER];
-        self.ground.cli.json(&setting).await?;
-        let struck = self.in_turns(async |flock| {
-            let places = flock.served(site).await?.into_iter().enumerate();
-            let vms = Vec::from_iter(places.filter(|(_, it)| it.host == host).map(|(vm, _)| vm));
-            Ok((flock.name.clone(), vms))
+    /// Kills a local host, or waits until the operator has killed some or sent SIGUSR1.
+    pub async fn lose_hosts(&self) -> anyhow::Result<Value> {
+        let after = format!("{RESTART_AFTER:?}");
+        self.ground.cli.json(&["site", "set", self.home.name(), "--restart-after", &after]).await?;
+        let (hosts, began) = match &self.ground.lab {
+            Some(lab) => {
+                let (host, began) = (self.find(Victim::Host).await?, Instant::now());
+                lab.kill(&host)?;
+                (HashSet::from([host]), began)
+            }
+            None => tokio::select! {
+                dead = self.ground.await_dead_hosts(self.home) => dead,
+                () = self.told_to_go_on() => return Ok(json!({})),
+            },
+        };
+        // Asking sooner would only load the catalog.
+        sleep_until((began + RESTART_AFTER).into()).await;
+        let site = self.ground.site(self.home);
+        let restarts = self.sound_flocks().map(async |flock| {
+            let vms = Some(flock.vms_on(&hosts).await).filter(|vms| !vms.is_empty())?;
+            let restart = async {
+                let mut places = flock.served(site).await?;
+                while places.iter().any(|place| hosts.contains(&place.host)) {
+                    sleep(LOOK_EVERY).await;
+                    places = flock.served(site).await?;
+                }
+                let served_s = began.elapsed().as_secs_f64();
+                let boot = flock.boot_some(self.ground, self.home, places, vms.clone()).await?;
+                boot.ensure_flushed_kept()?;
+                Ok((vms.len(), served_s, began.elapsed().as_secs_f64()))
+            };
+            flock.attempt(restart).await
         });
-        let (struck, began) = (struck.await, Instant::now());
-        self.lab()?.kill(&host)?;
-        let restarts =
-            struck.into_iter().filter(|(_, vms)| !vms.is_empty()).map(async |(name, vms)| {
-                let flock = self.flocks.iter().find(|flock| flock.name == name)?;
-                let restart = async {
-                    let mut places = flock.served(site).await?;
-                    while places.iter().any(|place| place.host == host) {
-                        sleep(LOOK_EVERY).await;
-                        places = flock.served(site).await?;
-                    }
-                    flock
-                        .boot_some(self.ground, self.home, places, vms)
-                        .await?
-                        .ensure_flushed_kept()
-                };
-                flock.attempt(restart).await.map(|()| began.elapsed().as_secs_f64())
-            });
-        let last = join_all(restarts).await.into_iter().flatten().reduce(f64::max);
-        Ok(json!({ "last_running_s": last }))
+        let all = Vec::from_iter(join_all(restarts).await.into_iter().flatten());
+        Ok(json!({
+            "hosts_lost": hosts.len(),
+            "vms_restarted": all.iter().map(|(vms, ..)| vms).sum::<usize>(),
+            "last_served_s": all.iter().map(|(_, served_s, _)| *served_s).reduce(f64::max),
+            "last_running_s": all.iter().map(|(.., running_s)| *running_s).reduce(f64::max),
+        }))
     }
 
     /// The flock goes on writing that fast until its next boot.

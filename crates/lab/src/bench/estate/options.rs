@@ -54,7 +54,7 @@ pub struct Options {
     /// What the steps' descriptions call a minute
     #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
     pub minute: Duration,
-    /// Use two empty running sites, east and west. The folder has their `config.toml`, and `nodes` with a line of NAME ROLE+ROLE METRICS-ADDRESS for each. Their machines run `bench guests`, and you kill and start a site's nodes when asked
+    /// Use two empty running sites, east and west. The folder has their `config.toml`, and `nodes` with a line of NAME ROLE+ROLE METRICS-ADDRESS for each. Their machines run `bench guests`, and you make the faults when asked
     #[arg(long, value_name = "DIR", conflicts_with_all = ["kill", "nodes", "hosts"])]
     pub sites: Option<PathBuf>,
     /// With --sites: where each machine's `bench guests` listens
@@ -92,19 +92,18 @@ fn mebibytes(text: &str) -> Result<u64, &'static str> {
 impl Options {
     pub(super) fn steps(&self) -> anyhow::Result<Vec<Step>> {
         use Step::*;
-        let is_possible =
+        let needs_no_hands =
             |step: &Step| self.sites.is_none() || !matches!(step, Cut | Kill | Pause | Host);
         if self.steps.is_empty() {
             let steady = [Wait, Protect, Wait, Rehearse, Kill, Pause, Host];
             let planned = [Evacuate, Copied, Failback, Copied, Wait, History];
             let disasters = [Failover, Return, Copied, Cut, Failover, Return, Copied];
-            let all = [&steady[..], &planned, &disasters, &[Outrun, Failover, Check]].concat();
-            return Ok(all.into_iter().filter(is_possible).collect());
+            let all =
+                [&steady[..], &planned, &disasters, &[Outrun, Failover, Quiet, Check]].concat();
+            return Ok(all.into_iter().filter(needs_no_hands).collect());
         }
-        ensure!(
-            self.steps.iter().all(is_possible),
-            "cut, kill, pause and host need local sites; make such faults yourself, in a wait or a hold"
-        );
+        let has_rack = self.steps.iter().any(|step| matches!(step, Rack));
+        ensure!(self.sites.is_some() || !has_rack, "rack needs --sites");
         Ok(self.steps.clone())
     }
 

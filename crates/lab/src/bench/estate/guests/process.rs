@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -93,15 +94,20 @@ struct Seat {
     guest: tokio::sync::Mutex<Guest>,
     /// Only while the guest is on.
     disk: Mutex<Option<Client>>,
+    is_quiet: AtomicBool,
     power: CancellationToken,
 }
 
 impl Process {
+    fn guest(&self, ledger: Ledger) -> Option<Guest> {
+        let (load, bases) = self.world.get()?;
+        Some(Guest { base: bases[(ledger.base % BASES) as usize].clone(), load: *load, ledger })
+    }
+
     fn admit(&self, ledger: Ledger) {
-        let Some((load, bases)) = self.world.get() else { return };
-        let (id, base) = (ledger.id, bases[(ledger.base % BASES) as usize].clone());
-        let guest = Guest { ledger, load: *load, base }.into();
-        let seat = Seat { guest, disk: None.into(), power: self.power.child_token() };
+        let (id, power) = (ledger.id, self.power.child_token());
+        let Some(guest) = self.guest(ledger) else { return };
+        let seat = Seat { guest: guest.into(), disk: None.into(), is_quiet: false.into(), power };
         self.seats.lock().insert(id, Arc::new(seat));
     }
 
@@ -144,6 +150,21 @@ impl Process {
                 seat.power.cancel();
                 postcard::to_stdvec(&seat.guest.lock().await.ledger)
             }
+            Order::Copy(guest) => postcard::to_stdvec(&self.seat(guest)?.guest.lock().await.ledger),
+            Order::BootOnce(ledger, uri) => {
+                let mut guest = self.guest(ledger).context("the load has not begun")?;
+                let disk = self.connect(&uri).await?;
+                self.power.run_until_cancelled(guest.boot(&disk)).await.context(UNPLUGGED)??;
+                disk.disconnect().await;
+                postcard::to_stdvec(&Booted { lost: guest.ledger.lost })
+            }
+            Order::Quieten => {
+                self.seats
+                    .lock()
+                    .values()
+                    .for_each(|it| it.is_quiet.store(true, Ordering::Relaxed));
+                Ok(Vec::new())
+            }
             Order::Read => {
                 let mut readings = self.readings.lock().clone();
                 for (guest, seat) in &*self.seats.lock() {
@@ -154,14 +175,18 @@ impl Process {
         }?)
     }
 
-    async fn boot(&self, seat: &Seat, uri: &str) -> anyhow::Result<Booted> {
+    async fn connect(&self, uri: &str) -> anyhow::Result<Client> {
         let Uri { address: Address::Unix(socket), .. } = uri.parse()? else {
             bail!("{uri} is not a socket on this machine");
         };
         let socket = socket.canonicalize();
         let socket = socket.map_err(|cause| ClientError::Connect { uri: uri.into(), cause })?;
         ensure!(socket.starts_with(&self.dir), "{uri} is not in {}", self.dir.display());
-        let (disk, mut guest) = (Client::connect(uri).await?, seat.guest.lock().await);
+        Ok(Client::connect(uri).await?)
+    }
+
+    async fn boot(&self, seat: &Seat, uri: &str) -> anyhow::Result<Booted> {
+        let (disk, mut guest) = (self.connect(uri).await?, seat.guest.lock().await);
         guest.boot(&disk).await?;
         *seat.disk.lock() = Some(disk);
         Ok(Booted { lost: guest.ledger.lost.take() })
@@ -185,7 +210,9 @@ impl Process {
                 began = Instant::now();
                 self.readings.lock().wakings.note(began - due);
             }
-            if began.elapsed() > BACKLOG_MAX {
+            if seat.is_quiet.load(Ordering::Relaxed) {
+                return;
+            } else if began.elapsed() > BACKLOG_MAX {
                 self.readings.lock().skipped_writes += 1;
             } else if let Ok(bytes) = seat.guest.lock().await.write(&disk).await {
                 let mut readings = self.readings.lock();

@@ -23,6 +23,9 @@ pub enum Order {
     Check(u64),
     Take(u64),
     Read,
+    Copy(u64),
+    BootOnce(Ledger, String),
+    Quieten,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,6 +127,21 @@ impl Crew {
     /// Pulls a guest's plug.
     pub async fn take(&self, guest: u64) -> anyhow::Result<Ledger> {
         self.call(Order::Take(guest)).await
+    }
+
+    /// A guest's ledger as it stands.
+    pub async fn copy(&self, guest: u64) -> anyhow::Result<Ledger> {
+        self.call(Order::Copy(guest)).await
+    }
+
+    /// Boots a guest that then ends, and that no other order can name.
+    pub async fn boot_once(&self, ledger: Ledger, uri: String) -> anyhow::Result<Booted> {
+        self.call(Order::BootOnce(ledger, uri)).await
+    }
+
+    /// Its guests begin no more writes, and keep their disks open.
+    pub async fn quieten(&self) -> anyhow::Result<()> {
+        self.call(Order::Quieten).await
     }
 
     pub async fn read(&self) -> anyhow::Result<Readings> {

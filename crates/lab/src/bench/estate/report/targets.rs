@@ -29,7 +29,7 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
     let (failovers, moves) = (named(&["failover"]), named(&["evacuate", "failback"]));
     let faults = named(&["kill", "pause"]);
     let (steady, bare): (Vec<_>, Vec<_>) =
-        named(&["wait", "hold"]).into_iter().partition(|it| it["protected"] == true);
+        named(&["wait"]).into_iter().partition(|it| it["protected"] == true);
 
     let worst_by = |steps: &[&Value], figure: &dyn Fn(&Value) -> Option<f64>| {
         steps.iter().filter_map(|step| figure(step)).reduce(f64::max)
@@ -67,7 +67,7 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
         ),
         ("Failover: until the tenth runs, s", worst(&failovers, "urgent_running_s"), 30.0),
         ("Until all run", worst(&failovers, "last_running_s"), 120.0),
-        ("Rehearsal: flocks that do not pass", worst(&named(&["rehearse"]), "not_passed"), 0.0),
+        ("Rehearsal: flocks that do not boot", worst(&named(&["rehearse"]), "not_booted"), 0.0),
         ("Evacuation, until complete, s", worst(&named(&["evacuate"]), "seconds"), 300.0),
         ("Failback", worst(&named(&["failback"]), "seconds"), 300.0),
         (
@@ -87,7 +87,11 @@ pub fn rows(steps: &[Value], writes_per_s: f64) -> Vec<Row> {
             1.0,
         ),
         ("99.9% of that minute's", worst(&faults, "write_p999_s"), 0.25),
-        ("What a lost rack adds, s", None, 30.0),
+        (
+            "A lost rack: until its VMs run elsewhere, s",
+            worst(&named(&["rack"]), "last_running_s"),
+            75.0,
+        ),
         ("Processor seconds for each GB written", cost, 150.0),
         ("Writes' p99 with protection, over that without", slowing, 2.0),
         (

@@ -1,7 +1,7 @@
-# Measurements of the parts
+# Measurements of the parts, in 0.6.0 to 0.8.0
 
-[Performance](performance.md) has whole moves. **These figures are of release 0.6.0 unless a section names another**, and have not been measured again.
-Later fixes made some paths slower, [in 0.7.0](../journal/cost-of-0.7.0.md) and [in 0.9.0](../journal/cost-of-0.9.0.md). All ran on one 32-core AMD EPYC VM with no working KVM.
+This was a page of the manual until 0.10.0. [The manual](../docs/performance.md) has the present figures. **These figures are of release 0.6.0 unless a section names another**, and have not been measured again.
+Later fixes made some paths slower, [in 0.7.0](cost-of-0.7.0.md) and [in 0.9.0](cost-of-0.9.0.md). All ran on one 32-core AMD EPYC VM with no working KVM.
 
 ## Commands
 
@@ -86,7 +86,7 @@ runs on the same six cores as the client. All files were in memory, on an AMD EP
 
 The import is bound by processors. With all 32 cores and the site on ext4, it took 2.2 s. Importing the same images again took 0.7 s, and an `--update` to the next night's 1.1 s.
 
-[The journal](../journal/storage-figures.md#import-and-export) compares an earlier release with borg, restic and casync, and gives the client's memory.
+[The journal](storage-figures.md#import-and-export) compares an earlier release with borg, restic and casync, and gives the client's memory.
 
 ## Following and serving
 
@@ -159,16 +159,16 @@ turns. Cells are medians of three runs. All nodes share one disk.
 | Sequential write and final flush, 1 MiB, 8 in flight | 210 | 653 | 0.32 |
 
 Writes are slower because each goes to three other nodes before it is answered. The rows of writes were measured without the flush log.
-[The journal](../journal/cost-of-0.9.0.md) compares them between 0.8.0 and 0.9.0.
+[The journal](cost-of-0.9.0.md) compares them between 0.8.0 and 0.9.0.
 
 `bench/io-vs-ceph.py target/release/flockshift ceph --runs 3` compares disks with Ceph RBD's, and `--faults` kills and pauses each
-storage node under load. [Performance](performance.md#guests-disks-beside-ceph) has that comparison for 0.8.0.
+storage node under load. [Performance](figures-0.8.0.md#guests-disks-beside-ceph) has that comparison for 0.8.0.
 
 Allow a host about 400 MiB beyond its cache for a guest that writes without pause.
 
 ## Busy and old disks
 
-From `bench/busy.sh` and `bench/warm.py FLOCKSHIFT age 60`, with the data in memory, at a load of 100 to 160. The journal has the runs, in [two](../journal/repeat-moves.md) [entries](../journal/old-disks.md).
+From `bench/busy.sh` and `bench/warm.py FLOCKSHIFT age 60`, with the data in memory, at a load of 100 to 160. The journal has the runs, in [two](repeat-moves.md) [entries](old-disks.md).
 
 | | |
 |---|--:|
@@ -194,7 +194,7 @@ EPYC VM that other work overloaded about three times, so read them as upper boun
 | 200 writers, transactions a second | 9,876 |
 | Leader killed, until the next write | 0.08 to 0.16 s |
 
-`--example busy -- 130000 2` measures the peak, and then [three times that load](../journal/catalog-overload.md).
+`--example busy -- 130000 2` measures the peak, and then [three times that load](catalog-overload.md).
 
 `bench/warm.py FLOCKSHIFT year 200` gives three voters a year of daily snapshots: 73,000, of 50 VMs each.
 
@@ -279,4 +279,4 @@ This drives the real store with one-byte chunks, on six shared cores, and checks
 | A collection cycle, without the walk over the maps | 2.6 s | 57 s |
 
 A site of 300 nodes that holds 2 PB has about 625 million entries on each, so 28 GB of index. That is extrapolated.
-[The journal](../journal/storage-figures.md#the-store) has an earlier release's run of 300 million entries, and the memory and cycle times that follow from it.
+[The journal](storage-figures.md#the-store) has an earlier release's run of 300 million entries, and the memory and cycle times that follow from it.

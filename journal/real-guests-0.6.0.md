@@ -1,6 +1,6 @@
-# Real guests
+# Real guests in 0.6.0
 
-Most figures in [Performance](performance.md) replay a boot's reads. This page moves real Debian guests under QEMU, and times
+This was a page of the manual until 0.10.0. It moves real Debian guests under QEMU, and times
 the outage from a client. **Its figures are of release 0.6.0.** [The last section](#the-images) says what `IMAGES` holds.
 
 ```sh
@@ -76,11 +76,11 @@ Nothing has been measured under KVM, where guests write faster.
 | `real-move.sh` | Moves six guests over a slow link, and compares every byte |
 | `postgres-move.sh` | Moves PostgreSQL cleanly and by force, and checks its transactions and file system |
 
-The journal has [earlier releases' figures](../journal/real-guests-0.5.0.md) for the last three.
+The journal has [earlier releases' figures](real-guests-0.5.0.md) for the last three.
 
 ## The images
 
 `IMAGES` is a folder with `vmlinuz`, `initrd.img`, and the raw Debian 12 disks `web1.n1.raw`, `web2…`,
 `app1…`, `app2…`, `db1…` and `db2…`: two each of nginx, Tomcat, and PostgreSQL with pgbench's tables. Each
 must print `FLOCK-READY` on its serial console once its service answers, and then run `job.sh` from its
-second disk. `scripts/tiny-guest.sh` builds a much smaller guest, which the tests use.
+second disk. `bench/images.sh` builds them. `scripts/tiny-guest.sh` builds a much smaller guest, which the tests use.

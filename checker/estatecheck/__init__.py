@@ -1,0 +1,1 @@
+"""Checks waves, streams, rehearsals, restarts and inherited schedules, among many flocks."""
