@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes docs/known-issues.md from the open cases, and the index of journal/bugs from its entries."""
+"""Writes the README's known issues from the open cases, and the index of journal/bugs from its entries."""
 
 import argparse
 import ast
@@ -10,7 +10,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from suite.cases import AREAS, OPEN, ROOT, Case, every_case
 
-BUGS = ROOT / "journal/bugs"
+BUGS, README = ROOT / "journal/bugs", ROOT / "README.md"
+KNOWN_ISSUES = "\n## Known issues\n"
 KINDS = {
     "loss": "Data can be lost, or two sites can run one flock",
     "wrong": "An answer can be wrong",
@@ -35,20 +36,21 @@ def kind(case: Case) -> str:
     return prefix if prefix in KINDS else "promise"
 
 
-def known_issues(cases: list[Case]) -> str:
+def with_known_issues(readme: str, cases: list[Case]) -> str:
+    """Replaces the README's last section."""
     page = [
-        "# Known issues\n",
-        "<!-- cases/lists.py writes this page from the first line of each open case. -->\n",
-        "These bugs are open, worst kind first. Each links to [a case](../cases/README.md) that shows it.",
-        "[Limits](limits.md) has what follows from the design.",
+        readme.partition(KNOWN_ISSUES)[0] + KNOWN_ISSUES,
+        "<!-- cases/lists.py writes this section from the first line of each open case. -->\n",
+        "These bugs are open, worst kind first. Each links to [a case](cases/README.md) that shows it.",
+        "The journal has [leads with no case yet](journal/leads.md).",
     ]
     for prefix, heading in KINDS.items():
         if rows := [
-            f"- {symptom(case)} [Case](../{case.path.relative_to(ROOT)})"
+            f"- {symptom(case)} [Case]({case.path.relative_to(ROOT)})"
             for case in cases
             if case.is_open and kind(case) == prefix
         ]:
-            page += [f"\n## {heading}\n", *rows]
+            page += [f"\n### {heading}\n", *rows]
     return "\n".join(page) + "\n"
 
 
@@ -75,7 +77,7 @@ def bug_index(cases: list[Case]) -> str:
         "# Bugs\n",
         "<!-- cases/lists.py writes this page from the entries' titles. -->\n",
         "Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.",
-        "Those that are open are among [the known issues](../../docs/known-issues.md).\n",
+        "Those that are open are among [the known issues](../../README.md#known-issues).\n",
         *(f"- [{area.title()}](#{area}). {AREAS.get(area, 'The rest')}" for area in groups),
     ]
     for area, rows in groups.items():
@@ -89,7 +91,7 @@ def main() -> int:
     options = parser.parse_args()
     cases = sorted(every_case(), key=lambda case: case.name)
     pages = {
-        ROOT / "docs/known-issues.md": known_issues(cases),
+        README: with_known_issues(README.read_text(), cases),
         BUGS / "README.md": bug_index(cases),
     }
     stale = [path for path, text in pages.items() if not path.exists() or path.read_text() != text]

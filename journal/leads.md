@@ -1,6 +1,6 @@
 # Leads with no case yet
 
-Models found most of these by reading the code, and saw the last ones once. [An earlier list](known-in-0.8.0.md) has more. Bugs that a case shows are [known issues](../docs/known-issues.md).
+Models found most of these by reading the code, and saw the last ones once. [An earlier list](known-in-0.8.0.md) has more. Bugs that a case shows are [known issues](../README.md#known-issues).
 
 - **Trust.** The command line takes a machine that has rebuilt a site if no real one objects, and other clients always do. Whoever may define a libvirt domain is root on that host, and the hooks give the node that right.
 - **Guests.** QEMU reads a flock's kernel before it is fully confined.

@@ -3,7 +3,7 @@
 <!-- cases/lists.py writes this page from the entries' titles. -->
 
 Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
-Those that are open are among [the known issues](../../docs/known-issues.md).
+Those that are open are among [the known issues](../../README.md#known-issues).
 
 - [Homes](#homes). Which site may run a flock: failover, promotion, plans and pairing
 - [Catalog](#catalog). The catalog and a site's nodes: voters, backups, restores and joins

@@ -150,7 +150,7 @@ def verdict(said: dict[str, str], checks: Counter[str], breaches: list[str]) -> 
     notes += [said[kind] for kind in ("note", "withdrawn") if kind in said]
     tests = [f"`{it}`" for it in said.get("ci", "").split() if exists(it)]
     notes += [f"CI: {', '.join(tests)}"] * bool(tests)
-    is_known = "known" in said and said["known"] in (REPO / "docs/known-issues.md").read_text()
+    is_known = "known" in said and said["known"] in (REPO / "README.md").read_text()
     notes += [f"Open: `{said['known']}`"] if is_known else []
     if breaches:
         return "BROKEN in the record", ". ".join([f"{len(breaches)} breaches", *notes])

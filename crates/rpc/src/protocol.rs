@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use crate::Peer;
 
 /// Raise it with any change that the last release could not work beside.
-pub const PROTOCOL: u16 = 10;
+pub const PROTOCOL: u16 = 11;
 
 /// How far another version may be from this one and still be named in a refusal.
 const NAMED_WITHIN: u16 = 4;
