@@ -344,7 +344,7 @@ impl Ballot {
     }
 
     /// Whether no two owners can have confirmed it, or no holder has it now.
-    fn is_denied(&self) -> bool {
+    pub fn is_denied(&self) -> bool {
         self.count(self.owners, |vote| vote == Vote::No) >= self.owners.quorum().max(1)
             || self.no_holder_has_it()
     }

@@ -251,6 +251,32 @@ async fn a_read_takes_the_only_copy_from_a_node_that_is_slow() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_writer_is_not_told_no_while_one_copy_is_down_and_the_other_is_slow() {
+    let mut cluster = Cluster::start(5).await;
+    let (site, holders) = (cluster.site(), [0, 1].map(|node| cluster.name(node)));
+    let (layout, mut stored) = (site.layout().await.unwrap(), chunks(1, 100));
+    stored.retain(|chunk| {
+        layout.holders(Partition::of(chunk.id())).filter(|it| holders.contains(it)).count() == 2
+    });
+    assert!(!stored.is_empty());
+    cluster.settled().await;
+    cluster.stop(0).await;
+    let packed = Vec::from_iter(stored.iter().map(|chunk| (chunk.id(), chunk.pack())));
+    let paused_at = std::time::Instant::now();
+    cluster.node(1).storage.store().put(&packed, 1).unwrap();
+    cluster.pause(1).await;
+    let ask = async {
+        let held = site.have(&ids(&stored), 1).await.unwrap();
+        let is_given_up = paused_at.elapsed().as_secs() >= 3 || !site.members().is_up(&holders[1]);
+        assert!(!held.contains(&false) || is_given_up, "{held:?}");
+    };
+    tokio::join!(ask, async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        cluster.resume(1);
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_read_takes_the_only_copy_from_a_node_that_answers_before_it_counts_as_up() {
     let (cluster, stored) = only_on_the_last_node().await;
     let view = cluster.site().views().wait_for(Option::is_some).await.unwrap().clone().unwrap();
