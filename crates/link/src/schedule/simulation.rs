@@ -52,6 +52,10 @@ struct Path {
     blip: (f64, f64),
     /// At the change, a burst queues for this long, and each pair gets a new partner with another clock.
     restart_burst: f64,
+    /// The destination's nodes stand still for the second of these in each stretch of the first.
+    stalls: (f64, f64),
+    /// From the change on, the destination's stores take this long.
+    storing: f64,
     /// The seconds to report on.
     report: (f64, f64),
 }
@@ -64,6 +68,10 @@ struct Outcome {
     least_share: f64,
     queue_median: f64,
     queue_p99: f64,
+    /// The longest that a piece has had to queue on the link, from the start.
+    backlog_max: f64,
+    /// The most that had crossed and was not stored, in seconds of the link.
+    unstored_max: f64,
     /// The median and p99 of the guests' misses, in round trips.
     misses: Option<(f64, f64)>,
     /// The median and p99 of the seconds that urgent copies took, after their look-ups.
@@ -91,6 +99,8 @@ const IDLE: Path = Path {
     guests: 0,
     blip: (0.0, 0.0),
     restart_burst: 0.0,
+    stalls: (1.0, 0.0),
+    storing: 0.0,
     report: (21.0, 31.0),
 };
 
@@ -115,6 +125,7 @@ struct Pair {
     steers: VecDeque<(f64, f64)>,
     at_source: Vec<(f64, Piece)>,
     on_link: Vec<(f64, Piece)>,
+    at_stores: Vec<(f64, Piece)>,
     probes: Vec<(f64, Reading)>,
     /// Its own queue, with the bytes that each piece has still to send.
     queue: VecDeque<(f64, Piece)>,
@@ -149,6 +160,7 @@ impl Pair {
             steers,
             at_source,
             on_link,
+            at_stores: Vec::new(),
             probes,
             queue,
             carried_bytes,
@@ -215,6 +227,7 @@ fn simulate(whole: Path) -> Outcome {
         guests: 0,
         urgent: (0.0, 0.0),
         restart_burst: 0.0,
+        storing: 0.0,
         ..whole
     };
     let (mut parts, mut free_at, mut queues) = (Parts::default(), 0.0f64, Vec::new());
@@ -223,12 +236,19 @@ fn simulate(whole: Path) -> Outcome {
     let (mut missed_at, mut misses) = (vec![None; whole.guests], Vec::new());
     let mut reads = recorded_misses().into_iter().cycle();
     let (mut burst, mut coded_at) = (whole.restart_burst, 0.0f64);
-    let (mut urgent_due, mut urgent_took) = (0.0, Vec::new());
+    let (mut urgent_due, mut urgent_took, mut backlog_max) = (0.0, Vec::new(), 0.0f64);
+    let mut unstored_max = 0.0f64;
     for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
         let now = 1.0 + step as f64 * STEP_S;
         let path = if now > whole.change_at { whole } else { before };
         let rate = path.bits_per_s / 8.0 * path.resized;
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
+        backlog_max = backlog_max.max(free_at - now);
+        let unstored = pairs.iter().flat_map(|pair| &pair.at_stores).map(|(_, piece)| piece.bytes);
+        unstored_max = unstored_max.max(unstored.sum::<u64>() as f64 / rate);
+        // Pieces are read at a lower priority than probes, so they come some time after them.
+        let [is_awake, takes_pieces] =
+            [1.0, 1.3].map(|times| now % path.stalls.0 >= times * path.stalls.1);
         if now > whole.change_at {
             free_at += std::mem::take(&mut burst);
         }
@@ -269,7 +289,7 @@ fn simulate(whole: Path) -> Outcome {
             }
             loop {
                 pair.feed(has_work.then_some(class), chunk_bytes, &mut next_chunk);
-                match pair.schedule.next(now) {
+                match if is_awake { pair.schedule.next(now) } else { Err(None) } {
                     Ok(Action::Fly { trip, wants, .. }) => {
                         let raw_bytes = total_bytes(&wants) as usize;
                         let bytes = (raw_bytes as f64 / rng.random_range(2.0..3.5)) as u64;
@@ -326,15 +346,18 @@ fn simulate(whole: Path) -> Outcome {
             while let Some(Ok(piece)) = (step % 2 == index % 2).then(|| pair.gate.next(now)) {
                 pair.queue.push_back((piece.bytes as f64, piece));
             }
-            for (_, piece) in pair.on_link.extract_if(.., |(arrival, _)| *arrival <= now) {
+            for (_, piece) in pair.on_link.extract_if(.., |(at, _)| takes_pieces && *at <= now) {
                 pair.schedule.on_reply(now, piece.trip, piece.bytes);
                 pair.schedule.on_decoded(piece.trip, (piece.raw_bytes, 0), Vec::new());
-                pair.schedule.end(now, piece.trip, Ok(Vec::new()));
+                pair.at_stores.push((now + path.storing, piece));
                 let missed_at = piece.guest.and_then(|guest| missed_at[guest].take());
                 if now > path.report.0 {
                     pair.carried_bytes += piece.bytes as f64;
                     misses.extend(missed_at.map(|at| (now - at) / path.round_trip));
                 }
+            }
+            for (_, piece) in pair.at_stores.extract_if(.., |(at, _)| *at <= now) {
+                pair.schedule.end(now, piece.trip, Ok(Vec::new()));
             }
             while let Some((_, bytes_per_s)) = pair.steers.pop_front_if(|(at, _)| *at <= now) {
                 pair.gate.set_rate(now, bytes_per_s);
@@ -350,7 +373,7 @@ fn simulate(whole: Path) -> Outcome {
                 pair.probes.push((now + delay + one_way, Reading { stamp, round_trip, flow }));
                 queues.extend((now > path.report.0).then_some(queue));
             }
-            for (_, reading) in pair.probes.extract_if(.., |(arrival, _)| *arrival <= now) {
+            for (_, reading) in pair.probes.extract_if(.., |(at, _)| is_awake && *at <= now) {
                 pair.schedule.credits.rate.on_probe(now, reading);
             }
         }
@@ -364,6 +387,8 @@ fn simulate(whole: Path) -> Outcome {
         least_share: carried().fold(total, f64::min) / total,
         queue_median,
         queue_p99,
+        backlog_max,
+        unstored_max,
         misses: median_and_p99(misses),
         urgent: median_and_p99(urgent_took),
     };
@@ -554,6 +579,25 @@ fn what_comes_while_probes_fail_does_not_pass_for_a_faster_link() {
         }
     }
     assert!(credits.rate.estimate().peak < 4e6, "{:?}", credits.rate.estimate());
+}
+
+#[test]
+fn what_comes_at_once_after_a_stall_leads_to_no_long_backlog() {
+    for period in [0.43, 0.61, 0.77, 0.93, 1.21, 1.43, 1.67, 2.3] {
+        for length in [0.0, 0.1, 0.3] {
+            let (stalls, report) = ((period, length), (3.0, 9.0));
+            let path = Path { bits_per_s: 30e6, pairs: 2, stalls, report, ..IDLE };
+            assert!(simulate(path).backlog_max < 0.5, "{stalls:?}");
+        }
+    }
+}
+
+#[test]
+fn stalled_stores_hold_a_slow_link_back_and_slow_ones_do_not() {
+    let slow = Path { bits_per_s: 30e6, pairs: 2, ..IDLE };
+    assert!(simulate(Path { storing: 5.0, ..slow }).unstored_max < 0.6);
+    assert!(simulate(Path { storing: 0.15, ..slow }).fill > 0.97);
+    assert!(simulate(Path { storing: 1.0, ..IDLE }).fill > 0.97);
 }
 
 #[test]

@@ -15,8 +15,10 @@ const DEBT_S_MAX: f64 = 0.25;
 /// its chunks are claimed and a guest may have come to wait for them.
 const HEAD_START_S: f64 = 0.04;
 const EXTRA_S_MAX: f64 = 0.3;
-/// A rate that has not been renewed for this long has lost its author, and holds nothing back.
+/// A rate that has not been renewed for this long has lost its author. It holds while pieces wait,
+/// since probes also fail on a link that is jammed.
 const RATE_LIFE_S: f64 = 1.0;
+const UNSTEERED_RATE_MIN: f64 = 32e3;
 
 /// A piece's place in the queue.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,7 +53,7 @@ pub struct Turnstile<T> {
 impl<T> Default for Turnstile<T> {
     fn default() -> Self {
         let (waiting, flow) = Default::default();
-        Turnstile { bytes_per_s: 1.0, expires: 0.0, free_at: 0.0, waiting, flow }
+        Turnstile { bytes_per_s: f64::INFINITY, expires: 0.0, free_at: 0.0, waiting, flow }
     }
 }
 
@@ -89,8 +91,12 @@ impl<T> Turnstile<T> {
         let fronts = (0..LINES).filter_map(|line| Some((self.waiting[line].front()?.0, line)));
         let (_, line) = fronts.min_by(|a, b| a.0.total_cmp(&b.0)).ok_or(None)?;
         let is_demand = line == 0;
-        if !is_demand && now < self.free_at && !self.is_idle(now) {
-            return Err(Some(self.free_at.min(self.expires)));
+        if self.is_idle(now) && self.bytes_per_s < UNSTEERED_RATE_MIN {
+            (self.bytes_per_s, self.free_at) = (UNSTEERED_RATE_MIN, self.free_at.min(self.expires));
+        }
+        if !is_demand && now < self.free_at {
+            let at = if self.is_idle(now) { self.free_at } else { self.free_at.min(self.expires) };
+            return Err(Some(at));
         }
         let (_, bytes, ticket) = self.waiting[line].pop_front().expect("not empty");
         let begins = self.free_at.max(now - BURST_S).min(now + DEBT_S_MAX);
@@ -152,11 +158,12 @@ mod tests {
     }
 
     #[test]
-    fn a_rate_that_nobody_renews_holds_nothing_back() {
+    fn a_rate_that_nobody_renews_floods_no_link_and_strands_no_piece() {
         let mut turnstile = Turnstile::default();
         turnstile.set_rate(10.0, 1.0);
-        (0..3).for_each(|number| turnstile.join(10.0, plain(Class::Bulk), 1000, number));
+        (0..3).for_each(|number| turnstile.join(10.0, plain(Class::Bulk), 16_000, number));
         assert_eq!([10.0, 10.5].map(|now| turnstile.next(now)), [Ok(0), Err(Some(11.0))]);
-        assert_eq!([11.0; 3].map(|now| turnstile.next(now)), [Ok(1), Ok(2), Err(None)]);
+        assert_eq!([11.0; 2].map(|now| turnstile.next(now)), [Ok(1), Err(Some(11.5))]);
+        assert_eq!([11.5; 2].map(|now| turnstile.next(now)), [Ok(2), Err(None)]);
     }
 }
