@@ -1,12 +1,13 @@
 """Runs the builds, lints, Rust tests, cases, checker runs and checks in one queue."""
 
 import argparse
+import os
 import sys
 import time
 from dataclasses import replace
 from pathlib import Path
 
-from suite import costs, jobs, report
+from suite import costs, crowd, jobs, report
 from suite.cases import ROOT, every_case, named
 from suite.job import FAILED, NOT_RUN, SKIPPED, Job
 from suite.jobs import Binary
@@ -67,14 +68,28 @@ def main() -> int:
     parser.add_argument(
         "--ignore-load", action="store_true", help="fill the pools even if they are busy"
     )
+    parser.add_argument(
+        "--crowd",
+        type=int,
+        metavar="ROUNDS",
+        help="run each job this often, in any order, and three for each core at once",
+    )
+    parser.add_argument(
+        "--minutes", type=float, default=float("inf"), help="with --crowd, start no job after this"
+    )
     options = parser.parse_intermixed_args()
     began = time.monotonic()
     found, unmatched = chosen(options.words, options.binary and options.binary.resolve(strict=True))
-    results = Queue(options.jobs, heeds_load=not options.ignore_load).run(found)
-    save_costs(results, is_whole=not options.words)
+    if options.crowd:
+        places = options.jobs or crowd.PLACES_PER_CORE * len(os.sched_getaffinity(0))
+        results = crowd.Crowd(places, options.crowd, 60 * options.minutes).run(found)
+        print(*crowd.tally(results), sep="\n")
+    else:
+        results = Queue(options.jobs, heeds_load=not options.ignore_load).run(found)
+        save_costs(results, is_whole=not options.words)
+        print(f"Each job's costs are in {LOGS / costs.TABLE.name}")
     cpu_seconds = sum(result.cost.cpu_seconds for result in results)
     print(f"It took {time.monotonic() - began:.0f} s, and {cpu_seconds:.0f} s of processor time.")
-    print(f"Each job's costs are in {LOGS / costs.TABLE.name}")
     for word in sorted(unmatched):
         print(f"No job is called {word}")
     return report.conclude(results) or int(bool(unmatched))

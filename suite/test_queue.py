@@ -3,7 +3,7 @@ import shutil
 import unittest
 from contextlib import redirect_stdout
 
-from suite import report
+from suite import crowd, report
 from suite.job import FAILED, NOT_RUN, PASSED, Cost, Job, Lane
 from suite.jobs import bash
 from suite.queue import Queue
@@ -34,6 +34,15 @@ class Runs(unittest.TestCase):
         jobs = [Job(str(it), ["true"], Lane.CROWDED, Cost.guess(it, 1)) for it in (2, 9, 1)]
         self.assertEqual(list(self.run_all(*jobs, places=1)), ["9", "2", "1"])
         self.assertEqual((self.status, self.last_line), (0, "3 passed, 0 failed"))
+
+    def test_a_crowd_repeats_all_but_builds_until_its_time_is_up(self) -> None:
+        jobs = [Job("built", ["true"], Lane.BUILD), Job("bad", ["false"], Lane.CROWDED)]
+        with redirect_stdout(io.StringIO()):
+            whole, late = (crowd.Crowd(2, 3, seconds).run(jobs) for seconds in (600, -1))
+        for logs in filter(None, (result.logs for result in whole)):
+            self.addCleanup(shutil.rmtree, logs)
+        self.assertEqual((len(whole), crowd.tally(whole)), (4, ["3 of 3 runs failed: bad"]))
+        self.assertEqual([result.job.name for result in late], ["built"])
 
     def test_a_failed_job_keeps_its_logs(self) -> None:
         line = "mkdir $TMPDIR/n; echo left > $TMPDIR/n/log; echo saved > $KEPT_LOGS/m; echo said; false"

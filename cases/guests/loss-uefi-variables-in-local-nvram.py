@@ -25,7 +25,7 @@ FIRMWARE = """<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link", "100mbit") as c:
-        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
+        files = {"efivarfs.ko": kernel_module("efivarfs")}
         script = SCRIPT.format(count=3 if CONTROL else 1000)
         load(c, "east", "f", vm(c.scratch, "a", script=script, files=files, memory="256MiB"))
         with at_both_sites(c, "f", ["a"]) as hosts:

@@ -1,6 +1,5 @@
 """The tiny guest under UEFI, able to set firmware variables."""
 
-from functools import cache
 from pathlib import Path
 
 from real_guests import kernel_module, vm
@@ -16,12 +15,7 @@ echo ALL-DONE
 """
 
 
-@cache
-def _driver(scratch: Path) -> bytes:
-    return kernel_module(scratch, "efivarfs")
-
-
 def uefi_vm(scratch: Path, script: str, variables: Path | str) -> str:
     """The flock file's entry for VM `a`, whose script can load /efivarfs.ko."""
-    files, more = {"efivarfs.ko": _driver(scratch)}, f'firmware_vars = "{variables}"'
+    files, more = {"efivarfs.ko": kernel_module("efivarfs")}, f'firmware_vars = "{variables}"'
     return vm(scratch, "a", script=script, files=files, memory="256MiB", more=more)

@@ -1,0 +1,3 @@
+# Making CI steady
+
+Three of four submissions had been refused for a test that fails now and then.
