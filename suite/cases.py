@@ -61,6 +61,10 @@ class Case:
     def needs_newer_qemu(self) -> bool:
         return "newer_qemu" in modules_of(self.text)
 
+    @property
+    def needs_iscsi_tools(self) -> bool:
+        return "iscsi_tools" in modules_of(self.text)
+
 
 @functools.cache
 def modules_of(text: str) -> frozenset[str]:

@@ -18,6 +18,7 @@ mod migration;
 mod outflow;
 mod port_filter;
 mod qmp;
+pub mod storage;
 pub mod stutter;
 mod tap;
 #[cfg(test)]

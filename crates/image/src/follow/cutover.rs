@@ -30,9 +30,9 @@ impl Follower {
         let finished = async {
             self.halt(cutover).await?;
             line.change(|report| report.phase = Phase::Finishing);
-            let finish = tokio::time::timeout(FINISH_TIME_MAX, self.finish(files));
-            let late = |_| Error::Invalid("the site did not take the last changes in time".into());
-            line.unless_left(async { finish.await.map_err(late)? }).await
+            let finished = line.unless_left(in_time(self.finish(files))).await?;
+            all(&mut self.guests, Guest::disable_autostart).await?;
+            Ok::<_, Error>(finished)
         };
         let (description, uploaded) = match finished.await {
             Ok(finished) => finished,
@@ -69,8 +69,13 @@ impl Follower {
     /// Leaves every guest stopped. It is never dropped, since a guest that is shutting down must be seen off
     /// before it can be started again.
     async fn halt(&mut self, cutover: Cutover) -> Result<(), Error> {
-        if cutover.halt != Halt::Force {
-            all(&mut self.guests, Guest::prepare_shutdown).await?;
+        // Devices may have been plugged in since the import began.
+        all(&mut self.guests, Guest::examine).await?;
+        if cutover.halt != Halt::Force
+            && all(&mut self.guests, Guest::prepare_shutdown).await?.contains(&true)
+        {
+            // Only spans that a witness has seen written are then left to read through a second QEMU.
+            self.line.clone().unless_left(in_time(self.round())).await?;
         }
         // No guest is stopped for a site that is away, or a job that has just been cancelled.
         self.line.change(|report| report.phase = Phase::ShuttingDown);
@@ -119,8 +124,9 @@ impl Follower {
         all(&mut self.guests, Guest::note_changes).await?;
         if replicas(&mut self.guests).iter().any(|replica| replica.is_doubted()) {
             return Err(Error::Invalid(
-                "a guest's QEMU did not tell of all its last writes, so its disks are being read \
-                 again; cut over once more"
+                "a guest's QEMU did not tell of all its last writes, or its disk lacked them once it \
+                 was off, so its disks are being read again; cut over once more, with --force if \
+                 something resets them when it stops"
                     .into(),
             ));
         }
@@ -141,4 +147,9 @@ impl Follower {
             Error::Invalid(format!("{error}; nothing was imported, so see that every guest runs"))
         })
     }
+}
+
+async fn in_time<T>(sending: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let late = |_| Error::Invalid("the site did not take the last changes in time".into());
+    tokio::time::timeout(FINISH_TIME_MAX, sending).await.map_err(late)?
 }

@@ -73,6 +73,19 @@ fn drive(medium: &Value) -> Option<Drive> {
     })
 }
 
+/// The drive's node, or the one below its `copy-on-read` filter, which would copy all that is read into the image.
+/// `stacks` is the answer to `query-blockstats`, and `nodes` that to `query-named-block-nodes`.
+pub fn node_to_read<'a>(drive: &'a Drive, stacks: &'a [Value], nodes: &[Value]) -> &'a str {
+    let copies = |name: &Value| {
+        nodes.iter().any(|node| node["node-name"] == *name && node["drv"] == "copy-on-read")
+    };
+    let top = stacks.iter().find(|stack| stack["node-name"] == *drive.node);
+    // There, a node's `parent` is the one below it.
+    let stack = std::iter::successors(top, |node| node.get("parent"));
+    let filter = stack.filter(|node| copies(&node["node-name"])).last();
+    filter.and_then(|it| it["parent"]["node-name"].as_str()).unwrap_or(&drive.node)
+}
+
 /// The bitmaps of all drives, each after its node.
 pub fn bitmaps(blocks: &[Value]) -> impl Iterator<Item = (&str, &Value)> {
     blocks.iter().flat_map(|block| {

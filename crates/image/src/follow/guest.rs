@@ -10,22 +10,25 @@ use format::{Name, SPAN_BYTES};
 use serde_json::json;
 use tokio::time::Instant;
 
-use super::drives::Wanted;
+use super::drives::{Drive, Wanted};
 use super::monitor::{Domain, Monitor};
 use super::tap::{self, Tap};
 use super::witness::Witness;
+use super::{definition, fitness};
 use crate::import::Replica;
 use crate::{Error, VmEntry};
 
 const LOOK_PAUSE: Duration = Duration::from_millis(50);
 /// A guest that is still booting misses the power button.
 const PRESS_PERIOD: Duration = Duration::from_secs(10);
+/// QEMU resets in the turn of its main loop that follows the request, and each look takes a turn.
+const RESET_LOOKS: usize = 10;
 
 pub struct Guest {
     pub name: Name,
     /// One for each disk with an image, and then for the firmware's variables.
     pub replicas: Vec<Replica>,
-    images: Vec<Wanted>,
+    pub images: Vec<Wanted>,
     monitor: Monitor,
     /// `None` while no QEMU has one.
     tap: Option<Tap>,
@@ -38,42 +41,56 @@ pub struct Guest {
     is_held: bool,
     /// QEMU has been told to stay when its guest shuts down.
     has_set_action: bool,
+    /// libvirt would start it with its host, but for the follower.
+    is_owed_autostart: bool,
 }
 
 impl Guest {
-    pub async fn attach(folder: &Path, vm: &VmEntry) -> Result<Self, Error> {
+    /// Leaves its QEMU as it is.
+    pub async fn find(folder: &Path, vm: &VmEntry) -> Result<Self, Error> {
         let name = &vm.name;
         let images = vm.disks.iter().filter_map(|disk| disk.image.clone());
         let images = images.chain(vm.firmware_vars.iter().map(|it| it.display().to_string()));
         let images =
             Vec::from_iter(images.map(|it| Wanted { path: folder.join(&it), spelling: it }));
-        let unfit = |error| Error::Invalid(format!("cannot follow VM {name}: {error}"));
-        let mut monitor = match (&vm.monitor, &vm.domain) {
+        let unfit = |error| unfit(name, error);
+        let monitor = match (&vm.monitor, &vm.domain) {
             (Some(socket), None) => {
                 let socket = folder.join(socket);
                 let named = |error| io::Error::other(format!("{}: {error}", socket.display()));
                 Monitor::connect(&socket).await.map_err(named).map_err(unfit)?
             }
-            (None, Some(domain)) => Monitor::Libvirt(Domain(domain.clone())),
+            (None, Some(domain)) => Monitor::Libvirt(Domain::find(domain).await.map_err(unfit)?),
             _ => {
                 let hint =
                     "give it either `monitor`, a QMP socket, or `domain`, its name in libvirt";
                 return Err(unfit(io::Error::other(hint)));
             }
         };
-        let (tap, sources) = Tap::open(&mut monitor, &images).await.map_err(unfit)?;
         Ok(Self {
             name: name.clone(),
-            replicas: sources.into_iter().map(Replica::new).collect(),
+            replicas: Vec::new(),
             images,
             monitor,
-            tap: Some(tap),
+            tap: None,
             is_taking_changes: false,
             witness: None,
             is_asked: false,
             is_held: false,
             has_set_action: false,
+            is_owed_autostart: false,
         })
+    }
+
+    /// The drive of each image, if all that the guest stores can be followed.
+    pub async fn examine(&mut self) -> io::Result<Vec<Drive>> {
+        fitness::examine(&mut self.monitor, &self.images).await
+    }
+
+    pub async fn attach(&mut self) -> io::Result<()> {
+        let (tap, sources) = Tap::open(&mut self.monitor, &self.images).await?;
+        (self.tap, self.replicas) = (Some(tap), sources.into_iter().map(Replica::new).collect());
+        Ok(())
     }
 
     /// Marks what has been written since the last call.
@@ -95,18 +112,14 @@ impl Guest {
         self.tap.as_ref().ok_or_else(lost)?.dirty_bytes(&mut self.monitor).await
     }
 
-    /// Sees to it that the writes of a shutdown will be known. The guest does not notice.
-    pub async fn prepare_shutdown(&mut self) -> io::Result<()> {
-        let Monitor::Libvirt(domain) = &self.monitor else { return Ok(()) };
-        if !domain.is_persistent().await? {
-            return Err(io::Error::other(
-                "libvirt would forget its domain, which could then not be started again; \
-                 define it, and give its name as `domain`",
-            ));
-        }
+    /// Sees to it that the writes of a shutdown will be known, and returns whether that takes a witness.
+    /// The guest does not notice.
+    pub async fn prepare_shutdown(&mut self) -> io::Result<bool> {
+        let Monitor::Libvirt(domain) = &self.monitor else { return Ok(false) };
+        definition::require_restartable(domain).await?;
         let tap = self.tap.as_ref().ok_or_else(lost)?;
         self.witness = Some(Witness::start(&mut self.monitor, tap).await?);
-        self.note_changes().await
+        Ok(true)
     }
 
     /// Presses the power button. Returns whether the guest went off in time, and is now held.
@@ -116,8 +129,9 @@ impl Guest {
         }
         self.check_witness().await;
         self.is_asked = true;
-        if let Monitor::Socket { stays, .. } = &self.monitor {
-            self.has_set_action = !stays;
+        if let Monitor::Socket { arguments, .. } = &self.monitor {
+            let stays = |it: &String| it.ends_with("-no-shutdown") || it.contains("shutdown=pause");
+            self.has_set_action = !arguments.iter().any(stays);
             self.monitor.call("set-action", json!({ "shutdown": "pause" })).await?;
         }
         self.press_button().await?;
@@ -182,8 +196,13 @@ impl Guest {
                 replica.doubt();
                 continue;
             };
-            for span in written.get(&index).into_iter().flatten() {
+            let Some(writes) = written.get(&index) else { continue };
+            for span in writes.spans() {
                 replica.mark(span * SPAN_BYTES..(span + 1) * SPAN_BYTES);
+            }
+            // A hook of libvirt's may have reset or replaced the image between the two QEMUs.
+            if !writes.are_on(replica.source.clone()).await {
+                replica.doubt();
             }
         }
         Ok(true)
@@ -203,6 +222,7 @@ impl Guest {
 
     /// Fails unless the guest is stopped, and has written nothing since its changes were noted.
     pub async fn require_still(&mut self) -> io::Result<()> {
+        self.examine().await?;
         let is_stopped =
             ["paused", "shutdown", "prelaunch"].contains(&&*self.monitor.status().await?);
         match is_stopped && self.dirty_bytes().await? == 0 {
@@ -211,6 +231,24 @@ impl Guest {
                 Err(io::Error::other("it is not stopped, or was written to after it had stopped"))
             }
         }
+    }
+
+    /// Sees to it that a host which dies from now on does not start the guest beside its flock.
+    pub async fn disable_autostart(&mut self) -> io::Result<()> {
+        let Monitor::Libvirt(domain) = &self.monitor else { return Ok(()) };
+        if domain.info().await?.starts_with_host {
+            self.is_owed_autostart = true;
+            domain.run("autostart", &["--disable"]).await?;
+        }
+        Ok(())
+    }
+
+    async fn restore_autostart(&mut self) -> io::Result<()> {
+        if let (Monitor::Libvirt(domain), true) = (&self.monitor, self.is_owed_autostart) {
+            domain.run("autostart", &[]).await?;
+            self.is_owed_autostart = false;
+        }
+        Ok(())
     }
 
     /// Undoes a cutover. Each step is tried whatever came of the one before.
@@ -226,7 +264,7 @@ impl Guest {
             _ => Ok(()),
         };
         self.witness = None;
-        started.and(held).and(tidied)
+        started.and(held).and(tidied).and(self.restore_autostart().await)
     }
 
     async fn start(&mut self) -> io::Result<()> {
@@ -236,8 +274,12 @@ impl Guest {
                 domain.run("start", &[]).await?;
             }
             Monitor::Socket { .. } if self.is_held => {
-                if self.monitor.status().await? == "shutdown" {
-                    self.monitor.query("system_reset").await?;
+                if self.monitor.status().await? == "shutdown" && !self.reset().await? {
+                    // Under -no-reboot a reset is one more shutdown.
+                    self.monitor.call("set-action", json!({ "reboot": "reset" })).await?;
+                    let reset = self.reset().await;
+                    self.monitor.call("set-action", json!({ "reboot": "shutdown" })).await?;
+                    reset?;
                 }
                 tap::insist(&mut self.monitor, "cont", json!({})).await?;
             }
@@ -245,6 +287,18 @@ impl Guest {
         }
         self.is_held = false;
         Ok(())
+    }
+
+    /// Returns whether that has brought the machine out of its shutdown.
+    async fn reset(&mut self) -> io::Result<bool> {
+        self.monitor.query("system_reset").await?;
+        for _ in 0..RESET_LOOKS {
+            if self.monitor.status().await? != "shutdown" {
+                return Ok(true);
+            }
+            tokio::time::sleep(LOOK_PAUSE).await;
+        }
+        Ok(false)
     }
 
     /// Takes out of QEMU all that the follower has put there.
@@ -260,13 +314,7 @@ impl Guest {
     pub async fn end(mut self) -> io::Result<()> {
         self.replicas.clear();
         match &self.monitor {
-            Monitor::Libvirt(domain) => {
-                let disabled = match domain.is_persistent().await {
-                    Ok(true) => domain.run("autostart", &["--disable"]).await.map(drop),
-                    other => other.map(drop),
-                };
-                domain.run("destroy", &["--graceful"]).await.and(disabled)
-            }
+            Monitor::Libvirt(domain) => domain.run("destroy", &["--graceful"]).await.map(drop),
             // It may hang up before it answers.
             Monitor::Socket { .. } => match self.monitor.query("quit").await {
                 Err(error) if self.monitor.status().await.is_ok() => Err(error),
@@ -274,6 +322,10 @@ impl Guest {
             },
         }
     }
+}
+
+pub fn unfit(vm: &Name, error: io::Error) -> Error {
+    Error::Invalid(format!("cannot follow VM {vm}: {error}"))
 }
 
 fn lost() -> io::Error {

@@ -5,7 +5,9 @@
 //! after a round during which every guest was stopped, and only then is the import committed.
 
 mod cutover;
+mod definition;
 mod drives;
+mod fitness;
 mod guest;
 mod line;
 mod monitor;
@@ -24,7 +26,7 @@ use format::Root;
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use self::guest::Guest;
+use self::guest::{Guest, unfit};
 use self::line::Line;
 pub use self::line::Watched;
 use crate::import::Replica;
@@ -69,10 +71,10 @@ impl Follower {
                 return Err(Error::Invalid(format!("{vm}/{disk}: give either an image or a size")));
             }
         }
-        let mut guests = Vec::new();
+        let mut guests = find_guests(&file, folder).await?;
         let begun = async {
-            for vm in &file.vms {
-                guests.push(Guest::attach(folder, vm).await?);
+            for guest in &mut guests {
+                guest.attach().await.map_err(|error| unfit(&guest.name, error))?;
             }
             open_import(client, &file, folder, &guests, request).await
         };
@@ -236,6 +238,21 @@ impl Follower {
         self.line.change(|report| report.logical_bytes = data_bytes);
         Ok(())
     }
+}
+
+/// Examines every VM before any is touched.
+async fn find_guests(file: &FlockFile, folder: &Path) -> Result<Vec<Guest>, Error> {
+    let (mut guests, mut drives) = (Vec::new(), Vec::new());
+    for vm in &file.vms {
+        let mut guest = Guest::find(folder, vm).await?;
+        drives.push(guest.examine().await.map_err(|error| unfit(&vm.name, error))?);
+        guests.push(guest);
+    }
+    let images = guests.iter().zip(&drives).flat_map(|(guest, drives)| {
+        guest.images.iter().zip(drives).map(|(image, drive)| (guest.name.as_str(), image, drive))
+    });
+    fitness::require_own_images(images).map_err(Error::Invalid)?;
+    Ok(guests)
 }
 
 /// Opens the import and its job, if the flock could be committed.

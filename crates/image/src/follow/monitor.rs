@@ -17,28 +17,43 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
 pub enum Monitor {
     Socket {
         qmp: host::Qmp,
-        /// QEMU was started so that it stays when its guest shuts down. Its monitor does not tell.
-        stays: bool,
+        /// QEMU's command line, for what its monitor does not tell.
+        arguments: Vec<String>,
     },
     Libvirt(Domain),
 }
 
-/// At the libvirt that `virsh` finds, so by `LIBVIRT_DEFAULT_URI`.
+/// Its UUID, at the libvirt that `virsh` finds, so by `LIBVIRT_DEFAULT_URI`.
 #[derive(Clone)]
-pub struct Domain(pub String);
+pub struct Domain(String);
+
+pub struct DomainInfo {
+    uuid: String,
+    /// libvirt will still know it once it has shut down.
+    pub is_persistent: bool,
+    pub starts_with_host: bool,
+}
+
+impl host::storage::Ask for Monitor {
+    async fn ask(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        self.call(command, arguments).await
+    }
+}
 
 impl Monitor {
     pub async fn connect(socket: &Path) -> io::Result<Self> {
         let stream = UnixStream::connect(socket).await?;
         let pid = stream.peer_cred()?.pid().unwrap_or_default();
         let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        let line = String::from_utf8_lossy(&line);
-        let stays = line.contains("-no-shutdown\0") || line.contains("shutdown=pause");
+        let arguments = String::from_utf8_lossy(&line).split('\0').map(Into::into).collect();
         let busy = |_| {
             io::Error::other("no greeting came; it must be a QMP socket that has no other client")
         };
         let greeting = host::Qmp::greet(stream, Default::default());
-        Ok(Self::Socket { qmp: timeout(GREETING_TIMEOUT, greeting).await.map_err(busy)??, stays })
+        Ok(Self::Socket {
+            qmp: timeout(GREETING_TIMEOUT, greeting).await.map_err(busy)??,
+            arguments,
+        })
     }
 
     pub async fn query(&mut self, command: &str) -> io::Result<Value> {
@@ -93,6 +108,11 @@ impl Monitor {
 }
 
 impl Domain {
+    /// By its name, its UUID or the number of its present run.
+    pub async fn find(given: &str) -> io::Result<Self> {
+        Ok(Self(Self(given.into()).info().await?.uuid))
+    }
+
     pub async fn run(&self, command: &str, options: &[&str]) -> io::Result<String> {
         virsh(&[&[command, "--domain", &self.0], options].concat(), None).await
     }
@@ -101,10 +121,17 @@ impl Domain {
         Ok(self.run("domstate", &[]).await?.trim() == "shut off")
     }
 
-    /// Whether libvirt will still know it once it has shut down.
-    pub async fn is_persistent(&self) -> io::Result<bool> {
-        let names = virsh(&["list", "--all", "--persistent", "--name"], None).await?;
-        Ok(names.lines().any(|name| name.trim_end() == self.0))
+    pub async fn info(&self) -> io::Result<DomainInfo> {
+        let text = self.run("dominfo", &[]).await?;
+        let field = |name: &str| {
+            let value = text.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+            value.ok_or_else(|| io::Error::other(format!("virsh dominfo has no line {name}")))
+        };
+        Ok(DomainInfo {
+            uuid: field("UUID:")?.into(),
+            is_persistent: field("Persistent:")? == "yes",
+            starts_with_host: field("Autostart:")? == "enable",
+        })
     }
 }
 

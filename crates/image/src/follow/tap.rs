@@ -43,7 +43,6 @@ impl Tap {
         monitor: &mut Monitor,
         images: &[Wanted],
     ) -> io::Result<(Self, Vec<Arc<dyn Source>>)> {
-        drives::find(&monitor.list("query-block").await?, images)?;
         sweep(monitor, PREFIX, false).await?;
         let drives = drives::find(&monitor.list("query-block").await?, images)?;
         let (folder, tag) = (private_folder()?, format!("{PREFIX}{:08x}-", rand::random::<u32>()));
@@ -72,10 +71,13 @@ impl Tap {
         let actions =
             Vec::from_iter(self.drives.iter().map(|it| self.start_bitmap(it, self.round)));
         monitor.call("transaction", json!({ "actions": actions })).await?;
+        let nodes = monitor.list("query-named-block-nodes").await?;
+        let stacks = monitor.list("query-blockstats").await?;
         let mut sources: Vec<Arc<dyn Source>> = Vec::new();
         for (index, drive) in self.drives.iter().enumerate() {
             let id = format!("{}disk-{index}", self.tag);
-            let export = json!({ "type": "nbd", "id": id, "name": id, "node-name": drive.node });
+            let node = drives::node_to_read(drive, &stacks, &nodes);
+            let export = json!({ "type": "nbd", "id": id, "name": id, "node-name": node });
             monitor.call("block-export-add", export).await?;
             let connect = nbd::Client::over(UnixStream::connect(&self.socket).await?, &id);
             let client = timeout(NBD_TIMEOUT, connect).await??;

@@ -1,11 +1,12 @@
 //! Learns what a libvirt guest writes as it shuts down.
 //!
 //! libvirt ends QEMU as soon as its guest is off, and the bitmaps go with it. So for that time QEMU mirrors each
-//! write to this process before the guest hears that it is done. Only its place is kept. A mirror that fails is
+//! write to this process before the guest hears that it is done. Only places and digests are kept. A mirror that fails is
 //! dropped by QEMU, and the guest goes on. See `journal/following-running-vms.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,9 +21,11 @@ use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::monitor::Monitor;
 use super::tap::Tap;
+use crate::{Source, blocking};
 
 /// No longer than the name of libvirt's own socket, so its path fits too.
 const SOCKET: &str = "follow.sock";
@@ -40,10 +43,14 @@ pub struct Witness {
 #[derive(Clone)]
 struct Log {
     size: u64,
-    spans: Arc<Mutex<BTreeSet<u64>>>,
+    writes: Arc<Mutex<Writes>>,
     /// QEMU has said that nothing more will come.
     parted: CancellationToken,
 }
+
+/// The spans that were written, each with the place and digest of the last data that still lies there.
+#[derive(Clone, Default)]
+pub struct Writes(BTreeMap<u64, Option<(Range<u64>, u128)>>);
 
 struct Logs(BTreeMap<String, Log>);
 
@@ -51,7 +58,7 @@ impl Witness {
     /// If this fails, some of the tap's jobs may be running.
     pub async fn start(monitor: &mut Monitor, tap: &Tap) -> io::Result<Self> {
         let written = tap.drives.iter().enumerate().filter(|(_, drive)| drive.is_writable);
-        let log = |size| Log { size, spans: Arc::default(), parted: CancellationToken::new() };
+        let log = |size| Log { size, writes: Arc::default(), parted: CancellationToken::new() };
         let logs = BTreeMap::from_iter(written.map(|(index, drive)| (index, log(drive.size))));
         let name = |index: &usize| format!("{}mirror-{index}", tap.tag);
         let named = Logs(logs.iter().map(|(index, log)| (name(index), log.clone())).collect());
@@ -76,11 +83,11 @@ impl Witness {
         self.logs.values().any(|log| log.parted.is_cancelled())
     }
 
-    /// The spans that were written, by drive, once QEMU has ended. `None` unless it closed every mirror in order.
-    pub async fn conclude(self) -> Option<BTreeMap<usize, BTreeSet<u64>>> {
+    /// What was written, by drive, once QEMU has ended. `None` unless it closed every mirror in order.
+    pub async fn conclude(self) -> Option<BTreeMap<usize, Writes>> {
         let parted = futures::future::join_all(self.logs.values().map(|it| it.parted.cancelled()));
         tokio::time::timeout(PARTING_TIMEOUT, parted).await.ok()?;
-        Some(self.logs.iter().map(|(index, log)| (*index, log.spans.lock().clone())).collect())
+        Some(self.logs.iter().map(|(index, log)| (*index, log.writes.lock().clone())).collect())
     }
 }
 
@@ -136,10 +143,31 @@ impl nbd::Exports for Logs {
     }
 }
 
-impl Log {
-    fn note(&self, offset: u64, len: u64) -> Result<(), Errno> {
-        self.spans.lock().extend(offset / SPAN_BYTES..(offset + len).div_ceil(SPAN_BYTES));
-        Ok(())
+impl Writes {
+    /// `data` is `None` for zeros, which may be a discard that the disk ignores.
+    fn note(&mut self, place: Range<u64>, data: Option<&[u8]>) {
+        for span in place.start / SPAN_BYTES..place.end.div_ceil(SPAN_BYTES) {
+            let part = place.start.max(span * SPAN_BYTES)..place.end.min((span + 1) * SPAN_BYTES);
+            let within = (part.start - place.start) as usize..(part.end - place.start) as usize;
+            let last = self.0.entry(span).or_default();
+            match data {
+                Some(data) => *last = Some((part, xxh3_128(&data[within]))),
+                None => _ = last.take_if(|(old, _)| old.start < part.end && part.start < old.end),
+            }
+        }
+    }
+
+    pub fn spans(&self) -> impl Iterator<Item = u64> {
+        self.0.keys().copied()
+    }
+
+    /// False too if it cannot be read.
+    pub async fn are_on(&self, disk: Arc<dyn Source>) -> bool {
+        let last = Vec::from_iter(self.0.values().flatten().cloned());
+        let is_there = move |(place, digest): (Range<u64>, u128)| {
+            disk.read(place).is_ok_and(|bytes| xxh3_128(&bytes) == digest)
+        };
+        blocking(move || last.into_iter().all(is_there)).await
     }
 }
 
@@ -158,11 +186,13 @@ impl nbd::Export for Log {
     }
 
     async fn write(&self, offset: u64, data: Bytes, _: bool) -> Result<(), Errno> {
-        self.note(offset, data.len() as u64)
+        self.writes.lock().note(offset..offset + data.len() as u64, Some(&data));
+        Ok(())
     }
 
     async fn zero(&self, offset: u64, len: u32, _: bool) -> Result<(), Errno> {
-        self.note(offset, len.into())
+        self.writes.lock().note(offset..offset + u64::from(len), None);
+        Ok(())
     }
 
     async fn has_room(&self) -> bool {
