@@ -268,6 +268,8 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |
 | [How an export writes](export-writes.md) | The same span of up to 32 disks at a time, with direct writes from huge pages: about as fast as `cp` |
 | [Following running VMs](following-running-vms.md) | Dirty bitmaps feed one open import. A mirror that keeps only places sees a libvirt guest's last writes |
+| [Storage that QEMU does not see](storage-that-qemu-does-not-see.md) | One list says which devices' writes pass the block layer. A VM with any other is not followed |
+| [Scrubbing templates](scrubbing-templates.md) | Publishing cuts out the used part of each chunk that is overwritten in part |
 | [Serving a snapshot](serving-snapshots.md) | NBD on the caller's machine, over an export. Changed blocks come from the maps |
 | [Slow clients](slow-clients.md) | Each project may take only a share of a node's free request slots |
 | [Quotas](quotas.md) | Usage is derived from the records that a transaction writes. Only checks conflict, so no hand-over waits for a quota. Open imports may hold twice the disk quota |

@@ -17,7 +17,7 @@ Links are followed first. A device must be listed, since all devices share a fol
 
 ## Seeing writers
 
-Files are compared by modification time after each read, and once more when all disks have been read, which makes the disks one instant. QEMU opens layers by name later, so a file that was replaced counts too. The change time would also catch a writer that restores the modification time, but libvirt changes the owner of a shared base whenever another guest starts.
+Files are compared by modification time after each read, and once more when all disks have been read, which makes the disks one instant. QEMU opens layers by name later, so a file that was replaced counts too. The change time would also catch a writer that restores the modification time, but libvirt changes the owner of a shared base whenever another guest starts. So since 0.11.0 a new change time does not fail the import: it has the file read a second time.
 
 | For devices and NBD servers | What it misses, reasoned |
 |---|---|

@@ -1,4 +1,3 @@
-# Expected to fail: A host's agent or a link node that wakes from a pause of over 10 s while it cannot start threads aborts.
 """Nodes outlive a pause at their limit on tasks, as they outlive either alone. In the control they have no such limit.
 
 Needs root, to run the nodes as a user of their own, whose task limit then stands for systemd's TasksMax."""

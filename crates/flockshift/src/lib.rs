@@ -201,13 +201,14 @@ fn refuse(error: &clap::Error) -> ! {
     error.exit()
 }
 
-/// Tokio panics if it has no thread for blocking work and the system refuses it one. It ends a
-/// thread after ten idle seconds, so this keeps one in use, and lets the rest go.
-async fn keep_a_blocking_thread() {
-    loop {
-        let _ = tokio::task::spawn_blocking(|| ()).await;
-        tokio::time::sleep(Duration::from_secs(2)).await;
-    }
+/// Tokio panics if it has no thread for blocking work and the system refuses it one. So the first is started
+/// at once, and none ends: any time-out could pass while the process is paused.
+fn runtime() -> anyhow::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        builder.enable_all().thread_keep_alive(Duration::from_secs(u32::MAX.into())).build()?;
+    runtime.spawn_blocking(|| ());
+    Ok(runtime)
 }
 
 pub fn main() -> ExitCode {
@@ -221,8 +222,7 @@ pub fn main() -> ExitCode {
     let files = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
 
-    let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
-        runtime.spawn(keep_a_blocking_thread());
+    let outcome = runtime().and_then(|runtime| {
         let outcome = runtime.block_on(command.run(&session));
         // A shutdown would detach threads as they exit, and glibc may then read a stack that it has freed.
         std::mem::forget(runtime);

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Globals;
 use crate::args::Target;
+use crate::text::{inert, inert_json};
 
 const TICK: Duration = Duration::from_millis(100);
 const STALE: &str =
@@ -106,6 +107,7 @@ impl Session {
                 serde_json::to_string_pretty(&document)?
             }
         };
+        let text = if self.json() { inert_json(&text) } else { inert(&text) };
         self.printed.set(true);
         match writeln!(std::io::stdout(), "{}", text.trim_end()) {
             Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
@@ -133,7 +135,7 @@ impl Session {
     pub fn fail(&self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
         if !self.json_lines.get() {
-            let _ = writeln!(std::io::stderr(), "error: {message}");
+            let _ = writeln!(std::io::stderr(), "error: {}", inert(&message));
         }
         let code = match (error.downcast_ref::<ClientError>(), error.downcast_ref()) {
             (Some(error), _) | (_, Some(image::Error::Site(error))) => error.code(),
@@ -142,7 +144,8 @@ impl Session {
             _ => Code::Failed,
         };
         if self.json_lines.get() {
-            let _ = writeln!(std::io::stdout(), "{}", serde_json::json!(code.because(message)));
+            let line = serde_json::json!(code.because(message)).to_string();
+            let _ = writeln!(std::io::stdout(), "{}", inert_json(&line));
         } else if self.json() && !self.printed.get() {
             let _ = self.print(&code.because(message), "");
         }

@@ -9,6 +9,7 @@ pub mod holes;
 mod likeness;
 mod memory;
 mod read;
+mod scrub;
 mod shrink;
 mod store;
 mod unheard;
@@ -23,6 +24,7 @@ pub use read::{
     Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,
     stored_leaves, unlist,
 };
+pub use scrub::scrub;
 pub use shrink::shrink;
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
 pub use unheard::{Unheard, Why};

@@ -98,7 +98,10 @@ async fn record_and_run(
     let is_post = request.method() == Method::POST;
     let (head, body) = request.into_parts();
     let body = collect(body).await?;
-    let entry = begin(&api, caller, address, head.uri.path(), parse(&body)).await?;
+    // The route refuses a body that is too much to parse.
+    let (sent, turn) = api.parsing.run(Some(caller), body.clone(), parse).await.ok().unzip();
+    let entry = begin(&api, caller, address, head.uri.path(), sent.unwrap_or_default()).await?;
+    drop(turn);
     let key = new_key(&entry);
     retention::append(&api, &key, &entry).await?;
     let mut entry = Logged(entry);

@@ -9,11 +9,12 @@ use std::collections::HashSet;
 
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 
 use super::Api;
+use super::auth::Caller;
 use crate::{Code, Once, Problem};
 
 const TEXT_BYTES_MAX: usize = 4096;
@@ -25,31 +26,51 @@ const LONG_TEXT: &str = "user_data";
 
 pub struct Json<T>(pub T);
 
-impl<T: DeserializeOwned + Serialize> FromRequest<Api> for Json<T> {
+impl<T: DeserializeOwned + Serialize + Send + 'static> FromRequest<Api> for Json<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
         let (head, body) = request.into_parts();
         let bytes = Bytes::from_request(Request::from_parts(head.clone(), body), api).await?;
-        let request = Request::from_parts(head, bytes.clone().into());
-        let axum::Json(sent) = axum::Json::from_request(request, api).await?;
-        parse(&bytes, &sent).map(Self)
+        // For its check of the content type.
+        let empty = Request::from_parts(head.clone(), "{}".into());
+        _ = axum::Json::<IgnoredAny>::from_request(empty, api).await?;
+        understand(api, head.extensions.get(), bytes).await.map(Self)
     }
 }
 
 /// The body of a route that needs no options. It may be empty.
 pub struct NoOptions<T = Once>(pub T);
 
-impl<T: DeserializeOwned + Serialize + Default> FromRequest<Api> for NoOptions<T> {
+impl<T: DeserializeOwned + Serialize + Default + Send + 'static> FromRequest<Api> for NoOptions<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
+        let caller = request.extensions().get().cloned();
         let bytes = Bytes::from_request(request, api).await?;
         if bytes.trim_ascii().is_empty() {
             return Ok(Self(T::default()));
         }
-        parse(&bytes, &axum::Json::from_bytes(&bytes)?.0).map(Self)
+        understand(api, caller.as_ref(), bytes).await.map(Self)
     }
+}
+
+async fn understand<T: DeserializeOwned + Serialize + Send + 'static>(
+    api: &Api,
+    caller: Option<&Caller>,
+    bytes: Bytes,
+) -> Result<T, Problem> {
+    let (parsed, _turn) = api.parsing.run(caller, bytes, parse).await?;
+    // A refusal quotes keys and values, which may be as long as the body.
+    parsed.map_err(|mut problem| {
+        if problem.error.len() > 2 * TEXT_BYTES_MAX {
+            let (text, length) = (&mut problem.error, TEXT_BYTES_MAX);
+            let left_out =
+                text.floor_char_boundary(length)..text.floor_char_boundary(text.len() - length);
+            text.replace_range(left_out, "…");
+        }
+        problem
+    })
 }
 
 /// A value, and the first key in its text that it has no place for.
@@ -65,8 +86,8 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Parsed<T> {
     }
 }
 
-/// `sent` is what `bytes` say.
-fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8], sent: &Value) -> Result<T, Problem> {
+fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8]) -> Result<T, Problem> {
+    let sent: &Value = &axum::Json::from_bytes(bytes)?.0;
     let axum::Json(Parsed::<T>(value, unknown)) = axum::Json::from_bytes(bytes)?;
     if let Some(key) = unknown {
         return Err(Code::Invalid.because(format!("unknown field `{key}`; see openapi.json")));

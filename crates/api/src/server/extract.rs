@@ -44,14 +44,17 @@ pub fn reply<T>(result: Result<T, impl Into<Problem>>) -> Reply<T> {
     result.map(axum::Json).map_err(Into::into)
 }
 
-/// A postcard body.
-pub struct Bulk<T>(pub T);
+/// A postcard body. An empty item of a list takes one byte there and dozens here, so a list of such items has a
+/// bound that fits its route.
+pub struct Bulk<T, const BYTES_MAX: usize = { 2 << 20 }>(pub T);
 
-impl<T: DeserializeOwned> FromRequest<Api> for Bulk<T> {
+impl<T: DeserializeOwned, const BYTES_MAX: usize> FromRequest<Api> for Bulk<T, BYTES_MAX> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
-        postcard::from_bytes(&Bytes::from_request(request, api).await?)
+        let bytes = Bytes::from_request(request, api).await?;
+        at_most(BYTES_MAX, bytes.len(), "bytes on this route")?;
+        postcard::from_bytes(&bytes)
             .map(Self)
             .map_err(|error| Code::Invalid.because(format!("the body is malformed: {error}")))
     }

@@ -119,7 +119,7 @@ async fn spans(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Bulk(request): Bulk<Spans>,
+    Bulk(request): Bulk<Spans, { super::turns::BODY_BYTES_MAX }>,
 ) -> Result<Response, Problem> {
     let project = caller.project(Role::Operator)?;
     at_most(wire::SPANS_MAX, request.spans.len(), "spans")?;

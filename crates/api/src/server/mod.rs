@@ -25,6 +25,7 @@ mod overview;
 mod page;
 mod paging;
 mod pairs;
+mod parsing;
 mod plans;
 mod projects;
 mod rebase;
@@ -103,6 +104,7 @@ struct Shared {
     audit: audit::writer::Writer,
     strangers: Strangers,
     turns: Arc<Turns>,
+    parsing: parsing::Parsing,
     credentials: Recent<Credential>,
     signer: Recent<Signer>,
     imports: Recent<Arc<flock::Tally>>,
@@ -145,6 +147,7 @@ fn start(server: Server, stop: &CancellationToken) -> Api {
         remember,
         strangers: Strangers::default(),
         turns: Arc::default(),
+        parsing: parsing::Parsing::default(),
         credentials: Recent::default(),
         signer: Recent::default(),
         imports: Recent::default(),

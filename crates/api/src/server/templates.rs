@@ -2,7 +2,9 @@
 
 use axum::Extension;
 use axum::extract::State;
-use flock::{Launched, TemplateLaunchRequest, TemplateList, TemplateRequest, Templates};
+use flock::{
+    Launched, TemplateChange, TemplateLaunchRequest, TemplateList, TemplateRequest, Templates,
+};
 use format::Name;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -43,8 +45,19 @@ async fn change_template(
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
     let project = caller.project(Role::Admin)?;
-    let apply = async { Ok(Templates(&api.flocks).change(&project, &name, &change).await?) };
-    once(&api, request_id.as_deref(), ("template", &project, &name, &change), apply).await
+    let (templates, id) = (Templates(&api.flocks), request_id.as_deref());
+    let what = ("template", &project, &name, &change);
+    let TemplateChange::Publish { flock, snapshot } = &change else {
+        return once(&api, id, what, async { Ok(templates.remove(&name).await?) }).await;
+    };
+    // The request counts as done from its first commit, and the preparation has commits of its own.
+    let prepared = templates.prepare(&project, flock, snapshot, &name).await;
+    let publish = async { Ok(templates.publish(prepared.as_ref().map_err(Clone::clone)?).await?) };
+    let answer = once(&api, id, what, publish).await;
+    if let Ok(publication) = prepared {
+        templates.release(publication).await;
+    }
+    answer
 }
 
 /// Makes a flock from a template, with new UUIDs and MAC addresses, and starts it.

@@ -25,7 +25,7 @@ use crate::{Code, Problem, Role};
 /// Room for the most spans in a request, even if nothing in them compresses.
 pub const BODY_BYTES_MAX: usize = 20 << 20;
 /// A body this small costs no more than its connection does.
-const SMALL_BODY_BYTES: usize = 64 << 10;
+pub const SMALL_BODY_BYTES: usize = 64 << 10;
 const BODY_IDLE_MAX: Duration = Duration::from_secs(30);
 /// Each takes up to about 40 MiB. A project that is alone gets 32.
 const TURNS: usize = 48;

@@ -180,7 +180,7 @@ fn hear(task: &mut FollowTask, report: &Report, now: Timestamp) {
 }
 
 /// A client's text, made fit for an admin's terminal.
-fn plain(text: &str) -> String {
+pub(crate) fn plain(text: &str) -> String {
     text.chars().take(TEXT_CHARS_MAX).map(|it| if it.is_control() { ' ' } else { it }).collect()
 }
 

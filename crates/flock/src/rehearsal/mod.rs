@@ -17,6 +17,7 @@ use host::Frame;
 use jiff::Timestamp;
 use model::rehearsal::{CheckVerdict, Rehearsal, RehearsalRequest};
 
+use crate::commands::follow::plain;
 use crate::flocks::Once;
 use crate::handover::Standing;
 use crate::records::plan::End;
@@ -120,7 +121,7 @@ impl<'a> Rehearsals<'a> {
             if task.check.is_none() || part.findings.ready_s.is_none() {
                 return Err(Error::Conflict(format!("{} awaits no check", part.flock)));
             }
-            let cause = verdict.cause.as_deref().unwrap_or("it gave no cause");
+            let cause = plain(verdict.cause.as_deref().unwrap_or("it gave no cause"));
             part.end = Some(match verdict.passed {
                 true => End::DONE,
                 false => End::failed(Error::Failed(format!("its check failed: {cause}"))),

@@ -63,7 +63,7 @@ impl Templates<'_> {
         user_data: Option<&str>,
         once: &Once,
     ) -> Result<String> {
-        let (flocks, template) = (self.0, self.load_whole(&request.template).await?);
+        let (flocks, template) = (self.0, self.load_scrubbed(&request.template).await?);
         let mut description = template.description.clone();
         description.vms.iter_mut().for_each(|vm| vm.spec.renew_uuid());
         if user_data.is_some() {

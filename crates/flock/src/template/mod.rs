@@ -5,6 +5,7 @@
 
 mod identity;
 mod launch;
+mod publish;
 mod seed;
 
 use catalog::{Record, Txn};
@@ -16,9 +17,6 @@ use utoipa::ToSchema;
 
 pub use self::launch::TemplateLaunchRequest;
 pub use self::seed::USER_DATA_BYTES_MAX;
-use crate::records::{Flock, Key};
-use crate::repair::mend;
-use crate::transfer::open_cuts;
 use crate::{Description, Error, Flocks, Result};
 
 /// Keyed by its name.
@@ -28,6 +26,9 @@ struct Template {
     description: Description,
     /// The last [`Loss::floor`] at which it was known to lack no chunk.
     whole_at: u64,
+    /// Its chunks hold nothing but what its disks show. No flock is made from it before that.
+    #[serde(default)]
+    is_scrubbed: bool,
 }
 
 impl Record for Template {
@@ -117,21 +118,14 @@ impl Templates<'_> {
     }
 
     #[rpc::boxed]
-    pub async fn change(&self, project: &Name, name: &Name, change: &TemplateChange) -> Result<()> {
-        let apply = |tx: Txn| async move {
-            match change {
-                TemplateChange::Publish { flock, snapshot } => {
-                    publish(&tx, &Key::new(project, flock), snapshot, name).await
-                }
-                TemplateChange::Remove => {
-                    Template::load(&tx, name).await?;
-                    tx.delete::<Template>(name);
-                    tx.delete::<Pin>(&pin_key(name));
-                    Ok(())
-                }
-            }
+    pub async fn remove(&self, name: &Name) -> Result<()> {
+        let remove = |tx: Txn| async move {
+            Template::load(&tx, name).await?;
+            tx.delete::<Template>(name);
+            tx.delete::<Pin>(&pin_key(name));
+            Ok(())
         };
-        self.0.transact(apply).await
+        self.0.transact(remove).await
     }
 
     /// Looks for the template's chunks if the site may have lost any since the last look, as after a
@@ -160,29 +154,4 @@ impl Templates<'_> {
         };
         self.0.transact(note).await
     }
-}
-
-async fn publish(tx: &Txn, key: &Key, snapshot: &Name, name: &Name) -> Result<()> {
-    if tx.get::<Template>(name).await?.is_some() {
-        return Err(Error::Conflict(format!(
-            "this site already has a template {name}; choose another name, or `template rm` that one"
-        )));
-    }
-    let flock = Flock::load(tx, key).await?;
-    let entry = flock.whole(Some(snapshot))?;
-    open_cuts::require_closed(tx, entry).await?;
-    mend::require_undamaged(tx, key, Some(snapshot)).await?;
-    let mut description = flock.contents_to_boot(tx, entry).await?;
-    if description.missing_bytes() > 0 {
-        return Err(Error::Conflict(format!(
-            "{key}@{snapshot} was salvaged, and has blocks that read as errors; publish another snapshot"
-        )));
-    }
-    description.vms.iter_mut().for_each(seed::erase);
-    tx.require_second_copy();
-    tx.put(&pin_key(name), &Pin { roots: description.roots(), covered_by: None });
-    // The snapshot's soundness is known only as far as the site has been surveyed.
-    let whole_at = Loss::read(tx).await?.surveyed;
-    tx.put(name, &Template { published: Timestamp::now(), description, whole_at });
-    Ok(())
 }

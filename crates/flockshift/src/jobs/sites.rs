@@ -125,7 +125,8 @@ impl Sites {
                 return Ok(job);
             }
             let counts = job.plan.map(|plan| crate::plans::report::counts(&plan.total));
-            bar.set_message(format!("{id}: {}", job.error.or(counts).unwrap_or(job.step)));
+            let news = job.error.or(counts).unwrap_or(job.step);
+            bar.set_message(format!("{id}: {}", crate::text::inert(&news)));
             bar.set_length(job.logical_bytes);
             bar.set_position(
                 job.bytes_remaining.map_or(0, |left| job.logical_bytes.saturating_sub(left)),

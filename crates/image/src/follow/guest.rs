@@ -23,6 +23,7 @@ const LOOK_PAUSE: Duration = Duration::from_millis(50);
 const PRESS_PERIOD: Duration = Duration::from_secs(10);
 /// QEMU resets in the turn of its main loop that follows the request, and each look takes a turn.
 const RESET_LOOKS: usize = 10;
+const FIRMWARE_TIME_MAX: Duration = Duration::from_secs(30);
 
 pub struct Guest {
     pub name: Name,
@@ -275,17 +276,38 @@ impl Guest {
             }
             Monitor::Socket { .. } if self.is_held => {
                 if self.monitor.status().await? == "shutdown" && !self.reset().await? {
-                    // Under -no-reboot a reset is one more shutdown.
-                    self.monitor.call("set-action", json!({ "reboot": "reset" })).await?;
-                    let reset = self.reset().await;
-                    self.monitor.call("set-action", json!({ "reboot": "shutdown" })).await?;
-                    reset?;
+                    self.boot_despite_no_reboot().await?;
                 }
                 tap::insist(&mut self.monitor, "cont", json!({})).await?;
             }
             _ => {}
         }
         self.is_held = false;
+        Ok(())
+    }
+
+    /// Under `-no-reboot` a reset is one more shutdown, and the firmware answers ours with one of its own. So
+    /// the option is off until the guest has read a disk, or for good if it reads none in time.
+    async fn boot_despite_no_reboot(&mut self) -> io::Result<()> {
+        let reads = async |monitor: &mut Monitor| {
+            let drives = monitor.list("query-blockstats").await?;
+            io::Result::Ok(Vec::from_iter(drives.iter().map(|it| it["stats"]["rd_bytes"].clone())))
+        };
+        self.monitor.call("set-action", json!({ "reboot": "reset" })).await?;
+        self.reset().await?;
+        let (before, deadline) =
+            (reads(&mut self.monitor).await?, Instant::now() + FIRMWARE_TIME_MAX);
+        tap::insist(&mut self.monitor, "cont", json!({})).await?;
+        while Instant::now() < deadline {
+            if reads(&mut self.monitor).await? != before {
+                return self
+                    .monitor
+                    .call("set-action", json!({ "reboot": "shutdown" }))
+                    .await
+                    .map(drop);
+            }
+            tokio::time::sleep(LOOK_PAUSE).await;
+        }
         Ok(())
     }
 

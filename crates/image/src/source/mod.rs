@@ -70,7 +70,7 @@ pub trait Source: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Whether it can be written to without a trace, so that only reading it again would tell.
+    /// Whether it may have been written to since it was opened, in a way that only reading it again would tell.
     fn hides_writes(&self) -> bool {
         false
     }
@@ -223,7 +223,7 @@ pub(crate) async fn open_variables(path: &Path) -> Result<Arc<dyn Source>, Error
 
 /// Makes [`Source::confirm`] see every write.
 fn watched(source: Arc<dyn Source>) -> Arc<dyn Source> {
-    if source.hides_writes() { Arc::new(twice::ReadTwice::new(source)) } else { source }
+    Arc::new(twice::ReadTwice::new(source))
 }
 
 /// What a flock file says of an image. Only a disk has keys for that.

@@ -34,6 +34,8 @@ pub(super) struct Raw {
     file: File,
     size: u64,
     modified: SystemTime,
+    /// No writer can put this back, but a new owner, mode or name changes it too.
+    status_changed: (i64, i64),
     is_device: bool,
     hides_writes: bool,
     /// The latest long runs of data. Finding a run's end takes time in proportion to its length.
@@ -55,9 +57,21 @@ impl Raw {
             let in_use = exclude_qemu(&file)?;
             let size = file.seek(io::SeekFrom::End(0))?;
             let (is_device, known_data) = (kind.is_block_device(), Mutex::default());
-            let modified = file.metadata()?.modified()?;
+            let (modified, status_changed) = (file.metadata()?.modified()?, status_changed(&file)?);
             let (path, hides_writes) = (path.into(), is_device || may_have_writer(&file));
-            Ok((Self { path, file, size, modified, is_device, hides_writes, known_data }, in_use))
+            Ok((
+                Self {
+                    path,
+                    file,
+                    size,
+                    modified,
+                    status_changed,
+                    is_device,
+                    hides_writes,
+                    known_data,
+                },
+                in_use,
+            ))
         };
         match open().map_err(Error::reading(path.display()))? {
             (raw, false) if raw.is_device && is_claimed(path) => Err(Error::Invalid(format!(
@@ -89,6 +103,10 @@ impl Raw {
         }
         self.require_unchanged()
     }
+}
+
+fn status_changed(file: &File) -> io::Result<(i64, i64)> {
+    file.metadata().map(|it| (it.ctime(), it.ctime_nsec()))
 }
 
 /// Whether a mount or another owner holds the device. The claim is not kept, since many overlays
@@ -189,7 +207,7 @@ impl Source for Raw {
     }
 
     fn hides_writes(&self) -> bool {
-        self.hides_writes
+        self.hides_writes || status_changed(&self.file).ok() != Some(self.status_changed)
     }
 
     /// Another machine's writes to a shared device do not reach this one's page cache.

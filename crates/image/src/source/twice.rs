@@ -93,6 +93,10 @@ impl Source for ReadTwice {
     }
 
     fn confirm(&self, progress: &Progress) -> io::Result<()> {
+        self.source.confirm(progress)?;
+        if !self.source.hides_writes() {
+            return Ok(());
+        }
         self.source.forget_cache()?;
         progress.total.add(self.digests.lock().len() as u64 * SPAN_BYTES);
         let compare = |number: io::Result<u64>| {
@@ -124,6 +128,10 @@ mod tests {
     impl Source for Shared {
         fn name(&self) -> String {
             "shared".into()
+        }
+
+        fn hides_writes(&self) -> bool {
+            true
         }
 
         fn size(&self) -> u64 {

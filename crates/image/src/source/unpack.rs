@@ -261,6 +261,10 @@ impl Source for Unpacked {
 
     fn confirm(&self, progress: &crate::Progress) -> io::Result<()> {
         self.packed.confirm(progress)?;
+        // It gave no cause to be read twice when it was unpacked, so there is nothing to compare it with.
+        if self.packed.hides_writes() {
+            return Err(super::written_to());
+        }
         self.source.confirm(progress)
     }
 }
