@@ -44,12 +44,11 @@ def after(s: Sites, facts: Facts) -> tuple[bool, str]:
         acme.ok("POST", f"/v1/flocks/{flock}/launch-template", launch)
         acme.ok("POST", f"/v1/flocks/{flock}/stop", {})
         s.run("snapshot", f"east:{flock}@one", "--project", "acme")
-        s.env["FLOCKSHIFT_PROJECT"] = "acme"
-        if s.export(f"east:{flock}@one") != {"db": facts["image"]}:
+        s.run("export", f"east:{flock}@one", s.home / flock, "--project", "acme")
+        if (s.home / flock / "db/root.raw").read_bytes() != facts["image"]:
             return False, f"the {flock} flock's disk is not the template's"
         leaks += [flock] * (KEY in all_that_is_granted(acme, flock))
-        s.run("rm", f"east:{flock}", "--yes")
-        del s.env["FLOCKSHIFT_PROJECT"]
+        s.run("rm", f"east:{flock}", "--yes", "--project", "acme")
         for _ in range(3):
             s.run("gc", "east")
     return not leaks, f"acme has read the erased key from these flocks: {leaks}"
