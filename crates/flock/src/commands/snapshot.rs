@@ -7,7 +7,7 @@ use site::Damage;
 
 use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
-use crate::protect::{idle, scheduler};
+use crate::protect::{scheduler, turn};
 use crate::records::{
     Choice, Fitness, Flock, Job, Key, Label, Outcome, Rescue, SCHEDULED, Schedule, Task,
     is_scheduled,
@@ -323,27 +323,25 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         }
         let label =
             Label { is_unfrozen: *is_unfrozen, ..clock.label(&flock, *began, name, purpose) };
-        let arriving = flock.arriving().cloned();
-        if label.is_scheduled()
-            && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
-            && idle::note(&runner.flocks, &tx, (&flock, &mut schedule), Some(description), *began)
-                .await?
-        {
-            tx.put(&flock.key.path(), &schedule);
-            job.finish(&tx, Some(flock), Outcome::Done);
-            return Ok((label.name, true));
-        }
-        flock.require_free(&label.name)?;
+        let is_whole = flock.arriving().is_none();
         let is_excused = label.is_scheduled()
             && runner.flocks.is_crowded_by_wrong_dates(&tx, &flock.key.project).await?;
-        let is_whole = arriving.is_none();
-        let entry = flock.put_snapshot(&tx, &label, description, arriving);
-        OpenCut::note(&tx, &job.flock, entry, left_out)?;
-        entry.interim_of = matches!(job.task, Task::Send(_)).then(|| job.id.clone());
-        job.logical_bytes = entry.logical_bytes;
-        job.snapshot = Some(label.name.clone());
-        if label.is_scheduled() {
-            scheduler::displace(&tx, &mut flock, &runner.flocks.name).await?;
+        if label.is_scheduled()
+            && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
+        {
+            let both = (&mut flock, &mut schedule);
+            turn::end(&runner.flocks, &tx, both, &label, Some(description)).await?;
+            tx.put(&flock.key.path(), &schedule);
+        } else {
+            flock.require_free(&label.name)?;
+            flock.put_snapshot(&tx, &label, description, flock.arriving().cloned());
+        }
+        // The last snapshot may stand for a schedule's.
+        if let Some(entry) = flock.entry_mut(&label.id) {
+            OpenCut::note(&tx, &job.flock, entry, left_out)?;
+            entry.interim_of = matches!(job.task, Task::Send(_)).then(|| job.id.clone());
+            job.logical_bytes = entry.logical_bytes;
+            job.snapshot = Some(label.name.clone());
         }
         if is_whole && matches!(job.task, Task::Snapshot { .. }) {
             job.finish(&tx, Some(flock), Outcome::Done);

@@ -18,7 +18,7 @@ use crate::homes::inquiry::{self, Finding, Inquiry};
 use crate::homes::terms;
 use crate::homes::vigil::Vigil;
 use crate::pairing::unpair::parting;
-use crate::records::{Flock, Key, Label, Schedule};
+use crate::records::{Flock, Key, Schedule};
 use crate::{Error, Flocks, GoneSite, Result};
 
 /// Longer than a census usually takes.
@@ -123,19 +123,12 @@ async fn last_before(flocks: &Flocks, key: &Key, time: Timestamp) -> Result<Earl
     let find = |tx: Txn| async move {
         let copy = Flock::load(&tx, key).await?;
         let label = &moment.find(&copy, &copy.damage(&tx).await?)?.entry.label;
-        Ok(Earlier { snapshot: label.name.clone(), as_of: as_of(flocks, &tx, &copy, label).await? })
+        Ok(Earlier {
+            snapshot: label.name.clone(),
+            as_of: copy.has_work_until(label, &flocks.name),
+        })
     };
     flocks.transact(find).await
-}
-
-async fn as_of(
-    flocks: &Flocks,
-    tx: &Txn,
-    copy: &Flock,
-    label: &Label,
-) -> Result<Option<Timestamp>> {
-    let unchanged = Schedule::find(tx, copy).await?.and_then(|it| it.unchanged);
-    Ok(copy.has_work_until(label, unchanged.as_ref(), &flocks.name))
 }
 
 pub async fn parties(tx: &Txn, lost: &Name, me: &Name) -> Result<Parties> {
@@ -196,7 +189,7 @@ pub async fn promote(flocks: &Flocks, tx: &Txn, copy: Flock, permit: &Permit) ->
     // First, since the promotion renews the schedule.
     let newest = copy.promotable(&copy.damage(tx).await?).map(|it| &it.entry.label);
     let as_of = match (earlier, newest) {
-        (None, Some(label)) => as_of(flocks, tx, &copy, label).await?,
+        (None, Some(label)) => copy.has_work_until(label, &flocks.name),
         _ => earlier.as_ref().and_then(|it| it.as_of),
     };
     let name = earlier.as_ref().map(|it| &it.snapshot);

@@ -143,7 +143,8 @@ pub async fn of_projects(tx: &Txn) -> Result<BTreeMap<String, u64>> {
     Ok(lengths)
 }
 
-/// Ends every transaction on flocks. It dates new snapshots, and refuses the loss of a locked one.
+/// Ends every transaction on flocks. It dates the snapshots that are new or have [stood](Entry::stood) for a new one, and
+/// refuses the loss of a locked one.
 pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
     for Changed { before, after } in changes {
         let (old, new) = (finished(before.as_ref()), finished(after.as_ref()));
@@ -153,7 +154,8 @@ pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
             false => left.contains(&*it.label.id),
         };
         let lost = Vec::from_iter(entries(before.as_ref()).filter(|it| !stays(it)));
-        let has_more = new.keys().any(|id| !old.contains_key(id));
+        let is_new = |it: &Entry| old.get(&*it.label.id).is_none_or(|old| old.stood != it.stood);
+        let has_more = new.values().any(|it| is_new(it));
         let flock = before.as_ref().or(after.as_ref());
         let Some(Flock { key, .. }) = flock.filter(|_| has_more || !lost.is_empty()) else {
             continue;
@@ -173,12 +175,9 @@ pub async fn seal(tx: &Txn, changes: Vec<Changed<Flock>>) -> Result<()> {
             locks.own.save(tx, &path);
         }
         if let Some(mut after) = after.filter(|_| has_more && locks.policy.is_some()) {
-            let is_new = |it: &&mut Entry| it.is_finished() && !old.contains_key(&*it.label.id);
-            after
-                .snapshots
-                .iter_mut()
-                .filter(is_new)
-                .for_each(|it| it.came_ms = locks.clock.start_ms());
+            for entry in after.snapshots.iter_mut().filter(|it| it.is_finished() && is_new(it)) {
+                entry.came_ms = entry.came_ms.max(locks.clock.start_ms());
+            }
             after.save(tx);
         }
     }

@@ -75,7 +75,7 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
             (None, _) if held_back.contains(path) => Need::held_back(&parties),
             (None, _) => continue,
         };
-        let age_s = copy.as_ref().and_then(|it| age_s(schedule, flock, &it.entry.label, me));
+        let age_s = copy.as_ref().and_then(|it| age_s(flock, &it.entry.label, me));
         let known_cover = || parties.heed(Cover::of(flock, schedule.map(|it| &it.plan)));
         all.push(Candidate {
             key: flock.key.clone(),

@@ -1,17 +1,16 @@
 //! The turn of a flock that is still the same as its last snapshot.
 //!
-//! At a site with many schedules, such a turn records only the time, and the [check](super::stock) of
-//! the standby's copy passes that on. The copy's age counts from then. See journal/many-schedules.md.
+//! At a site with many schedules, such a turn only records [its time](Entry::stood), and the [check](super::stock) of
+//! the standby's copy passes that on. Ages, keep rules and locks count from then. See journal/many-schedules.md.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::Txn;
 use host::Mode;
-use jiff::Timestamp;
 
 use super::scheduler::slot;
-use crate::records::{Entry, Flock, Job, Schedule};
+use crate::records::{Entry, Flock, Job, Label, Outcome, Schedule};
 use crate::{Description, Flocks, Image, Result};
 
 /// A site with no more than this many makes a snapshot at every turn.
@@ -24,16 +23,16 @@ pub fn manner(flock: &Flock) -> Option<(bool, bool)> {
     Some((flock.is_disks_only(), flock.isolated))
 }
 
-/// Returns whether the last snapshot can stand for one made `now`, and if so notes that in `schedule`.
+/// The id of the last snapshot, if that can stand for a new one with this `label`.
 /// Without a `cut`, the disks' records must show it. They cannot for a guest that may be under an overlay.
-pub async fn note(
+pub(super) async fn stand_in(
     flocks: &Flocks,
     tx: &Txn,
-    (flock, schedule): (&Flock, &mut Schedule),
+    (flock, schedule): (&Flock, &Schedule),
+    label: &Label,
     cut: Option<&Description>,
-    now: Timestamp,
-) -> Result<bool> {
-    let Some(last) = reusable(flocks, tx, flock, schedule, now).await? else { return Ok(false) };
+) -> Result<Option<String>> {
+    let Some(last) = reusable(flocks, tx, flock, schedule, label).await? else { return Ok(None) };
     let is_same = match cut {
         Some(cut) => *cut == flock.contents(tx, last).await?,
         None => {
@@ -50,10 +49,7 @@ pub async fn note(
                 && !may_be_diverted().await?
         }
     };
-    if is_same {
-        schedule.unchanged = Some((last.label.id.clone(), now));
-    }
-    Ok(is_same)
+    Ok(is_same.then(|| last.label.id.clone()))
 }
 
 /// The newest snapshot, if it is the one that the standby would promote, or will be once it arrives.
@@ -62,7 +58,7 @@ async fn reusable<'a>(
     tx: &Txn,
     flock: &'a Flock,
     schedule: &Schedule,
-    now: Timestamp,
+    new: &Label,
 ) -> Result<Option<&'a Entry>> {
     let period = |time| slot(flock, SNAPSHOT_AGE_MAX, time).0;
     if flocks.has_many_schedules.load(Relaxed)
@@ -70,18 +66,22 @@ async fn reusable<'a>(
         && let Some(last) = flock.history().next_back().filter(|last| last.is_schedules())
         && last.label.term.as_ref() == Some(&flock.standing.term)
         && flock.is_last_anywhere(&last.label)
-        && period(last.label.created) == period(now)
+        && period(last.label.created) == period(new.created)
+        && last.label.is_unfrozen == new.is_unfrozen
     {
         if rule.is_local() {
             return Ok(Some(last));
         }
         if schedule.copied_as == manner(flock)
             && let Some((_, copy)) = &schedule.copy
-            // Only a new snapshot follows a copy that has failed.
-            && (last.shared.contains(rule.standby(flock))
-                || tx.get::<Job>(copy).await?.is_some_and(|job| job.outcome.is_none()))
         {
-            return Ok(Some(last));
+            let is_copied = match tx.get::<Job>(copy).await?.map(|job| job.outcome) {
+                Some(None) => true,
+                // Only a new snapshot follows a copy that has failed, and only its copy ends that failure.
+                Some(Some(Outcome::Failed(_) | Outcome::Unknown(_))) => false,
+                _ => last.shared.contains(rule.standby(flock)),
+            };
+            return Ok(is_copied.then_some(last));
         }
     }
     Ok(None)

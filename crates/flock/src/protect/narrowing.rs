@@ -1,7 +1,7 @@
 //! No change of a schedule's rules deletes a snapshot, at any site, unless someone has agreed to that.
 //!
-//! The home [counts](deletions) what would go there and at the standby, and the [plan](Plan::agreed) says
-//! where that was accepted. Any other site that takes the plan in [spares](spare) what it would lose, however
+//! The home [counts](deletions) what would go there and at the standby, and the [plan](Plan::agreements) says
+//! what was accepted for each. A site that takes the plan in [spares](spare) whatever else it would lose, however
 //! the plan came. See journal/narrower-rules.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{Flock, Key, Plan, Rule, Schedule};
+use crate::records::{Agreement, Entry, Flock, Key, Plan, Rule, Schedule};
 use crate::retention::pruning::Pruning;
 use crate::transfer::wire::{decode, encode};
 use crate::{Error, Flocks, Keep, Result};
@@ -63,8 +63,8 @@ async fn given_up(
     Pruning::given_up(tx, flock, in_force, keep).await
 }
 
-/// For a site that replaces its `known` schedule with `plan`. Unless that was agreed for this site, the snapshots
-/// that it would lose, now or sooner than by the old rules, stop being the schedule's.
+/// For a site that replaces its `known` schedule with `plan`. The snapshots that it would lose, now or sooner than
+/// by its own old rules, stop being the schedule's, unless the [`Agreement`] for this site covers them.
 pub async fn spare(
     tx: &Txn,
     flock: &mut Flock,
@@ -72,16 +72,26 @@ pub async fn spare(
     plan: &Plan,
     me: &Name,
 ) -> Result<()> {
-    let Some(rule) = plan.rule.as_ref().filter(|_| !plan.agreed.contains(me)) else {
+    let agreement = plan.agreements.get(me).copied();
+    let Some(rule) = plan.rule.as_ref().filter(|_| agreement != Some(Agreement::Counted)) else {
         return Ok(());
     };
-    let is_covered = |old: &&Rule| rule.keep.covers(old.keep) && !hastens(old, rule);
+    let may_hasten =
+        |old: &Rule| matches!(agreement, Some(Agreement::Hastened(from)) if old.every <= from);
+    let is_covered =
+        |old: &&Rule| rule.keep.covers(old.keep) && (!hastens(old, rule) || may_hasten(old));
+    // A first copy may be whole before its letter's plan is taken in.
+    let is_plans_own = |Entry { label, .. }: &Entry| {
+        matches!(agreement, Some(Agreement::Since(order)) if Some(label.order()) > order)
+            && label.term.as_ref() >= Some(plan.first_term())
+    };
     let spared = match known.and_then(|it| it.plan.rule.as_ref()).filter(is_covered) {
         Some(old) if old.names(me) => given_up(tx, flock, known, rule.keep, me).await?,
         // A site that had no part in the old rules, and has more than they keep, got its history by wider ones.
         Some(_) if given_up(tx, flock, None, rule.keep, me).await?.is_empty() => BTreeSet::new(),
         _ => {
-            flock.committed().filter(|it| it.is_schedules()).map(|it| it.label.id.clone()).collect()
+            let history = flock.committed().filter(|it| it.is_schedules() && !is_plans_own(it));
+            history.map(|it| it.label.id.clone()).collect()
         }
     };
     if !spared.is_empty() {
@@ -130,18 +140,31 @@ async fn count_at(flocks: &Flocks, site: &Name, all: &[Asked]) -> Option<usize> 
 }
 
 impl Change<'_> {
-    /// For [`Plan::agreed`], given whether an operator has accepted its [`deletions`]. An earlier agreement stands
-    /// where the change is harmless, since the standby may not have heard of it yet.
-    pub fn agreed(&self, is_accepted: bool) -> BTreeSet<Name> {
-        let home = &self.flock.standing.term.home;
-        let known = self.known.and_then(|it| it.plan.rule.as_ref());
-        let is_hastened = known.is_some_and(|old| hastens(old, self.rule));
-        let is_agreed = |site: &&Name| match self.is_harmless_at(site) {
-            true if is_hastened => is_accepted,
-            true => self.known.is_some_and(|it| it.plan.agreed.contains(*site)),
-            false => is_accepted || (*site != home && self.standby_at_risk().is_none()),
-        };
-        [home, self.rule.standby(self.flock)].into_iter().filter(is_agreed).cloned().collect()
+    /// For [`Plan::agreements`], given whether an operator has accepted its [`deletions`].
+    pub fn agreements(&self, is_accepted: bool) -> BTreeMap<Name, Agreement> {
+        let sites = [&self.flock.standing.term.home, self.rule.standby(self.flock)];
+        let with_agreement = |site: &Name| Some((site.clone(), self.agreement(site, is_accepted)?));
+        sites.into_iter().filter_map(with_agreement).collect()
+    }
+
+    fn agreement(&self, site: &Name, is_accepted: bool) -> Option<Agreement> {
+        if !self.is_harmless_at(site) {
+            return match *site == self.flock.standing.term.home || self.standby_at_risk().is_some()
+            {
+                true => is_accepted.then_some(Agreement::Counted),
+                false => Some(Agreement::Since(self.flock.last_order())),
+            };
+        }
+        // Nothing has been counted, and the site may have yet to hear of the rules that this changes.
+        let Plan { rule, agreements, .. } = &self.known?.plan;
+        let (old, earlier) = (rule.as_ref()?, agreements.get(site).copied());
+        match earlier {
+            _ if !hastens(old, self.rule) => earlier,
+            _ if !is_accepted => None,
+            Some(Agreement::Counted) => earlier,
+            Some(Agreement::Hastened(from)) => Some(Agreement::Hastened(from.max(old.every))),
+            Some(Agreement::Since(_)) | None => Some(Agreement::Hastened(old.every)),
+        }
     }
 
     fn asked(&self) -> Asked {

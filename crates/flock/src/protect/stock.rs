@@ -3,7 +3,7 @@
 //! A standby sends a [notice](super::notice) of what it deletes. It cannot tell of what it has
 //! forgotten, as when its catalog is restored or it is founded anew.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::Txn;
@@ -12,10 +12,10 @@ use jiff::Timestamp;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use site::Damage;
+use tokio::sync::watch::Receiver;
 
 use super::notice;
-use super::scheduler::Unchanged;
-use crate::records::{Flock, Key, Plan, Schedule};
+use crate::records::{Flock, Key, Plan, Schedule, Stood};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -27,37 +27,39 @@ struct Check {
     flock: Key,
     lineage: String,
     snapshot: String,
-    /// See [`Schedule::unchanged`].
-    unchanged: Option<Timestamp>,
+    /// What the standby may not have heard.
+    stood: Times,
 }
 
-rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
+/// Each snapshot's [`stood`](crate::records::Entry::stood), by its id.
+type Times = BTreeMap<String, Stood>;
+
+rpc::method!(Check, "flock.check-copy.v2" -> Result<Option<BTreeSet<String>>>);
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
         let flocks = flocks.errand();
-        let (home, Check { flock, lineage, snapshot, unchanged }) =
+        let (home, Check { flock, lineage, snapshot, stood }) =
             (&flocks.caller(&call).await?, &check);
         let answer = |tx: Txn| async move {
             let path = &flock.path();
-            let (damage, schedule, flock) = tokio::join!(
-                tx.get::<Damage>(path),
-                tx.get::<Schedule>(path),
-                Flock::find_of(&tx, flock, lineage)
-            );
+            let (damage, flock) =
+                tokio::join!(tx.get::<Damage>(path), Flock::find_of(&tx, flock, lineage));
             let (damage, flock) = (damage?.unwrap_or_default(), flock?);
             let whole = flock.iter().flat_map(|flock| flock.intact(&damage));
             let whole = BTreeSet::from_iter(whole.map(|entry| entry.label.id.clone()));
             let is_news = !whole.contains(snapshot) && !notice::is_due(&tx, home, lineage).await?;
-            if let Some((flock, time)) = flock.zip(*unchanged)
-                && whole.contains(snapshot)
-                && flock.standing.term.home == *home
-                && let Some(schedule) = schedule?
-            {
-                // A time from a clock that is ahead would make the copy look new later on.
-                let unchanged = Some((snapshot.clone(), time.min(Timestamp::now())));
-                if unchanged != schedule.unchanged {
-                    tx.put(path, &Schedule { unchanged, ..schedule });
+            if let Some(before) = flock.filter(|flock| flock.standing.term.home == *home) {
+                let mut flock = before.clone();
+                for (id, stood) in stood.iter().filter(|(id, _)| whole.contains(*id)) {
+                    // A time from a clock that is ahead would make the copy look new later on.
+                    flock.note_stood(
+                        id,
+                        Stood { until: stood.until.min(Timestamp::now()), ..*stood },
+                    );
+                }
+                if flock != before {
+                    flock.save(&tx);
                 }
             }
             Ok(is_news.then_some(whole))
@@ -66,11 +68,17 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     });
 }
 
-/// Never returns.
-pub async fn watch(flocks: &Flocks, path: &str, plan: &Plan, mut unchanged: Unchanged) {
-    let mut told = None;
+/// It changes when a home has a new time to tell.
+pub fn latest(flock: &Flock) -> Option<Stood> {
+    let copied = flock.snapshots.iter().filter(|it| flock.standing.live && !it.shared.is_empty());
+    copied.rev().find_map(|entry| entry.stood)
+}
+
+/// Follows [`latest`], and never returns.
+pub async fn watch(flocks: &Flocks, path: &str, plan: &Plan, mut latest: Receiver<Option<Stood>>) {
+    let mut told = Times::new();
     loop {
-        _ = tokio::time::timeout(PERIOD, unchanged.changed()).await;
+        _ = tokio::time::timeout(PERIOD, latest.changed()).await;
         let may_answer = |site| site != &flocks.name && !flocks.outages.includes(site);
         if !plan.rule.iter().any(|rule| may_answer(&rule.from) || may_answer(&rule.to)) {
             continue;
@@ -86,7 +94,7 @@ async fn find(tx: &Txn, path: &str) -> Result<Option<(Flock, Schedule)>> {
     Ok(flock.filter(|flock| flock.standing.live).zip(schedule))
 }
 
-async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Result<()> {
+async fn look(flocks: &Flocks, path: &str, told: &mut Times) -> Result<()> {
     let found = flocks.transact(|tx| async move { find(&tx, path).await }).await?;
     let Some((before, schedule)) = &found else { return Ok(()) };
     let Some(rule) = schedule.rule_at(before, &flocks.name) else { return Ok(()) };
@@ -95,16 +103,17 @@ async fn look(flocks: &Flocks, path: &str, told: &mut Option<Timestamp>) -> Resu
     };
     let (flock, lineage) = (before.key.clone(), before.lineage.clone());
     let (standby, snapshot) = (rule.standby(before), copy.label.id.clone());
-    let unchanged = schedule.unchanged.as_ref().filter(|it| it.0 == snapshot).map(|it| it.1);
-    let check =
-        Check { flock, lineage, snapshot, unchanged: unchanged.filter(|_| unchanged != *told) };
+    let copied = before.snapshots.iter().filter(|entry| entry.shared.contains(standby));
+    let times = Times::from_iter(copied.filter_map(|it| Some((it.label.id.clone(), it.stood?))));
+    let mut check = Check { flock, lineage, snapshot, stood: times.clone() };
+    check.stood.retain(|id, stood| told.get(id) != Some(stood));
     // The standby has just said so, and the next copy will ask again.
     let age = Timestamp::now().duration_since(copy.label.created).unsigned_abs();
-    if check.unchanged.is_none() && rule.every <= PERIOD && age < PERIOD {
+    if check.stood.is_empty() && rule.every <= PERIOD && age < PERIOD {
         return Ok(());
     }
     let answer = flocks.ask(standby, &check, TIMEOUT).await?;
-    *told = unchanged;
+    *told = times;
     let Some(whole) = answer else { return Ok(()) };
     // A copy that has ended since the question was put is not among these.
     let counted = before.intact(&Damage::default()).filter(|entry| entry.shared.contains(standby));

@@ -7,7 +7,7 @@ use jiff::SignedDuration;
 
 use super::*;
 use crate::handover::Standing;
-use crate::records::{Label, Rescue, SCHEDULED};
+use crate::records::{Agreement, Label, Rescue, SCHEDULED};
 use crate::samples::{West, cargo, flock, name, time};
 use crate::{CopyRequest, Keep, MoveRequest, PruneRequest};
 
@@ -31,7 +31,7 @@ fn plan(changes: u64, last: u32) -> Plan {
         is_inherited: false,
         is_homeless: false,
         restored: Default::default(),
-        agreed: [name("west")].into(),
+        agreements: [(name("west"), Agreement::Counted)].into(),
     }
 }
 
@@ -206,8 +206,8 @@ async fn among_many_schedules_only_a_change_or_a_failed_copy_makes_a_snapshot() 
             scheduler::act(flocks, &tx, "acme/shop", now, scheduler::Leave::All).await
         };
         flocks.transact(act).await.unwrap();
-        let is_noted = schedule().await.unchanged == Some((last.id.clone(), now));
-        is_noted && west.shop().await.snapshots.pop().unwrap().label == last
+        let newest = west.shop().await.snapshots.pop().unwrap();
+        newest.stood.is_some_and(|it| it.until == now) && newest.label == last
     };
     assert!(is_skipped().await);
 

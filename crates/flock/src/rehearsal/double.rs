@@ -53,7 +53,7 @@ impl Sketch {
         let description = flock.contents_to_boot(tx, entry).await?;
         let running = description.specs().filter(|vm| running.contains(&vm.name));
         let vms = Vec::from_iter(running.map(|vm| as_cloned(vm, mode)));
-        let age_s = protect::age_s(schedule.as_ref(), &flock, &entry.label, me);
+        let age_s = protect::age_s(&flock, &entry.label, me);
         let findings = Findings {
             snapshot: Some(entry.label.name.clone()),
             age_s: age_s.map(|age| age.max(0.)),

@@ -7,7 +7,7 @@ use format::Name;
 use site::{Damage, Reprieve};
 
 use super::{Keep, moves};
-use crate::records::{Entry, Fitness, Flock, Label, Schedule};
+use crate::records::{Entry, Fitness, Flock, Schedule};
 use crate::{Result, lock};
 
 #[derive(Default)]
@@ -54,7 +54,7 @@ impl Pruning {
         for entry in flock.snapshots.iter().filter(|entry| spares(entry)) {
             doomed.remove(&entry.label.id);
         }
-        let staying = own.iter().filter(|(label, _)| !doomed.contains(&label.id)).count() as u64;
+        let staying = own.iter().filter(|it| !doomed.contains(&it.0.label.id)).count() as u64;
         let held_back = staying.saturating_sub(rule.keep.count_among(own.iter().map(|it| it.0)));
         Ok(Self {
             held_back,
@@ -100,7 +100,7 @@ impl Pruning {
 fn among<'a>(
     graded: &[(&'a Entry, Fitness)],
     covers: impl Fn(&Entry) -> bool,
-) -> Vec<(&'a Label, Fitness)> {
+) -> Vec<(&'a Entry, Fitness)> {
     let covered = graded.iter().filter(|(entry, _)| entry.arriving.is_none() && covers(entry));
-    covered.map(|(entry, fitness)| (&entry.label, *fitness)).collect()
+    covered.copied().collect()
 }

@@ -15,7 +15,7 @@ use super::send::{self, Parcel};
 use super::together::together;
 use super::{Rider, is_settled};
 use crate::flocks::clock;
-use crate::protect::{idle, scheduler};
+use crate::protect::turn::{self, End};
 use crate::records::{Flock, SCHEDULED, Schedule};
 use crate::{Description, Flocks, Image, Result};
 
@@ -103,17 +103,13 @@ pub async fn list(
         return Ok(None);
     }
     schedule.cut = Some((moment.began, None));
-    if idle::note(flocks, tx, (&flock, &mut schedule), Some(description), moment.began).await? {
-        tx.put(path, &schedule);
-        return Ok(Some(None));
-    }
-    flock.put_snapshot(tx, &label, description, None);
-    let is_routine = send::is_routine(flocks, tx, &flock, &schedule, description).await?;
+    let end = turn::end(flocks, tx, (&mut flock, &mut schedule), &label, Some(description)).await?;
+    let is_routine =
+        end == End::Listed && send::is_routine(flocks, tx, &flock, &schedule, description).await?;
     if is_routine {
         schedule.copy = Some((label.id.clone(), moment.hold.id.clone()));
     }
     tx.put(path, &schedule);
-    scheduler::displace(tx, &mut flock, &flocks.name).await?;
     flock.save(tx);
     if !is_routine {
         return Ok(Some(None));

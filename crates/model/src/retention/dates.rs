@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::records::{Label, Stamp, unblurred};
+use crate::records::{Entry, Label, Stamp, Stood, unblurred};
 
 /// Numbers the minute, hour, day, week or month of a date.
 pub type Period = fn(Timestamp) -> i64;
@@ -32,18 +32,20 @@ fn unstepped(older: &Label, newer: &Label) -> Timestamp {
     shifted(newer.created, -step(older, newer))
 }
 
-/// The time that has surely passed between each snapshot and the last, from the last back. It is
-/// measured only between stamps of one clock, and no gap counts for more than `gap_max`.
-pub fn ages(labels: &[&Label], gap_max: SignedDuration) -> impl Iterator<Item = SignedDuration> {
+/// The time that has surely passed since each snapshot was the flock's state, until the last one was, from the last
+/// back. It is measured only between stamps of one clock, and no gap counts for more than `gap_max`.
+pub fn ages(entries: &[&Entry], gap_max: SignedDuration) -> impl Iterator<Item = SignedDuration> {
     let (mut newer, mut age) = (HashMap::new(), SignedDuration::ZERO);
-    labels.iter().rev().zip(0..).map(move |(label, place)| {
+    entries.iter().rev().zip(0..).map(move |(entry, place)| {
+        let Stood { until, stamp } = entry.last_stood();
         // Releases before 0.9.0 recorded only dates. One that is out of order measures nothing.
-        let time_ms = label.stamp.map_or(label.created.as_millisecond(), |it| it.steady_ms);
-        let (next_ms, next_age, next_place) = *newer.get(&run(label)).unwrap_or(&(time_ms, age, 0));
+        let time_ms = stamp.map_or(until.as_millisecond(), |it| it.steady_ms);
+        let run = stamp.map(|it| it.run);
+        let (next_ms, next_age, next_place) = *newer.get(&run).unwrap_or(&(time_ms, age, 0));
         if time_ms <= next_ms {
             let passed = SignedDuration::from_millis(next_ms.saturating_sub(time_ms));
             age = age.max(next_age + passed.min(gap_max * (place - next_place)));
-            newer.insert(run(label), (time_ms, age, place));
+            newer.insert(run, (time_ms, age, place));
         }
         age
     })

@@ -61,8 +61,7 @@ impl History {
     }
 
     fn prune(&mut self) {
-        let graded = self.flock.graded(&self.damage).into_iter();
-        let unkept = self.keep.unkept(&Vec::from_iter(graded.map(|(it, fit)| (&it.label, fit))));
+        let unkept = self.keep.unkept(&self.flock.graded(&self.damage));
         self.flock.snapshots.retain(|entry| !unkept.contains(&entry.label.id));
     }
 

@@ -1,5 +1,5 @@
 use super::*;
-use crate::records::{Rescue, Stamp};
+use crate::records::{Label, Rescue, Stamp};
 
 /// Snapshots made one after another, at these hours of 2027 and for these purposes.
 fn made(snapshots: &[(&str, &str)]) -> Vec<Label> {
@@ -12,9 +12,15 @@ fn made(snapshots: &[(&str, &str)]) -> Vec<Label> {
     labels
 }
 
+fn verdicts_of(keep: Keep, labels: &[Label]) -> Vec<bool> {
+    let entries = Vec::from_iter(labels.iter().cloned().map(Entry::new));
+    keep.verdicts(&Vec::from_iter(&entries))
+}
+
 fn kept(labels: &[Label], last: u32, daily: u32) -> Vec<bool> {
     let grade = |it: &Label| if it.saves_writes() { Fitness::SavedWrites } else { Fitness::Sound };
-    let graded = Vec::from_iter(labels.iter().map(|label| (label, grade(label))));
+    let entries = Vec::from_iter(labels.iter().cloned().map(Entry::new));
+    let graded = Vec::from_iter(entries.iter().map(|entry| (entry, grade(&entry.label))));
     let unkept = Keep { last, daily, ..Keep::NONE }.unkept(&graded);
     labels.iter().map(|label| !unkept.contains(&label.id)).collect()
 }
@@ -26,7 +32,7 @@ fn staying(keep: Keep, times: &str) -> Vec<usize> {
         ..crate::samples::label("a")
     };
     let labels = Vec::from_iter(times.split(' ').map(label));
-    let verdicts = keep.verdicts(&Vec::from_iter(&labels));
+    let verdicts = verdicts_of(keep, &labels);
     (0..labels.len()).filter(|at| verdicts[*at]).collect()
 }
 
@@ -60,8 +66,7 @@ fn weeks_start_on_monday_and_add_to_days() {
     // The 4th and the 11th are Mondays.
     let times = ["01-02T09", "01-03T23", "01-04T00", "01-10T23", "01-11T00", "01-12T00"];
     let labels = made(&times.map(|time| (time, "snap")));
-    let kept =
-        |daily, weekly| Keep { daily, weekly, ..Keep::NONE }.verdicts(&Vec::from_iter(&labels));
+    let kept = |daily, weekly| verdicts_of(Keep { daily, weekly, ..Keep::NONE }, &labels);
     assert_eq!(kept(0, 9), [false, true, false, true, false, true]);
     assert_eq!(kept(2, 2), [false, false, false, true, true, true]);
 }
@@ -124,7 +129,7 @@ fn a_step_back_into_the_last_snapshots_day_or_week_does_not_replace_it() {
     let times = ["01-10T18", "01-10T22", "01-10T10", "01-12T22"];
     let labels = made(&times.map(|time| (time, "snap")));
     for (daily, weekly) in [(2, 0), (0, 2)] {
-        let kept = Keep { daily, weekly, ..Keep::NONE }.verdicts(&Vec::from_iter(&labels));
+        let kept = verdicts_of(Keep { daily, weekly, ..Keep::NONE }, &labels);
         assert_eq!(kept, [false, true, true, true]);
     }
 }
