@@ -164,6 +164,7 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [What a copy knows of its home](standby.md) | Every save of a flock restates a bulletin, so no command can forget to tell the standby |
 | [Knowing that a failover would work](readiness.md) | A standby counts all its flocks in together, and keeps the answer |
 | [Priorities on a short link](priorities.md) | High copies go first, and a flock that outruns the link goes last. Link nodes give way gradually, since parts that leapt left the link half empty |
+| [One end for a turn](one-end-for-a-turn.md) | Jobs, waves and skipped turns end in one function, and a snapshot records until when it stood |
 | [Narrower rules](narrower-rules.md) | A site spares the snapshots that new rules would delete, unless that was agreed for it |
 | [Sound snapshots](sound-snapshots.md) | One function says what a snapshot is good for |
 | [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |

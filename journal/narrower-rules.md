@@ -26,3 +26,17 @@ An agreement is dropped by default: only a command writes it, for the sites that
 Without that, a change of priority behind a cut link would have undone a `--yes`.
 
 **Rules that 0.9.0 narrowed** were stored with nothing spared. So a site that had no part in them [looks again](bugs/loss-move-prunes-by-rules-that-last-release-narrowed.md) when it becomes the home.
+
+## An agreement says what was agreed
+
+`agreed` was a set of sites, and a site in it skipped every check. Two paths put a site there that nobody had counted: [a shorter interval](bugs/loss-shorter-interval-agrees-to-narrower-rules-for-lost-home.md), and a standby that the home believed had never held the flock.
+Both rest on the home's idea of the other site, which is wrong after a promotion or a restore.
+
+| Option | Verdict |
+|---|---|
+| Count at the standby for every shorter interval | Not built. `--every` would need `--yes` whenever the link is down |
+| A second set, of sites that agreed to a shorter interval | Not built. A site that still has an hour would lose its history to a change from a minute to 30 s |
+| Give a new standby no agreement | Not built. Its first copy can be whole before it stores the plan, and would then be spared for good |
+| **Store the home's assumption, and let the site check it** | Chosen. `Hastened` has the interval that was shortened, and `Since` the last snapshot before the plan. Only `Counted` skips the check |
+
+The sets that 0.10.0 stored may hold such a site, so they are not read. A standby that has yet to hear of a `--yes` at the upgrade keeps its snapshots.

@@ -17,6 +17,19 @@ Beside a high flock that wrote 1.5 times the link, no other copy got older than 
 
 Ten flocks fill no queue, so these figures are the link's order alone. The queues' order has only a unit test, and the separate 16 places for high flocks' cuts have none.
 
+## One burst
+
+A flock that had outrun the link once was allowed one interval of it for its next copy, which went last and so covered many intervals. [It never recovered](bugs/wrong-one-burst-leaves-urgent-flock-last-for-good.md). These were reasoned for that case's figures, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Judge every copy by the time that it covers, and still send the next one last | It recovers, but at an eighth of the link that copy takes 96 s, after the burst's 48 |
+| Begin every copy at its priority | A flock that writes 1.5 times the link gets most of it for half of each ever longer gap |
+| Foretell a copy's time from its size | A large copy's size is known only as an upper bound while it is walked |
+| **Judge by the time covered, and go last from the start only after two verdicts in a row** | Chosen. A flock that really outruns the link has its priority for part of one more copy |
+
+A flock that writes between half and all of the link can still stay last beside other work, once two copies in a row have outrun it.
+
 ## Parts that leapt left the link half empty
 
 **The problem.** At a quarter of the target's size, a backlog crossed at 131 MB/s with priorities and at 237 without, of 312 ([the run](where-the-time-goes.md#priorities-halve-the-link)).

@@ -1,6 +1,7 @@
 //! Pruning what nobody will ask for again: old jobs, old request ids and idle leases.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{Priority, Record, Txn};
@@ -30,6 +31,8 @@ const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
 /// Beyond this many of those the oldest go early, but not before [`KEEP_SCHEDULED_MIN`].
 const SCHEDULED_MAX: usize = 5000;
 const KEEP_SCHEDULED_MIN: SignedDuration = SignedDuration::from_mins(5);
+/// Of a flock's scheduled snapshots that did not go well, and of its copies, only this many stay for long.
+const SETBACKS_MAX: usize = 10;
 const DELETIONS_PER_COMMIT: usize = 256;
 
 /// When this node first saw each lease, by its id and [`Lease::touched`].
@@ -99,14 +102,22 @@ impl Flocks {
         Ok(())
     }
 
-    /// `keep` is for all but a schedule's jobs that went well.
+    /// `keep` is for all but a schedule's jobs that went well, or that others like them have followed.
     async fn prune_jobs(&self, now: Timestamp, keep: SignedDuration) -> Result<()> {
         let jobs = self.board.jobs().await?;
         let is_routine = |job: &Job| is_scheduled(&job.id) && job.outcome == Some(Outcome::Done);
         let ends = jobs.all.values().filter(|job| is_routine(job)).filter_map(|job| job.ended);
         let keep_routine = keep_scheduled(ends.map(|ended| now.duration_since(ended)).collect());
+        let setbacks = jobs.all.values().filter(|job| is_scheduled(&job.id) && !is_routine(job));
+        let repeats = repeats(setbacks.map(|job| &**job));
         let old = Vec::from_iter(jobs.all.values().filter(|job| {
-            let keep = if is_routine(job) { keep_routine } else { keep };
+            let keep = match job.task {
+                _ if is_routine(job) => keep_routine,
+                _ if !repeats.contains(&*job.id) => keep,
+                // No other site will ask about it.
+                Task::Snapshot { .. } => SignedDuration::ZERO,
+                _ => KEEP_SCHEDULED_MIN,
+            };
             let is_old = |time: Timestamp| now.duration_since(time) > keep;
             // A time from a clock that was ahead would make the horizon refuse every new job.
             let is_misdated = matches!(job.task, Task::Receive(_)) && !is_old(job.created);
@@ -134,6 +145,20 @@ impl Flocks {
         *known = keys.map(|key| (key.clone(), *known.get(&key).unwrap_or(&now))).collect();
         known.clone()
     }
+}
+
+/// The ids of all but the last [`SETBACKS_MAX`] that have ended, for each flock and kind.
+fn repeats<'a>(setbacks: impl Iterator<Item = &'a Job>) -> BTreeSet<&'a str> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for job in setbacks.filter(|job| job.ended.is_some()) {
+        alike.entry((job.flock.path(), job.task.partner())).or_default().push(job);
+    }
+    alike.values_mut().for_each(|jobs| jobs.sort_by_key(|job| Reverse(job.ended)));
+    alike
+        .into_values()
+        .flat_map(|jobs| jobs.into_iter().skip(SETBACKS_MAX))
+        .map(|job| &*job.id)
+        .collect()
 }
 
 fn keep_scheduled(mut ages: Vec<SignedDuration>) -> SignedDuration {

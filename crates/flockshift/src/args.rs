@@ -106,6 +106,9 @@ fn is_remote(path: &str) -> bool {
 
 /// Seconds, or a length with units such as `2m` or `1h 30m`.
 pub fn duration(text: &str) -> Result<Duration, String> {
+    if text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M") {
+        return Err("M could mean minutes or months; write 10m or 10months".into());
+    }
     let parsed = match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
         Err(_) => humantime::parse_duration(text).ok(),

@@ -313,50 +313,57 @@ async fn require_uncut(flocks: &Flocks, job: &Job) -> Result<()> {
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
     // A guest whose agent is silent must not end its flock's protection.
-    let vms::Cut { description, began, hold, left_out, is_unfrozen, unkept } =
-        &vms::cut_frozen(runner, purpose != SCHEDULED).await?;
-    let clock = runner.flocks.site_clock().await;
-    let record = |tx: Txn, mut job: Job| async move {
-        let mut flock = job.locked_flock(&tx).await?;
-        if let Some(hold) = hold {
-            disk::require_cut(&tx, hold, unkept).await?;
-        }
-        let label =
-            Label { is_unfrozen: *is_unfrozen, ..clock.label(&flock, *began, name, purpose) };
-        let is_whole = flock.arriving().is_none();
-        let is_excused = label.is_scheduled()
-            && runner.flocks.is_crowded_by_wrong_dates(&tx, &flock.key.project).await?;
-        if label.is_scheduled()
-            && let Some(mut schedule) = Schedule::find(&tx, &flock).await?
-        {
-            let both = (&mut flock, &mut schedule);
-            turn::end(&runner.flocks, &tx, both, &label, Some(description)).await?;
-            tx.put(&flock.key.path(), &schedule);
-        } else {
-            flock.require_free(&label.name)?;
-            flock.put_snapshot(&tx, &label, description, flock.arriving().cloned());
-        }
-        // The last snapshot may stand for a schedule's.
-        if let Some(entry) = flock.entry_mut(&label.id) {
-            OpenCut::note(&tx, &job.flock, entry, left_out)?;
-            entry.interim_of = matches!(job.task, Task::Send(_)).then(|| job.id.clone());
-            job.logical_bytes = entry.logical_bytes;
-            job.snapshot = Some(label.name.clone());
-        }
-        if is_whole && matches!(job.task, Task::Snapshot { .. }) {
-            job.finish(&tx, Some(flock), Outcome::Done);
-        } else {
-            job.unlock(&tx, Some(&mut flock));
-            job.save(&tx);
-            flock.save(&tx);
-        }
-        if !is_excused {
-            runner.flocks.enforce_quota(&tx).await?;
-        }
-        if is_scheduled(&job.id) {
-            scheduler::follow_up(&runner.flocks, &tx, &job.flock.path()).await?;
-        }
-        Ok((label.name, is_whole))
-    };
-    runner.update(record).await
+    let cut = &vms::cut_frozen(runner, purpose != SCHEDULED).await?;
+    let (flocks, clock) = (&runner.flocks, runner.flocks.site_clock().await);
+    let label = move |flock: &Flock| clock.label(flock, cut.began, name, purpose);
+    runner.update(|tx, job| async move { list(flocks, &tx, job, cut, label).await }).await
+}
+
+/// The commit of [`cut`].
+pub(crate) async fn list(
+    flocks: &Flocks,
+    tx: &Txn,
+    mut job: Job,
+    vms::Cut { description, hold, left_out, is_unfrozen, unkept, .. }: &vms::Cut,
+    label: impl FnOnce(&Flock) -> Label,
+) -> Result<(Name, bool)> {
+    let mut flock = job.locked_flock(tx).await?;
+    if let Some(hold) = hold {
+        disk::require_cut(tx, hold, unkept).await?;
+    }
+    let label = Label { is_unfrozen: *is_unfrozen, ..label(&flock) };
+    let is_whole = flock.arriving().is_none();
+    let is_excused =
+        label.is_scheduled() && flocks.is_crowded_by_wrong_dates(tx, &flock.key.project).await?;
+    if label.is_scheduled()
+        && let Some(mut schedule) = Schedule::find(tx, &flock).await?
+    {
+        let both = (&mut flock, &mut schedule);
+        turn::end(flocks, tx, both, &label, Some(description)).await?;
+        tx.put(&flock.key.path(), &schedule);
+    } else {
+        flock.require_free(&label.name)?;
+        flock.put_snapshot(tx, &label, description, flock.arriving().cloned());
+    }
+    // The last snapshot may stand for a schedule's.
+    if let Some(entry) = flock.entry_mut(&label.id) {
+        OpenCut::note(tx, &job.flock, entry, left_out)?;
+        entry.interim_of = matches!(job.task, Task::Send(_)).then(|| job.id.clone());
+        job.logical_bytes = entry.logical_bytes;
+        job.snapshot = Some(label.name.clone());
+    }
+    if is_whole && matches!(job.task, Task::Snapshot { .. }) {
+        job.finish(tx, Some(flock), Outcome::Done);
+    } else {
+        job.unlock(tx, Some(&mut flock));
+        job.save(tx);
+        flock.save(tx);
+    }
+    if !is_excused {
+        flocks.enforce_quota(tx).await?;
+    }
+    if is_scheduled(&job.id) {
+        scheduler::follow_up(flocks, tx, &job.flock.path()).await?;
+    }
+    Ok((label.name, is_whole))
 }

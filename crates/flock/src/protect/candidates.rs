@@ -13,7 +13,7 @@ use super::{Damages, age_s, inventory};
 use crate::homes::{comeback, fail_over};
 use crate::records::inventory::{Cover, Listed};
 use crate::records::plan::Scope;
-use crate::records::{Flock, Key, Remnant, Schedule};
+use crate::records::{CLOCK_SKEW_MAX, Flock, Key, Remnant, Schedule};
 use crate::{Flocks, Priority, Result};
 
 pub struct Candidate {
@@ -87,7 +87,9 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
             schedule: schedules.get(path).cloned(),
             has_copy: copy.is_some(),
             snapshot: None,
-            age_s: age_s.filter(|age_s| *age_s >= -super::CLOCK_SKEW_S_MAX).map(|it| it.max(0.)),
+            age_s: age_s
+                .filter(|age_s| *age_s >= -CLOCK_SKEW_MAX.as_secs_f64())
+                .map(|it| it.max(0.)),
         });
     }
 

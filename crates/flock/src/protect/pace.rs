@@ -1,13 +1,15 @@
 //! A transfer's precedence on the link, and finding the flocks that outrun it.
 //!
-//! A scheduled copy **outruns** the link if its share of the link's time comes to more than its interval.
-//! No order could keep such a flock fresh, so it goes last until a copy fits again. A copy that only
-//! waits for others uses no such time. See journal/priorities.md.
+//! A scheduled copy **outruns** the link if its share of the link's time comes to more than its [`allowance`], and
+//! then goes last. One burst of writes can do that. After two such copies in a row no order could keep the flock
+//! fresh, so it goes last until a copy fits again. A copy that only waits for others uses no such time. See
+//! journal/priorities.md.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use catalog::Txn;
+use format::Name;
 use link::{LinkError, Precedence, Transfer};
 use tokio::time::{Instant, sleep};
 
@@ -29,8 +31,45 @@ pub struct Pace<'a> {
     allowance: Option<Duration>,
     /// A first copy's size says nothing of how fast the flock changes.
     is_first: bool,
-    last_outran: bool,
+    last: Verdict,
     outruns: AtomicBool,
+}
+
+/// What a schedule keeps of its last copies.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Verdict {
+    outruns: bool,
+    keeps_outrunning: bool,
+}
+
+impl Verdict {
+    fn of(&Schedule { outruns, keeps_outrunning, .. }: &Schedule) -> Self {
+        Self { outruns, keeps_outrunning }
+    }
+
+    fn then(self, outruns: bool) -> Self {
+        Self { outruns, keeps_outrunning: outruns && self.outruns }
+    }
+
+    async fn store(self, tx: &Txn, path: &str) -> Result<()> {
+        let Self { outruns, keeps_outrunning } = self;
+        if let Some(schedule) = tx.get::<Schedule>(path).await? {
+            tx.put(path, &Schedule { outruns, keeps_outrunning, ..schedule });
+        }
+        Ok(())
+    }
+}
+
+/// For a wave's copy that has used more than its [`allowance`]. Jobs bring and judge the next.
+pub async fn note_outrun(tx: &Txn, path: &str) -> Result<()> {
+    Verdict::default().then(true).store(tx, path).await
+}
+
+/// How much of the link's time the next copy may use, at its standby `me`.
+pub fn allowance(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Duration> {
+    let Protection { every_s, age_s, .. } = view(schedule, flock, &site::Damage::default(), me)?;
+    // After an outage or a slow copy, one copy brings the changes of many intervals.
+    Some(Duration::from_secs_f64(every_s.max(age_s.unwrap_or(0.) * CATCHING_UP_SHARE)))
 }
 
 impl<'a> Pace<'a> {
@@ -41,26 +80,21 @@ impl<'a> Pace<'a> {
         };
         let (schedule, flock) =
             if is_scheduled(&job.id) { flocks.transact(read).await? } else { (None, None) };
-        let last_outran = schedule.as_ref().is_some_and(|it| it.outruns);
-        let allowance = schedule.zip(flock).and_then(|(schedule, flock)| {
-            let Protection { every_s, age_s, .. } =
-                view(&schedule, &flock, &site::Damage::default(), &flocks.name)?;
-            // After an outage, one copy brings the changes of many intervals.
-            let catching_up_s = age_s.filter(|_| !last_outran).unwrap_or(0.) * CATCHING_UP_SHARE;
-            Some(Duration::from_secs_f64(every_s.max(catching_up_s)))
-        });
+        let last = schedule.as_ref().map(Verdict::of).unwrap_or_default();
+        let allowance =
+            schedule.zip(flock).and_then(|(it, flock)| allowance(&it, &flock, &flocks.name));
         Ok(Self {
             runner,
             priority: job.priority,
             allowance,
             is_first: cargo.wanted.iter().all(|disk| disk.basis.is_none()),
-            last_outran,
+            last,
             outruns: AtomicBool::new(false),
         })
     }
 
     fn precedence(&self) -> Precedence {
-        let outruns = self.last_outran || self.outruns.load(Relaxed);
+        let outruns = self.last.keeps_outrunning || self.outruns.load(Relaxed);
         if outruns { Precedence::Last } else { precedence_of(self.priority) }
     }
 
@@ -72,7 +106,8 @@ impl<'a> Pace<'a> {
     ) -> Result<()> {
         let watch = async {
             if let Some(allowance) = self.allowance {
-                until_used(&self.runner.flocks, &self.runner.id, allowance).await;
+                let mut meter = Meter::start(&self.runner.flocks, &self.runner.id).await;
+                while meter.used(allowance).await < allowance {}
                 self.outruns.store(true, Relaxed);
                 let _tried_again_at_the_end = self.record().await;
             }
@@ -88,16 +123,11 @@ impl<'a> Pace<'a> {
     }
 
     async fn record(&self) -> Result<()> {
-        let outruns = self.outruns.load(Relaxed) && !self.is_first;
-        if outruns == self.last_outran {
+        let verdict = self.last.then(self.outruns.load(Relaxed) && !self.is_first);
+        if verdict == self.last {
             return Ok(());
         }
-        let store = |tx: Txn, job: Job| async move {
-            if let Some(schedule) = tx.get::<Schedule>(&job.flock.path()).await? {
-                tx.put(&job.flock.path(), &Schedule { outruns, ..schedule });
-            }
-            Ok(())
-        };
+        let store = |tx: Txn, job: Job| async move { verdict.store(&tx, &job.flock.path()).await };
         self.runner.update(store).await
     }
 }
@@ -110,22 +140,36 @@ pub fn precedence_of(priority: Priority) -> Precedence {
     }
 }
 
-/// Returns once the job has had as much of the link as if it had been alone on it for `time`.
-async fn until_used(flocks: &Flocks, job: &str, time: Duration) {
-    let look = async || {
-        let (stats, usage) = tokio::join!(flocks.link.stats(job), flocks.link.usage());
-        (Instant::now(), stats.link_bytes, usage.received_bytes.iter().sum::<u64>())
-    };
-    sleep(LOOK_PERIOD_MIN).await;
-    let (mut last, mut used) = (look().await, Duration::ZERO);
-    while used < time {
-        sleep(LOOK_PERIOD_MIN.max(time / LOOKS_PER_INTERVAL)).await;
-        let now = look().await;
+/// For how long a transfer would have had the link to itself, to get what it has.
+pub struct Meter<'a> {
+    flocks: &'a Flocks,
+    transfer: &'a str,
+    /// The time, the transfer's bytes and the site's.
+    last: (Instant, u64, u64),
+    used: Duration,
+}
+
+impl<'a> Meter<'a> {
+    pub async fn start(flocks: &'a Flocks, transfer: &'a str) -> Self {
+        sleep(LOOK_PERIOD_MIN).await;
+        Self { flocks, transfer, last: look(flocks, transfer).await, used: Duration::ZERO }
+    }
+
+    /// Waits for the next look, which comes in good time for `allowance`.
+    pub async fn used(&mut self, allowance: Duration) -> Duration {
+        sleep(LOOK_PERIOD_MIN.max(allowance / LOOKS_PER_INTERVAL)).await;
+        let now = look(self.flocks, self.transfer).await;
+        let last = std::mem::replace(&mut self.last, now);
         // The site's count falls when a link node restarts or does not answer.
         if now.2 > last.2 {
             let share = now.1.saturating_sub(last.1) as f64 / (now.2 - last.2) as f64;
-            used += (now.0 - last.0).mul_f64(share.min(1.));
+            self.used += (now.0 - last.0).mul_f64(share.min(1.));
         }
-        last = now;
+        self.used
     }
+}
+
+async fn look(flocks: &Flocks, transfer: &str) -> (Instant, u64, u64) {
+    let (stats, usage) = tokio::join!(flocks.link.stats(transfer), flocks.link.usage());
+    (Instant::now(), stats.link_bytes, usage.received_bytes.iter().sum())
 }

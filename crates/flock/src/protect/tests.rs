@@ -396,3 +396,46 @@ async fn a_schedule_without_a_place_in_the_backlog_neither_cuts_nor_copies_for_a
     assert_eq!(turn(0, scheduler::Leave::All).await, (true, true));
     assert_eq!(turn(61, scheduler::Leave::Wait).await, (true, true));
 }
+
+#[tokio::test]
+async fn an_agreement_covers_only_what_the_home_took_the_site_to_have() {
+    let (minute, hour) = (Duration::from_secs(60), Duration::from_secs(3600));
+    // What west has, what was agreed for a plan of ten seconds that keeps two, and whether west spares its snapshot.
+    for ((last, every), agreement, is_spared) in [
+        ((100, minute), Agreement::Counted, false),
+        ((2, minute), Agreement::Hastened(minute), false),
+        ((100, minute), Agreement::Hastened(minute), true),
+        ((2, hour), Agreement::Hastened(minute), true),
+        ((100, minute), Agreement::Since(None), false),
+        ((100, minute), Agreement::Since(Some(time())), true),
+    ] {
+        let (west, east) = (West::start().await, term(0, "east"));
+        west.put_copy(east.clone(), &[home(east.clone()).label_at(time(), None, SCHEDULED)]).await;
+        let (mut known, mut next) = (plan(1, last), plan(2, 2));
+        known.rule.as_mut().unwrap().every = every;
+        next.rule.as_mut().unwrap().every = Duration::from_secs(10);
+        next.agreements = [(name("west"), agreement)].into();
+        west.hear_plan(&east, &known).await;
+        west.hear_plan(&east, &next).await;
+        assert_eq!(
+            west.shop().await.snapshots[0].is_recalled,
+            is_spared,
+            "{last} {every:?} {agreement:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_time_that_an_earlier_release_noted_in_a_schedule_goes_to_its_snapshot() {
+    let (west, east) = (West::start().await, term(0, "east"));
+    let (label, until) = (home(east.clone()).label_at(time(), None, SCHEDULED), Timestamp::now());
+    west.put_copy(east, std::slice::from_ref(&label)).await;
+    let stored = Schedule { unchanged: Some((label.id, until)), ..Schedule::new(plan(1, 2)) };
+    west.flocks.catalog().put("acme/shop", &stored).await.unwrap();
+    let flocks = &west.flocks;
+    flocks
+        .transact(|tx| async move { scheduler::follow_up(flocks, &tx, "acme/shop").await })
+        .await
+        .unwrap();
+    assert_eq!(west.shop().await.snapshots[0].last_stood().until, until);
+}

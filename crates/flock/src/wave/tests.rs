@@ -10,10 +10,13 @@ use site::{Damage, Hold, HoldRecord};
 use super::receive::{Offer, Receiver};
 use super::together::together;
 use super::*;
+use crate::commands::snapshot;
+use crate::guests::vms;
 use crate::handover::{Standing, Term};
 use crate::pairing::partner::Partner;
 use crate::project::Quota;
-use crate::records::{Label, Plan, SCHEDULED};
+use crate::protect::scheduler::{self, Leave};
+use crate::records::{Failures, Job, Label, Plan, SCHEDULED, Task};
 use crate::samples::{West, cargo, flock, name, time};
 use crate::{Description, Keep};
 
@@ -181,5 +184,72 @@ async fn a_home_lists_only_a_cut_that_no_job_has_got_ahead_of() {
         assert_eq!(listed.await[0].is_some(), what == "nothing", "after {what}");
         let added = west.shop().await.snapshots.len() - count;
         assert_eq!(added, usize::from(what == "nothing"), "after {what}");
+    }
+}
+
+#[tokio::test]
+async fn a_job_a_wave_and_a_turn_that_asks_no_host_leave_equal_records() {
+    let [unchanged, changed] = rivals! { |tx, flock, schedule|
+        "unchanged" => {},
+        "changed" => flock.disks.as_mut().unwrap().vms[0].cpus += 1,
+    };
+    let [(_, failing)] = rivals! { |tx, flock, schedule| "a failure" => {
+        schedule.plan.rule.as_mut().unwrap().from = name("west");
+        (schedule.failures.cut, schedule.retries) = (Some("a host was down".into()), Some(1));
+    }};
+    // For each snapshot, whether it has stood for the turn, and whether its lock counts from the turn.
+    let stood = [(true, true)];
+    let followed = [(false, false), (false, true)];
+    for ((what, change), expected) in [(unchanged, &stood[..]), (changed, &followed[..])] {
+        for kind in ["job", "wave", "no host"] {
+            let west = West::start().await;
+            let (flocks, (.., hold)) = (&west.flocks, &west.put_protected("shop", "west").await);
+            flocks.has_many_schedules.store(true, std::sync::atomic::Ordering::Relaxed);
+            let lock = |tx: Txn| async move { flocks.lock_project(&tx, &name("acme"), 60).await };
+            flocks.transact(lock).await.unwrap();
+            west.meet(failing).await;
+            west.meet(change).await;
+            flocks
+                .transact(|tx| async move { take_turn(flocks, &tx, kind, hold).await })
+                .await
+                .unwrap();
+
+            let (shop, schedule) = (west.shop().await, flocks.catalog().get("acme/shop").await);
+            let left = shop.snapshots.iter().map(|it| (it.stood.is_some(), it.came_ms > 0));
+            assert_eq!(Vec::from_iter(left), expected, "{kind}, {what}");
+            let Schedule { failures, retries, .. } = schedule.unwrap().unwrap();
+            assert_eq!(
+                (failures, retries, shop.busy),
+                (Failures::default(), None, None),
+                "{kind}, {what}"
+            );
+        }
+    }
+}
+
+async fn take_turn(flocks: &Flocks, tx: &Txn, kind: &str, hold: &Hold) -> Result<()> {
+    let (mut flock, began) = (Flock::load(tx, &flock("shop").key).await?, Timestamp::now());
+    let description = flock.live()?.describe(tx).await?;
+    match kind {
+        "job" => {
+            let task = Task::Snapshot { name: None, rescue: None };
+            let mut job = Job::new(&flocks.name, &flock, task).scheduled();
+            job.seize(&mut flock);
+            flock.save(tx);
+            let (left_out, unkept) = Default::default();
+            let cut =
+                vms::Cut { description, began, hold: None, left_out, is_unfrozen: false, unkept };
+            snapshot::list(flocks, tx, job, &cut, next_label).await.map(drop)
+        }
+        "wave" => {
+            let schedule = Schedule::find(tx, &flock).await?.unwrap();
+            let rider =
+                Rider::new(tx, &flock, &schedule, schedule.plan.rule.as_ref().unwrap()).await?;
+            let moment = cut::Moment { hold, began, clock: flocks.site_clock().await };
+            cut::list(flocks, tx, &rider, (&cut::Disks::new(), &description), &moment)
+                .await
+                .map(drop)
+        }
+        _ => scheduler::act(flocks, tx, "acme/shop", began, Leave::All).await.map(drop),
     }
 }

@@ -6,7 +6,7 @@ use site::Damage;
 
 use super::dates::{Clocks, Lag};
 use super::*;
-use crate::records::{Entry, Flock, Rescue, SCHEDULED, Stamp};
+use crate::records::{Entry, Flock, Label, Rescue, SCHEDULED, Stamp};
 use crate::samples::{flock, name, time};
 
 const SEEDS: u64 = 1500;

@@ -193,3 +193,15 @@ fn what_differing_clocks_dated_without_stamps_stays_for_a_bounded_number_of_days
         assert_eq!(kept(&labels, 0, 3).into_iter().filter(|kept| *kept).count(), 3);
     }
 }
+
+#[test]
+fn a_snapshot_is_within_the_window_for_as_long_as_its_last_turn_is() {
+    let hours = ["00", "10", "11", "12", "13", "14"].map(|hour| format!("06-01T{hour}"));
+    let labels = made(&hours.each_ref().map(|hour| (&hour[..], "auto")));
+    let mut entries = Vec::from_iter(labels.into_iter().map(Entry::new));
+    let keep = Keep { within_s: 5 * 3600, ..Keep::NONE };
+    assert!(!keep.verdicts(&Vec::from_iter(&entries))[0]);
+    let until = "2027-06-01T09:00:00Z".parse().unwrap();
+    entries[0].stood = Some(crate::records::Stood { until, stamp: None });
+    assert!(keep.verdicts(&Vec::from_iter(&entries))[0]);
+}
