@@ -32,3 +32,8 @@ By its own date it is the last of hour 9, and stays at least as long as a snapsh
 ## The cost
 
 A skipped turn rewrites the flock's record and not only the schedule's, at both sites. The number of commits is the same. The record has about 400 bytes for each snapshot.
+
+## The older cases on the path for many
+
+90 cases that set a schedule were run with 51 more at each site, and 77 passed. Four of the others count or evacuate all of a site's flocks, and nine wait for snapshots of an idle flock, or for its cut to fail. None showed a bug.
+The checker for many flocks passed its 2,699 checks under brief faults, with 1,471 turns copied by waves.

@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -112,6 +113,19 @@ def scratch_folder() -> Iterator[Path]:
         yield Path(folder)
 
 
+def add_many_schedules(c: Cluster) -> None:
+    """Gives both sites enough idle schedules, in a project of their own, for waves and skipped turns."""
+    (image := c.scratch / "idle.raw").write_bytes(bytes(1 << 20))
+
+    def add(site: str, number: int) -> None:
+        flock = f"{site}{number}"
+        c.run("import", c.flock_file(site, flock, {"a": {"d": image}}), site, "--project", "many")
+        c.run("protect", f"{site}:{flock}", "--every", "1h", "--project", "many")
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(add, ["east", "west"] * 51, range(102)))
+
+
 @contextmanager
 def cluster(*flags: object) -> Iterator[Cluster]:
     program = binary()
@@ -119,6 +133,8 @@ def cluster(*flags: object) -> Iterator[Cluster]:
         running = Cluster(program, folder)
         try:
             running.dev("up", *flags)
+            if os.environ.get("MANY_SCHEDULES"):
+                add_many_schedules(running)
             yield running
         finally:
             keep_logs(running.home)
