@@ -44,8 +44,18 @@ pub(crate) struct DiskRecord {
     pub may_be_collected: bool,
     /// What the catalog had beside it when it was [loaded](Self::load), and so need not be written.
     #[serde(skip)]
-    stored: Option<Box<(Pin, Option<Donor>)>>,
+    stored: Option<Box<Stored>>,
 }
+
+#[derive(Clone, Debug)]
+struct Stored {
+    pin: Pin,
+    donor: Option<Donor>,
+    contents: Contents,
+}
+
+/// Where a disk's flushed writes are: its root, how far that has them, and the segments with the rest.
+type Contents = (Root, u64, Vec<u64>);
 
 fn is_first(edition: &u64) -> bool {
     *edition == 0
@@ -117,7 +127,10 @@ impl DiskRecord {
     /// Also forgets a transfer or a cut whose hold has closed.
     pub async fn load(tx: &Txn, id: &str) -> Result<Option<Self>, CatalogError> {
         let Some(mut record) = tx.get::<Self>(id).await? else { return Ok(None) };
-        record.stored = Some(Box::new((record.pin(), record.donor())));
+        record.stored = {
+            let (pin, donor, contents) = (record.pin(), record.donor(), record.contents());
+            Some(Box::new(Stored { pin, donor, contents }))
+        };
         if let Some(arriving) = &record.arriving
             && !is_open(tx, &arriving.transfer.hold.id).await?
         {
@@ -141,12 +154,20 @@ impl DiskRecord {
             Some(former) => tx.put(id, &Self { former, ..self.clone() }),
             None => tx.put(id, self),
         }
-        if stored.is_none_or(|stored| stored.0 != pin) {
+        // Flushes are confirmed on the word of this change, and segments are deleted.
+        if stored.is_some_and(|stored| stored.contents != self.contents()) {
+            tx.require_second_copy();
+        }
+        if stored.is_none_or(|stored| stored.pin != pin) {
             tx.put(&pin_key(id), &pin);
         }
-        if stored.is_none_or(|stored| stored.1 != donor) {
+        if stored.is_none_or(|stored| stored.donor != donor) {
             donor.inspect(|donor| tx.put(id, donor));
         }
+    }
+
+    fn contents(&self) -> Contents {
+        (self.root, self.journal.folded, self.journal.segments.iter().map(|it| it.id).collect())
     }
 
     fn pin(&self) -> Pin {
@@ -284,6 +305,7 @@ pub async fn create(
     let (replaced, restored) =
         futures::try_join!(tx.get::<DiskRecord>(id), tx.get::<Restored>(Restored::KEY))?;
     if let Some(replaced) = &replaced {
+        tx.require_second_copy();
         replaced.tell_holder(tx, id);
         replaced.former.inspect(|former| former.unpin(tx, id));
         close_fold_hold(tx, id);

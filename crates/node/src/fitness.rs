@@ -38,9 +38,10 @@ const PINGS: usize = 32;
 /// Why the node cannot work, if it cannot.
 type Fault = watch::Sender<Option<String>>;
 
-/// A storage node's store, and the data folders that it lies in.
+/// A storage node's store and journals, and the data folders that they lie in.
 pub(crate) struct Disks {
     pub store: Store,
+    pub journals: Option<disk::journal::Service>,
     pub folders: Vec<PathBuf>,
 }
 
@@ -135,13 +136,16 @@ fn report(fault: &Fault, found: Option<String>) {
     }
 }
 
-async fn watch_disks(Disks { store, folders }: Disks, fault: &Fault) {
-    let mut trials = Vec::from_iter(folders.into_iter().map(|dir| Trial { dir, file: None }));
+async fn watch_disks(Disks { store, journals, folders }: Disks, fault: &Fault) {
+    // The journals' folder may be a mount of its own.
+    let folders = folders.into_iter().chain(journals.as_ref().map(|it| it.folder().to_owned()));
+    let mut trials = Vec::from_iter(folders.map(|dir| Trial { dir, file: None }));
     loop {
         sleep(TRIAL_PERIOD).await;
-        let store = store.clone();
+        let (store, journals) = (store.clone(), journals.clone());
         let mut round = std::pin::pin!(rpc::joined(rpc::spawn_blocking(move || {
-            let tried = trials.iter_mut().try_for_each(Trial::run);
+            let tried = journals.as_ref().map_or(Ok(()), disk::journal::Service::check);
+            let tried = tried.and_then(|()| trials.iter_mut().try_for_each(Trial::run));
             (trials, tried.and_then(|()| store.check().map_err(|error| error.to_string())))
         })));
         let tried;
@@ -316,7 +320,7 @@ mod tests {
         let (cluster, dir) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
         let (_endpoint, _router, me) = cluster.listen("store").await;
         let store = Store::open(dir.path(), store::Options::default()).unwrap();
-        let disks = Disks { store, folders: vec![dir.path().to_owned()] };
+        let disks = Disks { store, journals: None, folders: vec![dir.path().to_owned()] };
         let damage = || std::fs::write(dir.path().join("index/damaged"), "").unwrap();
         falls(&cluster, me, Some(disks), damage).await;
         assert!(cluster.catalog().members().borrow().is_running(&"store".parse().unwrap()));

@@ -277,11 +277,12 @@ impl Node {
             disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
                 .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
         _ = started.set(service.clone());
+        let journals = service.clone();
         store.share_with_journals(move || service.bytes());
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
         let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
-        Ok(fitness::Disks { store, folders })
+        Ok(fitness::Disks { store, journals: Some(journals), folders })
     }
 
     /// Returns the endpoint for other sites.

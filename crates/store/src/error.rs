@@ -1,7 +1,5 @@
 use std::io;
 
-use rustix::io::Errno;
-
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
@@ -24,9 +22,4 @@ impl From<io::Error> for Error {
             _ => Self::Failed(error.to_string()),
         }
     }
-}
-
-/// Whether a bad sector or a damaged inode may have given this. It says nothing about the file's bytes.
-pub fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }

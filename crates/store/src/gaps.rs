@@ -59,6 +59,11 @@ impl Gaps {
         Ok(())
     }
 
+    /// Some of the log was left out of the replay, though it gave no error.
+    pub fn note_skipped_records(&self) {
+        self.were_met.store(true, Relaxed);
+    }
+
     pub fn were_met(&self) -> bool {
         self.were_met.load(Relaxed)
     }
@@ -120,27 +125,37 @@ impl Node {
         self.checkpoint_if(|ledger| !ledger.gaps.is_empty())
     }
 
-    /// The records come out of turn, so deletions and seals are left out, and each chunk gets a stamp
+    /// Takes in records out of turn. So deletions and seals are left out, and each chunk gets a stamp
     /// as high as any later raise gave it. That only delays collection.
+    pub fn regain<'a>(&self, records: impl Iterator<Item = Record<'a>>) -> Result<()> {
+        let highest = self.ledger.lock().highest_stamp;
+        let edits = records.filter_map(|Record { kind, entry, body }| {
+            let entry = Entry::unsealed(entry.id, entry.stamp.max(highest));
+            match kind {
+                Kind::Chunk => Some(Edit::Regain(entry, body)),
+                Kind::Raise => Some(Edit::Raise(entry)),
+                Kind::Start | Kind::Drop => None,
+            }
+        });
+        self.commit(edits).map(drop)
+    }
+
+    /// Has repair offer the other owners what was regained.
+    pub fn report_regained(&self) {
+        self.lost.lock().overflowed = true;
+        self.losses.send_modify(|_| ());
+    }
+
     fn fill(&self, gap: Gap) -> Result<()> {
         let _alone = self.compacting.lock();
         if !self.gaps.open.lock().contains(&gap) {
             return Ok(());
         }
         let take = |records: &[(Record, Place)]| {
-            let highest = self.ledger.lock().highest_stamp;
             let within = records.iter().filter(|(_, place)| {
                 place.offset < gap.end && gap.start < place.offset + place.bytes
             });
-            let edits = within.filter_map(|&(Record { kind, entry, body }, _)| {
-                let entry = Entry::unsealed(entry.id, entry.stamp.max(highest));
-                match kind {
-                    Kind::Chunk => Some(Edit::Regain(entry, body)),
-                    Kind::Raise => Some(Edit::Raise(entry)),
-                    Kind::Start | Kind::Drop => None,
-                }
-            });
-            self.commit(edits).map(drop)
+            self.regain(within.map(|(record, _)| *record))
         };
         let from = Position { pack: gap.pack, offset: gap.start.saturating_sub(RECORD_BYTES_MAX) };
         let mut stays = false;
@@ -150,9 +165,7 @@ impl Node {
         };
         self.packs.scan_to(from, gap.end, note, take)?;
         if !stays {
-            // The other owners have not been offered these.
-            self.lost.lock().overflowed = true;
-            self.losses.send_modify(|_| ());
+            self.report_regained();
             self.gaps.forget(gap)?;
             if self.usage().full {
                 // The next gap needs the slack that this one took.

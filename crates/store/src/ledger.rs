@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::edit::Slot;
 use crate::history::{Change, History};
-use crate::pack::{Gap, Position};
+use crate::pack::{Gap, PackName, Position};
 
 /// Digests are kept for each value of this many top bits of the prefix.
 pub const DIGEST_BITS: u32 = 14;
@@ -74,6 +74,10 @@ pub struct Ledger {
     /// up to 0.9.0 stored nothing.
     #[serde(skip)]
     pub gaps: BTreeSet<Gap>,
+    /// The packs that the last checkpoint accounts for. They are stored after the gaps, where releases
+    /// up to 0.10.0 stored nothing.
+    #[serde(skip)]
+    pub listed: Option<BTreeSet<PackName>>,
     /// Index entries and log bytes written since the last checkpoint.
     #[serde(skip)]
     pub unsaved: (u64, u64),

@@ -4,24 +4,18 @@
 //! kernel keeps its pages. Either is copied to a new file of the same name, so the index stays right.
 
 use std::collections::BTreeSet;
-use std::fs;
 
+use crate::Result;
 use crate::node::Node;
-use crate::{Error, Result};
 
 impl Node {
     /// Makes the folder hold what the index says, or reports the chunks that it cannot. An error
     /// means that the store must not be counted on yet.
     pub fn mend(&self) -> Result<()> {
         let _alone = self.mending.lock();
-        if !self.folder_lock.is_at(&self.dir) {
-            return Err(Error::Failed(format!("{} was deleted or replaced", self.dir.display())));
-        }
-        if fs::create_dir(self.dir.join("packs")).is_ok() {
-            fs::File::open(&self.dir)?.sync_all()?;
-        }
+        self.log.require_folder()?;
         let astray = self.packs.astray()?;
-        if self.log.is_unsound(&self.packs) {
+        if self.log.is_unsound() {
             let _writers = self.writers.lock();
             self.log.mend(&self.packs)?;
         }
@@ -30,14 +24,15 @@ impl Node {
             let copied = file.map(|file| self.packs.copy_back(pack, &file, None)).transpose()?;
             if copied.flatten().is_some() {
                 tracing::error!(pack, "a pack was deleted or replaced, and has been put back");
-            } else if self.ledger.lock().live_bytes(pack) > 0 {
-                tracing::error!(pack, "a pack was deleted, and its chunks need repair");
+            } else if self.ledger.lock().live_bytes(pack) == 0 {
+                self.disown_if_away(pack)?;
+            } else {
+                tracing::error!(pack, "a pack is missing, and its chunks need repair");
                 gone.insert(pack);
             }
         }
         self.drop_unreadable(&gone)?;
-        if !gone.is_empty() {
-            // Compaction forgets them, once a checkpoint has their raises and deletions.
+        if self.packs.has_strangers() {
             self.wake.signal();
         }
         Ok(())

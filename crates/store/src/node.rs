@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +20,7 @@ use crate::pack::{Found, Packs, Place, Position};
 use crate::recent::Latest;
 use crate::record::{BODY_BYTES_MAX, Record};
 use crate::recover::FolderLock;
+use crate::returned::Strangers;
 use crate::space::Space;
 use crate::unreadable::Listing;
 use crate::upkeep::Wake;
@@ -85,6 +86,9 @@ pub struct Node {
     pub checkpointing: Mutex<()>,
     pub compacting: Mutex<()>,
     pub mending: Mutex<()>,
+    /// A start may still take a pack that has gone for one that the index accounts for.
+    pub owes_checkpoint: AtomicBool,
+    pub strangers: Mutex<Strangers>,
     pub lost: Mutex<Lost>,
     /// Copies whose last read failed. They count as absent, but stay until they are replaced.
     pub unreadable: Mutex<HashMap<Fingerprint, Place>>,
@@ -92,7 +96,7 @@ pub struct Node {
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.
-    pub folder_lock: FolderLock,
+    pub _folder_lock: FolderLock,
 }
 
 impl Node {
@@ -137,6 +141,7 @@ impl Node {
 
     /// Returns the end of the log after the turn.
     fn take_turn(&self, edits: &[Prepared], present: &mut [bool]) -> Result<Position> {
+        self.log.require_folder()?;
         self.admit(edits.iter().map(|prepared| &prepared.edit))?;
         let writers = self.writers.lock();
         if self.log.end().offset >= self.space.pack_bytes {
@@ -222,6 +227,11 @@ impl Node {
         if !due(&self.ledger.lock()) {
             return Ok(());
         }
+        self.checkpoint()
+    }
+
+    /// The caller holds `checkpointing`.
+    pub fn checkpoint(&self) -> Result<()> {
         {
             let _writers = self.writers.lock();
             let mut ledger = self.ledger.lock();
@@ -236,11 +246,13 @@ impl Node {
     pub fn freeze(&self, ledger: &mut Ledger) {
         ledger.tidy();
         ledger.gaps = self.gaps.all();
+        ledger.listed = Some(self.packs.names());
         ledger.unsaved = (0, 0);
         self.index.freeze(ledger);
     }
 
     pub fn flush(&self) -> Result<()> {
+        self.log.require_folder()?;
         self.index.flush()?;
         self.wake.signal();
         while self.index.unmerged_runs() > UNMERGED_RUNS_MAX {
@@ -273,6 +285,7 @@ impl Node {
         if self.index.get(id)?.is_none_or(|slot| slot.place != place) {
             return Ok(());
         }
+        self.disown_if_away(place.pack)?;
         if self.write([Edit::DropAt(id, place)].into_iter())? == [false] {
             tracing::warn!(%id, pack = place.pack, offset = place.offset, "dropped a damaged copy");
             self.report_lost(id);

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
 
+use files::Anchor;
 use format::Fingerprint;
 
 use tokio::sync::watch::Sender;
@@ -15,9 +16,10 @@ use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
-use crate::pack::{Gap, Packs, Place, Position, has_left};
+use crate::pack::{Gap, Packs, Place, Position, names_in, require_packs};
 use crate::recent::Latest;
 use crate::record::{Kind, Record};
+use crate::returned::Found;
 use crate::space::Space;
 use crate::{Error, Options, Result};
 
@@ -27,12 +29,6 @@ const LOOK_UP_THREADS_MAX: usize = 16;
 
 /// Unlocks explicitly: a child that is being spawned shares the descriptor until it execs.
 pub struct FolderLock(File);
-
-impl FolderLock {
-    pub fn is_at(&self, dir: &Path) -> bool {
-        !has_left(&self.0, dir)
-    }
-}
 
 impl Drop for FolderLock {
     fn drop(&mut self) {
@@ -50,9 +46,11 @@ pub fn open(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node>
 
 fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node> {
     let folder_lock = claim(dir)?;
-    let packs = Packs::open(&dir.join("packs"))?;
-    _ = fs::remove_file(packs.draft_path());
+    require_packs(dir)?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
+    let found = Found::sort(&names_in(&dir.join("packs"))?, ledger.as_ref());
+    let packs = Packs::open(&dir.join("packs"), |name| found.log.contains(&name))?;
+    _ = fs::remove_file(packs.draft_path());
     let gaps = Gaps::open(&dir.join("gaps"), ledger.iter().flat_map(|it| &it.gaps))?;
     let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs, &gaps), Ok)?;
     folder_lock.0.sync_all()?;
@@ -60,7 +58,10 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         dir: dir.into(),
         space: Space::new(dir, options.capacity_bytes)?,
         options: options.clone(),
-        log: Log::after(ledger.replay_from.pack.max(packs.numbers().pop().unwrap_or(0))),
+        log: Log::after(
+            ledger.replay_from.pack.max(packs.highest_number()).max(found.highest_listed),
+            Anchor::new(&folder_lock.0, dir)?,
+        ),
         packs,
         gaps,
         index,
@@ -71,15 +72,25 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         checkpointing: Default::default(),
         compacting: Default::default(),
         mending: Default::default(),
+        owes_checkpoint: found.lacks_listed.into(),
+        strangers: Default::default(),
         lost: Default::default(),
         unreadable: Default::default(),
         listing_unreadable: Default::default(),
         losses: losses.clone(),
         wake: Default::default(),
-        folder_lock,
+        _folder_lock: folder_lock,
     };
     node.adjust_ballast();
     replay(&node)?;
+    if found.is_out_of_turn || node.packs.has_strangers() {
+        if node.packs.has_strangers() {
+            node.gaps.note_skipped_records();
+        }
+        // A full disk must still open.
+        node.checkpoint_if(|_| true).or_else(|e| if e == Error::Full { Ok(()) } else { Err(e) })?;
+        node.wake.signal();
+    }
     let used = node.ledger.lock().packs.clone();
     let short = used.into_iter().filter(|(pack, used)| node.packs.bytes(*pack) < used.end);
     node.drop_unreadable(&short.map(|(pack, _)| pack).collect())?;
@@ -105,6 +116,10 @@ fn claim(dir: &Path) -> Result<FolderLock> {
             return Err(Error::Refused(format!("{shown} is a `{found}`; run a newer release")));
         }
         _ => {
+            if !dir.join("index").try_exists()? {
+                fs::create_dir_all(dir.join("packs"))?;
+                folder.0.sync_all()?;
+            }
             fs::write(&path, FORMAT)?;
             File::open(path)?.sync_all()?;
             File::open(dir.join(".."))?.sync_all()?;

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use files::{is_displaced, is_unreadable};
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
@@ -19,7 +20,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::checked::{Checked, FailedRead};
 use super::fates::Fates;
-use super::file::is_unreadable;
 use super::format1;
 use super::loading::Loading;
 use super::mark::Mark;
@@ -118,7 +118,9 @@ impl DiskError {
 
     /// Whether the next start may be unable to use the file.
     pub fn endangers_the_file(&self) -> bool {
-        self.is_damage() || self.failed_read().is_some()
+        self.is_damage()
+            || self.failed_read().is_some()
+            || matches!(self, Self::Database(redb::Error::Io(error)) if is_displaced(error))
     }
 
     fn failed_read(&self) -> Option<&io::Error> {

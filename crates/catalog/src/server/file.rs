@@ -8,26 +8,21 @@
 use std::fs::{File, OpenOptions};
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use files::Anchor;
 use redb::{BackendError, StorageBackend};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
-use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
 const BLOCK_BYTES: u64 = 4096;
 /// A multiple of the largest unit in which the kernel caches a file, since it drops only whole ones.
 const SETTLE_BYTES: u64 = 8 << 20;
 const FULL_PAUSE: Duration = Duration::from_millis(200);
-
-/// A bad sector gives the first of these, and a damaged inode either of the others.
-pub fn is_unreadable(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
-}
 
 #[derive(Debug)]
 pub struct Reserve {
@@ -106,6 +101,7 @@ pub fn open(path: &Path) -> io::Result<File> {
 #[derive(Debug)]
 pub struct DatabaseFile {
     pub file: File,
+    pub anchor: Anchor,
     pub reserve: Arc<Reserve>,
 }
 
@@ -153,13 +149,8 @@ impl StorageBackend for DatabaseFile {
     }
 
     /// Never retried: after a failed sync the kernel may have dropped the writes.
-    /// A file that has been deleted or replaced would sync well, and be gone with the process.
     fn sync_data(&self) -> Result<(), BackendError> {
-        self.file.sync_data()?;
-        match self.file.metadata()?.nlink() {
-            0 => Err(io::Error::other("the catalog's file was deleted or replaced").into()),
-            _ => Ok(()),
-        }
+        Ok(self.anchor.sync(&self.file)?)
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use files::{Anchor, is_unreadable};
 use redb::Database;
 use rpc::Peer;
 use tokio_util::sync::CancellationToken;
@@ -155,7 +156,7 @@ pub fn give_up_file(dir: &Path) -> io::Result<()> {
 /// files in that, and the node as one with an empty disk.
 fn set_aside(dir: &Path, name: &str) -> io::Result<()> {
     match fs::rename(dir.join(DATABASE), dir.join(name)) {
-        Err(error) if file::is_unreadable(&error) => {}
+        Err(error) if is_unreadable(&error) => {}
         renamed => return renamed,
     }
     let dir = dir.canonicalize()?;
@@ -193,13 +194,14 @@ pub fn open(
     let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
     let path = dir.join(DATABASE);
     let attempt = |path: &Path| -> Result<Result<_, DiskError>, StartError> {
-        let file = file::open(path).map_err(|error| match file::is_unreadable(&error) {
+        let file = file::open(path).map_err(|error| match is_unreadable(&error) {
             true => StartError::Unreadable { dir: dir.to_owned(), cause: error.to_string() },
             false => io(error),
         })?;
         lock(dir, &file)?;
         sync(dir).map_err(io)?;
-        let file = DatabaseFile { file, reserve: reserve.clone() };
+        let anchor = Anchor::new(&file, path).map_err(io)?;
+        let file = DatabaseFile { file, anchor, reserve: reserve.clone() };
         file.settle().map_err(io)?;
         Ok(disk::open(file))
     };
@@ -216,8 +218,9 @@ pub fn open(
         if contents.is_empty() || awaited.exists() {
             match attempt(&file)? {
                 Ok(former) if former.1.last() > contents.last() => {
+                    drop((former, database));
                     fs::rename(&file, &path).and_then(|()| sync(dir)).map_err(io)?;
-                    (database, contents) = former;
+                    (database, contents) = attempt(&path)?.map_err(failed)?;
                 }
                 Err(error) if !error.is_damage() => return Err(failed(error)),
                 Ok(_) | Err(_) => {}

@@ -337,7 +337,7 @@ impl Voter {
             let image = self.machine.state.lock().image();
             if let Some(updates) = self.log.with(image) {
                 let outcome = rpc::spawn_blocking(move || folder::rewrite(&dir, updates)).await?;
-                tracing::warn!(?outcome, "writing the catalog's damaged file again from memory");
+                tracing::warn!(?outcome, "writing the catalog's file again from memory");
             }
         }
         let result = written.and(match fatal {

@@ -11,6 +11,7 @@ use site::{AdminError, Health, Site, State, Trouble};
 use super::chain::{Chain, Segment};
 use super::nodes::Nodes;
 use super::spread::{COPIES_MIN, Spread, is_staying, share_a_rack, takers};
+use super::wire::Refusal;
 use crate::DiskId;
 use crate::record::DiskRecord;
 
@@ -49,8 +50,11 @@ impl Record for Unreadable {
 /// As [`Site::health`], with the journals of live disks counted too.
 pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     let nodes = Nodes::new(site.clone());
-    let (health, mut full) = tokio::join!(Box::pin(site.health()), Box::pin(nodes.full()));
+    let (health, refusing) = tokio::join!(Box::pin(site.health()), Box::pin(nodes.refusing()));
     let (mut health, members) = (health?, nodes.members().await);
+    // One that refuses for another reason is about to count as down.
+    let full = refusing.into_iter().filter(|(_, refusal)| *refusal == Refusal::Full);
+    let mut full = Vec::from_iter(full.map(|(name, _)| name));
     full.retain(|name| !health.nodes.iter().any(|node| node.full && node.name == *name));
     if !full.is_empty() {
         let names = Vec::from_iter(full.iter().map(Name::as_str)).join(", ");
@@ -130,16 +134,20 @@ pub async fn ok_to_stop(site: &Site, node: &Name) -> Result<(), AdminError> {
     else {
         return Ok(());
     };
-    let full = nodes.full().await;
+    let refusing = nodes.refusing().await;
+    let full = Vec::from_iter(refusing.keys().cloned());
     let with_room = members.up_with_role(Role::Storage).filter(|it| !full.contains(&it.name));
     if !full.contains(node)
         && with_room.count() == COPIES_MIN
-        && let Some(full) = full.first()
+        && let Some((other, refusal)) = refusing.first_key_value()
     {
-        return Err(AdminError::Refused(format!(
-            "it is not safe to stop {node}: {full} has no room for journals, so writes would \
-                 stop; make room there first"
-        )));
+        let why = match refusal {
+            Refusal::Full => {
+                "has no room for journals, so writes would stop; make room there first"
+            }
+            _ => "cannot write journals, so writes would stop; its log says why",
+        };
+        return Err(AdminError::Refused(format!("it is not safe to stop {node}: {other} {why}")));
     }
     let best = best_spread(&members, &full);
     let needs_it = |copies: &Copies| {

@@ -51,7 +51,7 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
             tracing::warn!(%error, "cannot free the folded parts of journals");
         }
         if looked_for_owners.is_none_or(|at| at.elapsed() >= GAP_MAX) {
-            match delete_headless_orphans(&nodes, &shelf).await {
+            match delete_nameless_orphans(&nodes, &shelf).await {
                 Ok(()) => looked_for_owners = Some(Instant::now()),
                 Err(error) => tracing::warn!(%error, "cannot tell whose a damaged journal is"),
             }
@@ -111,9 +111,9 @@ async fn free_folded(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError>
     Ok(())
 }
 
-/// Such a file does not say whose it is, so every disk's record is read.
-async fn delete_headless_orphans(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError> {
-    let mut orphans = shelf.headless();
+/// Nothing here says whose these are, so every disk's record is read.
+async fn delete_nameless_orphans(nodes: &Nodes, shelf: &Arc<Shelf>) -> Result<(), DiskError> {
+    let mut orphans = shelf.nameless();
     if orphans.is_empty() {
         return Ok(());
     }

@@ -17,8 +17,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use files::{Anchor, is_unreadable};
 use parking_lot::Mutex;
 
+use super::file::{ReadAt, read_around_bad_sectors};
 use crate::entry::Entry;
 
 /// Appends go to parts while this much of their segment is unsynced.
@@ -48,7 +50,15 @@ struct State {
 #[derive(Clone)]
 pub(super) struct Part {
     pub range: Range<u64>,
-    pub file: Arc<File>,
+    file: Arc<File>,
+    origin: Origin,
+}
+
+#[derive(Clone)]
+enum Origin {
+    Made(Arc<Anchor>),
+    /// By an earlier process. Only these stretches of it are sound.
+    Found(Arc<[Range<u64>]>),
 }
 
 impl Parts {
@@ -60,26 +70,47 @@ impl Parts {
     ///
     /// After a power cut a part may have lost its bytes, though they had been copied and synced. So
     /// only its sound entries count, and those are the same wherever they lie.
-    pub fn recall(&self, synced: impl FnOnce() -> io::Result<u64>) -> io::Result<()> {
-        let files = match fs::read_dir(&self.dir) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            files => files?,
-        };
-        let mut state = State { copied_to: synced()?, ..State::default() };
-        for found in files {
-            let path = found?.path();
+    ///
+    /// A part that gives read errors is like one that a power cut took: nothing that only it has was flushed.
+    pub fn recall(&self, synced: u64) -> io::Result<()> {
+        let mut state = State { copied_to: synced, ..State::default() };
+        let paths = fs::read_dir(&self.dir).and_then(|all| all.map(|it| Ok(it?.path())).collect());
+        let paths: Vec<PathBuf> = unless_lost(&self.dir, paths)?.unwrap_or_default();
+        for path in paths {
             let name = path.file_stem().and_then(|name| name.to_str());
             let Some(start) = name.and_then(|name| name.parse().ok()) else { continue };
             if path.extension().is_some() {
                 state.dropped_to = state.dropped_to.max(start);
-            } else if start + path.metadata()?.len() > state.copied_to {
-                let range = start..Entry::sound_end(start, &fs::read(&path)?.into());
-                let file = Arc::new(File::open(path)?);
-                state.list.extend((!range.is_empty()).then_some(Part { range, file }));
+            } else {
+                state.list.extend(unless_lost(&path, Part::find(&path, start, synced))?.flatten());
             }
         }
         state.list.make_contiguous().sort_unstable_by_key(|part| part.range.start);
         *self.state.lock() = state;
+        Ok(())
+    }
+
+    /// Puts what a part has of `bytes`, which are from `position`, in its place.
+    pub fn lay_over(
+        &self,
+        part: &Part,
+        read: ReadAt,
+        bytes: &mut [u8],
+        position: u64,
+    ) -> io::Result<()> {
+        let stretches = match &part.origin {
+            Origin::Made(_) => std::slice::from_ref(&part.range),
+            Origin::Found(sound) => sound,
+        };
+        for range in stretches {
+            let start = range.start.max(position);
+            let end = range.end.min(position + bytes.len() as u64);
+            if start < end {
+                let within = (start - position) as usize..(end - position) as usize;
+                read(&part.file, &mut bytes[within], start - part.range.start)
+                    .map_err(|error| naming(&self.path(part.range.start), &error))?;
+            }
+        }
         Ok(())
     }
 
@@ -111,6 +142,10 @@ impl Parts {
             last.filter(|it| it.range.end == position && position < it.range.start + PART_BYTES);
         let mut part = last.map_or_else(|| self.create(position), Ok)?;
         let written = part.file.write_all_at(bytes, position - part.range.start);
+        let written = written.and_then(|()| match &part.origin {
+            Origin::Made(anchor) => anchor.check(),
+            Origin::Found(_) => unreachable!("only the process that made a segment appends to it"),
+        });
         part.range.end += bytes.len() as u64;
         let mut state = self.state.lock();
         if state.is_deleted {
@@ -126,10 +161,9 @@ impl Parts {
     fn create(&self, position: u64) -> io::Result<Part> {
         // If this fails, so does the next step.
         _ = fs::create_dir(&self.dir);
-        Ok(Part {
-            range: position..position,
-            file: Arc::new(File::create_new(self.path(position))?),
-        })
+        let file = Arc::new(File::create_new(self.path(position))?);
+        let origin = Origin::Made(Arc::new(Anchor::new(&file, self.path(position))?));
+        Ok(Part { range: position..position, file, origin })
     }
 
     fn path(&self, position: u64) -> PathBuf {
@@ -155,7 +189,7 @@ impl Parts {
             let state = self.state.lock();
             (state.list.clone(), state.copied_to)
         };
-        for Part { range, file } in parts {
+        for Part { range, file, .. } in parts {
             let wanted = range.start.max(copied_to)..range.end.min(end);
             if !wanted.is_empty() {
                 let mut bytes = vec![0; (wanted.end - wanted.start) as usize];
@@ -218,6 +252,47 @@ impl Parts {
         let _closed_unlocked = std::mem::take(&mut state.list);
         drop(state);
         delete_beside(&self.dir)
+    }
+}
+
+impl Part {
+    /// `None` if it has no sound entry beyond `synced`.
+    fn find(path: &Path, start: u64, synced: u64) -> io::Result<Option<Self>> {
+        let file = File::open(path)?;
+        let length = file.metadata()?.len();
+        if start + length <= synced {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; length as usize];
+        if let Err(error) = file.read_exact_at(&mut bytes, 0) {
+            tracing::error!(?path, %error, "cannot read all of a journal's part");
+            read_around_bad_sectors(&file, &mut bytes, 0)?;
+        }
+        let mut sound = Vec::<Range<u64>>::new();
+        for entry in Entry::decode_around_damage(start, &[bytes.into()], u64::MAX) {
+            match sound.last_mut().filter(|last| last.end == entry.position) {
+                Some(last) => last.end = entry.end(),
+                None => sound.push(entry.position..entry.end()),
+            }
+        }
+        let Some(end) = sound.last().map(|last| last.end) else { return Ok(None) };
+        Ok(Some(Self { range: start..end, file: file.into(), origin: Origin::Found(sound.into()) }))
+    }
+}
+
+fn naming(path: &Path, error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// `None` if the file or folder is missing, or the disk cannot read it.
+fn unless_lost<T>(path: &Path, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) if is_unreadable(&error) => {
+            tracing::error!(?path, %error, "cannot read the unsynced end of a journal");
+            Ok(None)
+        }
+        other => other.map(Some).map_err(|error| naming(path, &error)),
     }
 }
 

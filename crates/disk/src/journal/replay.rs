@@ -1,6 +1,6 @@
 //! Moving what an earlier process left in its flush log into the segments' own files.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -13,9 +13,17 @@ use super::ring::{Contents, PAGE_BYTES, Record, scan};
 use super::summary::{SUMMARY_BYTES, Summary};
 use super::wire::Doubt;
 
-/// Returns the `segments` that may still lack something that was flushed. With none, the log is spent.
+/// Who may still need the log. With nobody, it is spent.
+#[derive(Default)]
+pub(super) struct Needs {
+    /// The segments that may lack something that was flushed.
+    pub doubts: HashMap<u64, Doubt>,
+    /// Those that have no file. Most were deleted, but only the catalog can tell them from one that is away.
+    pub absent: HashSet<u64>,
+}
+
 /// It can be done again, and gives the same doubts unless an error has passed.
-pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Doubt> {
+pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> Needs {
     let (older, found) = (OlderLog::read(log), read(log));
     let mut contents = found.as_ref().map(|(bytes, _)| {
         let (ring, summary) = bytes.split_at(RING_BYTES);
@@ -50,7 +58,11 @@ pub(super) fn replay(log: &Path, segments: &[(u64, PathBuf)]) -> HashMap<u64, Do
         tracing::error!(?path, ?fault, "flushed writes may be missing from a journal segment");
         Some((*id, Doubt { flushed_to, may_reach, fault }))
     };
-    segments.iter().filter_map(replay_one).collect()
+    let doubts = segments.iter().filter_map(replay_one).collect();
+    let summarized = contents.iter().flat_map(Contents::summarized);
+    let mut absent = HashSet::from_iter(records.into_keys().chain(summarized));
+    segments.iter().for_each(|(id, _)| _ = absent.remove(id));
+    Needs { doubts, absent }
 }
 
 /// What a segment needs of the log.

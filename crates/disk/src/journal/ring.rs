@@ -112,6 +112,11 @@ pub(super) struct Contents<'a> {
 }
 
 impl Contents<'_> {
+    /// The segments that have records, even if damage hides those.
+    pub fn summarized(&self) -> impl Iterator<Item = u64> {
+        self.summary.iter().flat_map(|summary| summary.ends.keys().copied())
+    }
+
     /// No record of `segment` that damage hides goes beyond this position.
     pub fn may_hide_to(&self, segment: u64) -> u64 {
         match &self.summary {

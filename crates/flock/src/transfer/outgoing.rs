@@ -258,6 +258,10 @@ pub async fn record(
     for effect in effects {
         Box::pin(store(tx, job, flock.as_deref_mut(), effect)).await?;
     }
+    // The destination acts on a hand-over, so this site must not forget it.
+    if before.1.as_ref().zip(flock.as_ref()).is_some_and(|(was, is)| was.standing != is.standing) {
+        tx.require_second_copy();
+    }
     if *job != before.0 {
         job.save(tx);
     }
