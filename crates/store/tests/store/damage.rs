@@ -179,6 +179,8 @@ fn deleted_packs_are_put_back_if_they_are_open_and_reported_if_not() {
     store.put(&chunks(21..30), 1).unwrap();
     fs::remove_dir_all(dir.path().join("packs")).unwrap();
     assert!(store.put(&chunks(30..35), 1).is_err(), "a deleted file took chunks");
+    assert!(store.check().is_err() && store.take_lost().ids.is_empty(), "it may only be away");
+    fs::create_dir(dir.path().join("packs")).unwrap();
     store.check().unwrap();
     let (mut lost, mut unopened) = (store.take_lost().ids, ids(0..10));
     lost.sort();
