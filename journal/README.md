@@ -57,6 +57,7 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [A shelter for lost maps](shelter.md) | Collection goes on beside a locked snapshot that is damaged |
 | [Proof of absence](proof-of-absence.md) | Nothing is given up without the word of every storage node |
 | [A survey after restarts](survey-after-restarts.md) | Nodes that restart together are not taken on trust |
+| [Files that are away](files-that-are-away.md) | One check before every confirmation, and a list of packs in each checkpoint, so that one which returns is taken in |
 
 ## The catalog and membership
 

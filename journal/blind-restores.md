@@ -61,6 +61,9 @@ If the copy dies between the question and the entry, a repeat of the request wou
 The snapshot is then lost only if the second node died in that instant, the first restarted, and the first is lost for good before the second returns.
 That was a wrong guess: [the window was open at every snapshot](bugs/loss-two-node-site-confirms-snapshot-before-its-copy.md), and the debt is now stored.
 
+Snapshots alone were too few: [a flush rests on the listing of its segment](bugs/loss-two-node-site-forgets-flushed-writes-when-one-node-is-lost.md). Any change to a disk's root or segments now waits too,
+and so does either side of a hand-over. The disk's record decides that when it is saved, so no path can forget it. Other changes still go on alone, since `node remove --force` and a node's report of its own fault are among them.
+
 ## A removed voter that keeps its seat
 
 Refusing the removal was the other choice. It leaves a stolen voter just as able to vote, and a death just after the check would bring the same state back. So the removal stands, and the name stays shut until the seat is gone.

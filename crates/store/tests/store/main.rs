@@ -4,6 +4,7 @@ mod disks;
 mod golden;
 mod model;
 mod recovery;
+mod returned;
 
 use std::fs;
 use std::ops::{Range, RangeInclusive};

@@ -190,6 +190,62 @@ async fn no_new_log_takes_the_place_of_one_that_is_missed() {
     }
 }
 
+#[tokio::test]
+async fn a_log_is_kept_for_a_segment_that_is_away() {
+    for is_restarted in [false, true] {
+        let node = Stopped::new(false).await;
+        let file = node.dir.join(format!("{BUSY:016x}.segment"));
+        let away = node.dir.with_file_name("away");
+        fs::rename(&file, &away).unwrap();
+        let mut shelf = Shelf::open(&node.dir).unwrap();
+        assert_eq!(shelf.nameless(), [BUSY]);
+        fs::rename(away, file).unwrap();
+        if is_restarted {
+            shelf = Shelf::open(&node.dir).unwrap();
+        }
+        shelf.replay_again(BUSY);
+        assert_eq!(Streamed::recover(&shelf, 0).0, node.end);
+        assert!(!log_path(&node.dir).exists());
+    }
+}
+
+#[tokio::test]
+async fn a_log_goes_once_its_absent_segment_is_known_to_be_deleted() {
+    let node = Stopped::new(false).await;
+    fs::remove_file(node.dir.join(format!("{BUSY:016x}.segment"))).unwrap();
+    let shelf = Shelf::open(&node.dir).unwrap();
+    assert!(log_path(&node.dir).exists());
+    shelf.delete(BUSY).unwrap();
+    assert!(!log_path(&node.dir).exists() && shelf.nameless().is_empty());
+}
+
+#[tokio::test]
+async fn no_flush_rests_on_a_log_that_was_deleted_under_its_node() {
+    for flushes_after in [0, 1] {
+        let home = tempfile::tempdir().unwrap();
+        let dir = home.path().join("journal");
+        let (service, mut end) = (Service(Arc::new(Shelf::open(&dir).unwrap())), 0);
+        let shelf = &service.0;
+        let label = Label { disk: "d".into(), ticket: 0, start: 0 };
+        shelf.create(Create { segment: BUSY, label }).unwrap();
+        let marked = || shelf.get(BUSY).unwrap().sound_mark().unwrap().unwrap().position;
+        while marked() == end {
+            write_and_flush(shelf, BUSY, &mut end).await;
+        }
+        fs::remove_file(log_path(&dir)).unwrap();
+        for _ in 0..flushes_after {
+            write_and_flush(shelf, BUSY, &mut end).await;
+            assert_eq!(marked(), end);
+        }
+        while !shelf.log.has_failed() {
+            tokio::task::yield_now().await;
+        }
+        service.check().unwrap();
+        assert_eq!(marked(), end);
+        assert!(Shelf::open(&dir).unwrap().doubts.lock().is_empty());
+    }
+}
+
 #[derive(Clone, Debug)]
 enum Mishap {
     /// The files beside the folder are gone.
@@ -338,6 +394,16 @@ proptest! {
         shelf.delete(BUSY).unwrap();
         prop_assert_eq!((shelf.bytes(), fs::read_dir(dir).unwrap().count()), (0, 0));
     }
+}
+
+#[test]
+fn damage_to_a_folded_entry_of_a_part_costs_no_later_one() {
+    let mut node = Streamed::new();
+    (0..6).for_each(|_| node.append());
+    let part = node.shelf.path(BUSY).with_extension("parts").join(node.ends[4].to_string());
+    fs::File::options().write(true).open(part).unwrap().write_all_at(&[0; 512], 4096).unwrap();
+    let shelf = Shelf::open(&node.home.path().join("journal")).unwrap();
+    assert_eq!(Streamed::recover(&shelf, node.ends[5]).0, node.ends[6]);
 }
 
 #[test]
