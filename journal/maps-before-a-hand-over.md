@@ -42,6 +42,15 @@ That ends the wait for the top page. A base that the destination holds under ano
 The extra bytes are pages that a starting guest, or the preview, has fetched too. The one call cannot claim them, since only its reply says which they are. They come to 1 to 3% of a repeat move.
 I did not measure a flock of 3 TB.
 
+## What testers then broke
+
+| Fault | Options | Choice |
+|---|---|---|
+| The wait ended after 4 s, though bytes were arriving | Drop the time-out. But the launch holds the flock's lock, so a cut link would block `stop` and `salvage`. Or give up on silence. But a link that returns then lets `move` return without its pages | The launch is recorded after 4 s as before, with a note that pages are due. The source is told only once that is gone |
+| The one reply had pages that the destination held: 686 kB for a move of one block | Always send names first, which costs every move a round trip. Or guess from the destination's snapshots, which misses a cancelled copy | Names first, unless the pages code into 32 KiB. So at most that much crosses needlessly |
+| The reply stopped at 8 MiB without a word, and had no pages if the source had lost the basis | A larger bound would let gigabytes past the cap | The reply says whether it is complete. The rest comes through the link's usual tasks, and counts as due too |
+| A flock from a template had no basis | Take any basis whose top page the destination holds. That cannot be asked inside a transaction, and a basis that is not there would skip the boot set | The flock remembers the template's maps, and the destination looks for them among its own templates |
+
 ## Left
 
 A clone of a copy that is under way has no hand-over, and can still lack pages. Three cases that need a missing page now get it that way.

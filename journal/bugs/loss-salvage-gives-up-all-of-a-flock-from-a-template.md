@@ -1,11 +1,11 @@
-# A salvage gives up all of a flock that came from a template
+# A salvage gave up the template of a flock too
 
-A tester (a model) moved such a flock and lost its source. All 25 MB became holes, where 2.4 MB had changed. A plain clone of the same snapshot lost only those.
+**Found by** the developers, before 0.10.0.
 
-**Cause.** A flock from a template records no origin, and a move looks for bases only among the flocks of its own project. So the destination does not know that it has the rest.
+**How it showed.** The source was lost during a first move, and the template's blocks became holes, though both sites had it.
 
-**Open.** The fix is to let a published template be a base. That was not built. It may change what one project's move can learn of another's data.
+**Cause.** A flock from a template had no origin, so its move had no basis. Its changed pages did not cross early, and the salvage made no copied chunk again.
+
+**Fix.** The flock records the template's maps, and each cargo offers them. The destination takes those that one of its own templates has. A flock that 0.10.0 made has no such record. See [the decision](../maps-before-a-hand-over.md#what-testers-then-broke).
 
 **Test.** The case of this name.
-
-<!-- area: moves -->

@@ -37,14 +37,15 @@ impl Method for Miss {
     type Reply = Result<Vec<(Fingerprint, Packed)>, LinkError>;
 }
 
-/// Makes durable the pages in which these disks' maps differ from their bases', in one round trip.
+/// Makes durable the pages in which these disks' maps differ from their bases'. The reply says whether
+/// those are all.
 #[derive(Serialize, Deserialize)]
 pub struct FetchChanges {
     pub transfer: Transfer,
     pub disks: Vec<Disk>,
 }
 
-rpc::method!(FetchChanges, "link.changes.v1" -> Result<(), LinkError>);
+rpc::method!(FetchChanges, "link.changes.v2" -> Result<bool, LinkError>);
 
 /// Waits on another trip's claims.
 #[derive(Serialize, Deserialize)]

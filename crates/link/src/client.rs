@@ -88,13 +88,14 @@ impl Link {
             .unwrap_or_else(|_| Err(LinkError::stopping()))
     }
 
-    /// Brings the pages in which the maps differ from their bases', up to 8 MiB, in one round trip and
-    /// whatever the cap. Of a map with no basis it brings the top page and the first patches.
+    /// Brings the pages in which the maps differ from their bases', up to 8 MiB, in two round trips at most
+    /// and whatever the cap. Of a map with no basis it brings the top page and the first patches.
+    /// Returns false if it has left some for [`Self::bring_many_changes`].
     pub async fn bring_changes(
         &self,
         transfer: &Transfer,
         wanted: &[Wanted],
-    ) -> Result<(), LinkError> {
+    ) -> Result<bool, LinkError> {
         walk::changes::at_once(&self.crew, transfer, wanted).await
     }
 

@@ -45,7 +45,7 @@ async fn changes_cross_whole_and_alone_through_a_cut_and_a_lost_link_node() {
         let link = west.link();
         let bring = async || match are_many {
             true => link.bring_many_changes(transfer, all).await,
-            false => link.bring_changes(transfer, all).await,
+            false => link.bring_changes(transfer, all).await.map(|are_all| assert!(are_all)),
         };
         wire.cut();
         assert!(matches!(soon(bring()).await, Err(LinkError::Unavailable(_))));

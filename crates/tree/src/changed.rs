@@ -24,7 +24,8 @@ pub struct ChangedPage {
 pub struct ChangedPages {
     /// The maps' top pages come first, and each other page after its parent.
     pub pages: Vec<ChangedPage>,
-    /// False if some were left out to stay within [`PageLimits::bytes`].
+    /// False if some were left out to stay within [`PageLimits::bytes`], or for an earlier version that
+    /// cannot be read.
     pub is_complete: bool,
 }
 
@@ -44,6 +45,8 @@ struct Visit {
     earlier: Option<(Fingerprint, u8)>,
     /// The earlier version's patches and their lists. `None` if there is no such version.
     earlier_patches: Option<Arc<HashSet<Fingerprint>>>,
+    /// There is one, which cannot be read.
+    lacks_earlier: bool,
 }
 
 /// Each map comes with an earlier version, if it has one. One that `source` cannot read counts as none.
@@ -56,6 +59,7 @@ pub async fn changed_pages(
         join_all(Vec::from_iter(maps.iter().map(|&(root, earlier)| top(source, root, earlier))));
     let (mut due, mut seen) =
         (VecDeque::from_iter(tops.await.into_iter().flatten()), HashSet::new());
+    let is_complete = !due.iter().any(|visit| visit.lacks_earlier);
     let (mut pages, mut bytes) = (Vec::new(), 0);
     while !due.is_empty() {
         let mut visits = Vec::from_iter(due.drain(..due.len().min(PAGES_AT_ONCE)));
@@ -83,12 +87,13 @@ pub async fn changed_pages(
             pages.push(ChangedPage { page, earlier });
         }
     }
-    Ok(ChangedPages { pages, is_complete: true })
+    Ok(ChangedPages { pages, is_complete })
 }
 
 async fn top(source: &dyn ChunkSource, root: Root, earlier: Option<Root>) -> Option<Visit> {
     let (page, level) = (root.top?.page, root.level());
-    let mut visit = Visit { page, level, earlier: None, earlier_patches: None };
+    let mut visit =
+        Visit { page, level, earlier: None, earlier_patches: None, lacks_earlier: false };
     if let Some(earlier) = earlier.filter(|it| it.level() <= level) {
         let top = earlier.top.map(|top| top.page);
         if top == Some(page) {
@@ -104,6 +109,7 @@ async fn top(source: &dyn ChunkSource, root: Root, earlier: Option<Root>) -> Opt
             visit.earlier = top.map(|top| (top, earlier.level()));
             visit.earlier_patches = Some(Arc::new(patches));
         }
+        visit.lacks_earlier = visit.earlier_patches.is_none();
     }
     Some(visit)
 }
@@ -114,7 +120,7 @@ impl Visit {
     }
 
     fn below(&self, page: Fingerprint, level: u8, earlier: Option<(Fingerprint, u8)>) -> Self {
-        Self { page, level, earlier, earlier_patches: self.earlier_patches.clone() }
+        Self { page, level, earlier, earlier_patches: self.earlier_patches.clone(), ..*self }
     }
 
     fn patches(&self, branch: &Branch, first_bytes_left: &mut u64) -> Vec<Self> {

@@ -71,7 +71,7 @@ impl Flocks {
                 return Err(changed(key));
             }
             Some(first) => first.snapshot,
-            None => self.snapshot_if_running(key, once, None, Awaited::Commit).await?,
+            None => self.snapshot_if_running(key, once, None, Awaited::Whole).await?,
         };
         let export = self.pin_state(key, cut.as_ref(), true).await?;
         let digest = |it: &Description| xxh3_64(serde_json::json!(it).to_string().as_bytes());

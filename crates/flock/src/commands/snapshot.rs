@@ -27,6 +27,8 @@ pub enum Awaited {
     /// It is listed, so clones can start from it.
     Cut,
     Commit,
+    /// The same, and a stopped flock gets a snapshot too if it is still arriving.
+    Whole,
 }
 
 /// What a restore or a failover goes back to.
@@ -175,7 +177,9 @@ impl Flocks {
         let is_due = |tx: Txn| async move {
             let (earlier, flock) =
                 tokio::try_join!(once.earlier::<String>(&tx), Flock::load(&tx, key))?;
-            Ok(earlier.is_some() || (flock.standing.live && flock.mode().is_some()))
+            let awaits_rest = matches!(awaited, Awaited::Whole) && flock.arriving().is_some();
+            Ok(earlier.is_some()
+                || (flock.standing.live && (flock.mode().is_some() || awaits_rest)))
         };
         if !self.transact(is_due).await? {
             return Ok(None);
@@ -208,7 +212,7 @@ impl Flocks {
         let id = self.once(once, begin).await?;
         let job = match awaited {
             Awaited::Cut => self.progressed(&id, |job| job.snapshot.is_some()).await?,
-            Awaited::Commit => self.completed(&id).await?,
+            Awaited::Commit | Awaited::Whole => self.completed(&id).await?,
         };
         let name = job.snapshot.expect("a job that has made its cut names its snapshot");
         if job.outcome.is_none() {

@@ -116,6 +116,9 @@ impl Templates<'_> {
         identity::renew_macs(&tx, &key.project, &mut description).await?;
         let mut flock = Flock::new(key.clone(), random_id(), Standing::founded(&self.0.name));
         flock.set_disks(&tx, &description, None).await?;
+        let disks = draft.template.description.images();
+        flock.template =
+            disks.map(|(vm, disk, it)| (vm.clone(), disk.clone(), it.root.map())).collect();
         flock.begin_generation();
         self.0.begin_launch(&tx, flock, *disks_only, false, &[]).await
     }

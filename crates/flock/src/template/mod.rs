@@ -43,6 +43,13 @@ impl Template {
     }
 }
 
+/// The maps of all templates' disks. Every project may read them.
+pub(crate) async fn offered_maps(tx: &Txn) -> Result<std::collections::HashSet<format::Root>> {
+    let all = tx.list::<Template>("").await?;
+    let images = all.iter().flat_map(|(_, template)| template.description.images());
+    Ok(images.map(|(.., image)| image.root.map()).collect())
+}
+
 fn pin_key(name: &Name) -> String {
     format!("offered/{name}")
 }

@@ -8,9 +8,10 @@ use jiff::Timestamp;
 use link::Transfer;
 use site::Hold;
 
+use super::changes::ChangesDue;
 use super::destination::{Event, Stage};
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use super::{incoming, live, prepare, recheck, room};
+use super::{dependents, incoming, live, prepare, recheck, room};
 use crate::handover::{Arrival, Ask, Standing};
 use crate::homes::promote::latest_term;
 use crate::pairing::partner;
@@ -93,8 +94,17 @@ pub(super) async fn answer(
         }
     }
     let (key, lineage) = (&letter.flock, &letter.lineage);
-    let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
-    let report = flocks.transact(read).await?;
+    let read = |tx| async move {
+        let report = report(&tx, key, lineage, id, asked.until).await?;
+        let may_be_due = asked.until == Want::Launched && report.launched.is_none();
+        Ok((report, may_be_due && tx.get::<ChangesDue>(id).await?.is_some()))
+    };
+    let (mut report, are_due) = flocks.transact(read).await?;
+    if are_due {
+        let come = flocks.catalog().wait(id, |due: Option<&ChangesDue>| due.is_none());
+        _ = tokio::time::timeout(asked.until.patience(), come).await;
+        (report, _) = flocks.transact(read).await?;
+    }
     Ok(Report { received: Some((received, flocks.me.clone())), ..report })
 }
 
@@ -111,7 +121,10 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
     let listed = flock?.zip(task.target.as_ref());
     let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
     let launched = match (until, task.launched) {
-        (Want::Launched, Some(Ok(()))) => tx.get::<Placed>(id).await?.map(|placed| placed.0),
+        (Want::Launched, Some(Ok(()))) => {
+            let (placed, due) = tokio::try_join!(tx.get::<Placed>(id), tx.get::<ChangesDue>(id))?;
+            placed.filter(|_| due.is_none()).map(|placed| placed.0)
+        }
         _ => None,
     };
     let Incoming { arrival, round, reached, transfer, is_salvaged, .. } = task;
@@ -213,6 +226,14 @@ async fn apply(
         let networks = network::lack_of_networks(flocks, tx, &taking, &flock, cargo);
         refusal = lack_of_hosts(flocks)?.or(networks.await?);
         refusal = refusal.or(prepare::lack_of_seats(flocks, &taking, &flock, cargo).await);
+        let replaces_round = cargo.round > job.task.round && job.task.is_round_unfinished();
+        if refusal.is_none() && replaces_round && dependents::exist(tx, &job).await? {
+            refusal = Some(Error::Conflict(format!(
+                "a clone at site {} still needs an earlier round of this move, so the flock stays at its \
+                 source; move it again",
+                flocks.name
+            )));
+        }
     }
     let event = Event::Letter { asked, me: &flocks.me, refusal };
     Box::pin(incoming::record(tx, &mut job, is_here.then_some(&mut flock), event)).await?;

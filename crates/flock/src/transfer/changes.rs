@@ -1,25 +1,36 @@
 //! Having the changes to a move's maps cross early, so that a salvage gives up only blocks that changed.
 //!
-//! The destination fetches them in one round trip while it starts the guests, and says that they have
+//! The destination fetches them while it starts the guests, and tells the source that they have
 //! started only afterwards. If they are too many for that, most cross before the guests stop.
 //! See journal/maps-before-a-hand-over.md.
 
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Record, Txn};
 use format::{Name, Root};
-use link::{Link, LinkError, Transfer, Wanted};
+use link::{LinkError, Transfer, Wanted};
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 use tree::PageLimits;
 
 use super::cargo;
 use crate::records::{Cargo, Flock, Reached};
+use crate::repair::mend::stuck;
 use crate::{Description, Flocks};
 
-/// How long a launch or a preview waits for a link or a storage node that does not answer.
-const PATIENCE: Duration = Duration::from_secs(4);
-/// A failure may come after the pages have crossed, as if this site has lost a basis.
+/// How long a preview waits for their measure, and a launch keeps its flock locked for them.
+pub const PATIENCE: Duration = Duration::from_secs(4);
+/// While the source answers. A failure may come after the pages have crossed, as if this site has lost a basis.
 const TRIES_MAX: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The guests of the job of this key have started, and its changed pages have yet to come.
+#[derive(Serialize, Deserialize)]
+pub struct ChangesDue {}
+
+impl Record for ChangesDue {
+    const TABLE: &str = "job_changes_due";
+}
 
 /// At the source, for [`Cargo::has_many_changes`]. A wrong answer costs time, or leaves more to the hand-over.
 pub async fn are_many(
@@ -28,7 +39,8 @@ pub async fn are_many(
     to: &Name,
     now: Option<&Description>,
 ) -> bool {
-    if flock.origin.is_none() && !flock.committed().any(|entry| entry.shared.contains(to)) {
+    let is_first = flock.origin.is_none() && flock.template.is_empty();
+    if is_first && !flock.committed().any(|entry| entry.shared.contains(to)) {
         return false;
     }
     let read = |tx: Txn| async move {
@@ -61,23 +73,33 @@ pub fn previewed(before: &Cargo, reached: Reached, next: &Description) -> Vec<Op
     next.images().map(|image| earlier(image).filter(|root| brought.contains(root))).collect()
 }
 
-/// At the destination of a hand-over. What this fails to bring crosses with the rest.
-pub async fn bring(link: &Link, transfer: &Transfer, cargo: &Cargo) {
+/// At the destination of a hand-over. It waits for as long as bytes arrive, and through any silence, which
+/// it reports by cancelling `has_failed`. What a source that answers fails to give crosses with the rest.
+pub async fn bring(
+    flocks: &Flocks,
+    transfer: &Transfer,
+    cargo: &Cargo,
+    has_failed: &CancellationToken,
+) {
     let previewed = cargo.previewed.iter().copied().chain(std::iter::repeat(None));
     let since =
         |(it, preview): (&Wanted, Option<Root>)| Wanted { basis: preview.or(it.basis), ..*it };
     let wanted = &Vec::from_iter(cargo.wanted.iter().zip(previewed).map(since));
-    let bring = async {
-        for _ in 0..TRIES_MAX {
-            let brought = link.bring_changes(transfer, wanted).await;
-            let Err(LinkError::Unavailable(cause)) = brought else { break };
-            tracing::debug!(
-                job = transfer.id,
-                cause,
-                "the changed pages have not come; trying again"
-            );
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+    let bring = async || match flocks.link.bring_changes(transfer, wanted).await? {
+        true => Ok(()),
+        false => Box::pin(flocks.link.bring_many_changes(transfer, &cargo.wanted)).await,
     };
-    _ = tokio::time::timeout(PATIENCE, Box::pin(bring)).await;
+    let mut tries = 0;
+    while let Err(LinkError::Unavailable(cause)) = Box::pin(bring()).await {
+        tracing::debug!(job = transfer.id, cause, "the changed pages have not come; trying again");
+        tokio::time::sleep(RETRY_PAUSE).await;
+        if !stuck::answers(flocks, &transfer.from).await {
+            has_failed.cancel();
+            continue;
+        }
+        tries += 1;
+        if tries == TRIES_MAX {
+            return;
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Fetches the pages that a hand-over has changed, all in one round trip.
+//! Fetches the pages that a hand-over has changed: a few in one round trip, and more in two.
 //!
 //! It claims nothing, since it learns only from the reply which pages those are. So a guest that reads
 //! meanwhile may have a few of them sent a second time.
@@ -14,27 +14,45 @@ use crate::calls::FetchChanges;
 use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS};
 use crate::remote::Remote;
-use crate::wire::{AskChanges, Disk, PagePiece};
+use crate::wire::{AskChanges, AskPages, Changes, Disk, PagePiece, wire_bytes};
 use crate::{Class, LinkError, blocking};
 
 impl LinkNode {
     pub(super) async fn fetch_changes(
         self: &Arc<Self>,
         FetchChanges { transfer, disks }: FetchChanges,
-    ) -> Result<(), LinkError> {
+    ) -> Result<bool, LinkError> {
         let job = &self.job(&transfer).await?;
-        let asked = (disks.len() * size_of::<Disk>()) as u64 + CALL_OVERHEAD_BYTES;
+        let fetched = job.ended.run_until_cancelled(self.fetch_changes_for(job, disks)).await;
+        fetched.unwrap_or_else(|| Err(LinkError::Unavailable("the transfer has ended".into())))
+    }
+
+    async fn fetch_changes_for(&self, job: &Job, disks: Vec<Disk>) -> Result<bool, LinkError> {
         let pairing = &job.pairing;
-        let remote = pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok)?;
+        let remote = &pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok)?;
+        let count = |received, asked| {
+            self.traffic.count(Class::Demand, received, asked);
+            job.stats.lock().link_bytes += received + asked;
+        };
+        let asked = (disks.len() * size_of::<Disk>()) as u64 + CALL_OVERHEAD_BYTES;
         let reply = remote.call(&AskChanges(disks)).await;
-        let pieces = reply.map_err(|error| pairing.unreachable(error))??;
-        let bytes = pieces.iter().map(|(names, piece)| size_of_val(&names[..]) + piece.len());
-        let received = bytes.sum::<usize>() as u64 + CALL_OVERHEAD_BYTES;
-        self.traffic.count(Class::Demand, received, asked);
-        job.stats.lock().link_bytes += received + asked;
-        let landing =
-            Vec::from_iter(pieces.into_iter().map(|it| self.land_pages(job, &remote, it)));
-        futures::future::try_join_all(landing).await.map(drop)
+        let Changes { mut pieces, names, is_complete } =
+            reply.map_err(|error| pairing.unreachable(error))??;
+        count(wire_bytes(&pieces, &names), asked);
+
+        let ids = Vec::from_iter(names.iter().map(|(id, _)| *id));
+        let held =
+            if ids.is_empty() { Vec::new() } else { self.site.have(&ids, job.floor()).await? };
+        let lacked = names.into_iter().zip(held).filter(|(_, is_held)| !is_held);
+        let lacked = Vec::from_iter(lacked.map(|(name, _)| name));
+        if !lacked.is_empty() {
+            let asked = wire_bytes(&[], &lacked);
+            let reply = remote.call(&AskPages(lacked)).await;
+            pieces = reply.map_err(|error| pairing.unreachable(error))??;
+            count(wire_bytes(&pieces, &[]), asked);
+        }
+        let landing = Vec::from_iter(pieces.into_iter().map(|it| self.land_pages(job, remote, it)));
+        futures::future::try_join_all(landing).await.map(|_| is_complete)
     }
 
     async fn land_pages(

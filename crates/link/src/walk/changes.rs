@@ -20,8 +20,13 @@ use crate::{Class, LinkError, Transfer, Wanted, maps};
 const TASKS_PER_NODE: usize = 64;
 const PATCHES_PER_TASK: usize = 32;
 
-/// For a hand-over. It takes one round trip, or none if no map lacks anything, and ignores the cap.
-pub async fn at_once(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
+/// For a hand-over. It takes up to two round trips, and ignores the cap. Returns false if it has left
+/// some for [`in_bulk`].
+pub async fn at_once(
+    crew: &Crew,
+    transfer: &Transfer,
+    wanted: &[Wanted],
+) -> Result<bool, LinkError> {
     let (site, floor) = (&crew.site, transfer.hold.floor);
     let changed = wanted.iter().filter(|it| it.basis != Some(it.root));
     let (disks, tops): (Vec<_>, Vec<_>) =
@@ -35,7 +40,7 @@ pub async fn at_once(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Res
     let disks = try_join_all(Vec::from_iter(unsealed.map(if_due))).await?;
     let disks = Vec::from_iter(disks.into_iter().flatten());
     if disks.is_empty() {
-        return Ok(());
+        return Ok(true);
     }
     let fetch = FetchChanges { transfer: transfer.clone(), disks };
     // No guest waits for it, so a second node is asked only once the first has failed.

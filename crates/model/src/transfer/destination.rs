@@ -79,6 +79,13 @@ pub enum Effect<'a> {
     EndRun,
 }
 
+impl Incoming {
+    /// Whether the round is a snapshot that has yet to arrive whole.
+    pub fn is_round_unfinished(&self) -> bool {
+        self.target.is_some() && self.reached != Reached::Committed
+    }
+}
+
 impl Job<Incoming> {
     pub fn stage(&self) -> Stage {
         match (&self.task.transfer, self.task.arrival) {
@@ -162,7 +169,8 @@ impl<'a> Destination<'_, 'a> {
     fn read(&mut self, asked: &'a JobLetter, me: &Name, refusal: Option<Error>) -> Result<()> {
         let (task, part) = (&self.job.task, self.job.reported_part());
         // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
-        let is_free = task.target.is_none() || task.reached == Reached::Committed;
+        // A hand-over cannot wait for that. It replaces the snapshot, or is refused if anything depends on that.
+        let is_free = !task.is_round_unfinished() || matches!(asked.ask, Ask::Take(_));
         let next = asked.cargo.as_ref().filter(|cargo| cargo.round > task.round && is_free);
         match (self.job.stage(), part, &asked.ask) {
             _ if let Some(word) = &asked.outcome => self.follow(|job| job.hear(word)),
