@@ -19,7 +19,8 @@ use crate::{DiskState, Disks, LiveDisk};
 /// Starts a node's journal service. Call it from a [`site::testing::Hook`].
 pub fn serve_journal(node: &Node) {
     let (dir, name) = (node.dir.join("journal"), node.name.clone());
-    crate::journal::serve(&dir, name, node.site.clone(), &node.router, node.stop.clone()).unwrap();
+    crate::journal::serve(&dir, None, name, node.site.clone(), &node.router, node.stop.clone())
+        .unwrap();
 }
 
 /// A site whose storage nodes all keep journals.

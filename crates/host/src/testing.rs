@@ -80,7 +80,7 @@ impl Cluster {
     pub async fn start(nodes: usize, config: Config) -> Self {
         let hook = move |node: &Node| {
             let (name, site, stop) = (node.name.clone(), node.site.clone(), node.stop.clone());
-            disk::journal::serve(&node.dir.join("journal"), name, site, &node.router, stop)
+            disk::journal::serve(&node.dir.join("journal"), None, name, site, &node.router, stop)
                 .unwrap();
             agent(node, Link::connect(node.site.clone()), config.clone());
         };

@@ -141,6 +141,11 @@ impl Folder {
         self.0.join(MARK)
     }
 
+    /// The file by which a storage node knows an old copy of a journal.
+    pub(crate) fn journal_witness(&self) -> PathBuf {
+        self.0.join("journal-witness")
+    }
+
     pub(crate) fn unreported_recovery(&self) -> anyhow::Result<Option<Unreported>> {
         self.json_or_default(RECOVERY)
     }

@@ -144,8 +144,11 @@ async fn serve(
     let mut node = Node { settings, site, doorman, router, stop, vital, simulator };
 
     let presented = Arc::new(Presented::new(&identity)?);
-    let disks =
-        node.settings.has(Role::Storage).then(|| node.start_storage(journals)).transpose()?;
+    let disks = node
+        .settings
+        .has(Role::Storage)
+        .then(|| node.start_storage(&folder, journals))
+        .transpose()?;
     let me = node.settings.name.clone();
     tokio::spawn(crate::recover::forget_reported(folder.clone(), catalog.clone()));
     tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, known));
@@ -263,6 +266,7 @@ impl Node {
 
     fn start_storage(
         &self,
+        folder: &Folder,
         started: &OnceLock<disk::journal::Service>,
     ) -> anyhow::Result<fitness::Disks> {
         let Self { settings, site, router, stop, .. } = self;
@@ -272,16 +276,22 @@ impl Node {
             store::Options { capacity_bytes, upkeep_thread: has_threads, ..Default::default() };
         let open = || Store::open_across(&data::store_dirs(settings), options);
         let store = if has_threads { tokio::task::block_in_place(open) } else { open() }?;
-        let journals = dir.join("journal");
-        let service =
-            disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
-                .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        let (journals, witness) = (dir.join("journal"), folder.journal_witness());
+        let service = disk::journal::serve(
+            &journals,
+            Some(&witness),
+            me.clone(),
+            site.clone(),
+            router,
+            stop.clone(),
+        )
+        .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
         _ = started.set(service.clone());
         let journals = service.clone();
         store.share_with_journals(move || service.bytes());
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
-        let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
+        let folders = settings.data_folders().into_iter().map(|it| it.data_dir).collect();
         Ok(fitness::Disks { store, journals: Some(journals), folders })
     }
 

@@ -192,7 +192,7 @@ async fn backup(
     })?;
     let mut text = api.flocks.backup_text().boxed();
     // Any later failure can only cut the reply off.
-    let start = text.try_next().await?.map(Ok);
+    let start = disk::journal::keep_for_backup(&api.site, text.try_next()).await?.map(Ok);
     let text = stream::iter(start).chain(text).map_err(std::io::Error::other);
     let Some(key) = key else {
         return Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(text)));

@@ -118,6 +118,17 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     Ok(health)
 }
 
+/// Runs `backup`, and has the journals that it lists keep all their entries. A restore can then read each
+/// from the backup's root onward, for as long as its segment lasts.
+pub async fn keep_for_backup<T>(site: &Site, backup: impl Future<Output = T>) -> T {
+    let nodes = Nodes::new(site.clone());
+    nodes.keep_folded().await;
+    let taken = backup.await;
+    // For the segments that were made in between.
+    nodes.keep_folded().await;
+    taken
+}
+
 /// What every segment of a healthy site has. A rack that is down is reported as that.
 fn best_spread(members: &Members, full: &[Name]) -> Spread {
     let up = takers(members).filter(|node| members.is_up(&node.name) && !full.contains(&node.name));

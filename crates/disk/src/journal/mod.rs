@@ -30,11 +30,12 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod wire;
+mod witness;
 mod writer;
 
 pub(crate) use chain::{Chain, Segment};
 pub(crate) use copies::Unreadable;
-pub use copies::{health, ok_to_forget, ok_to_stop};
+pub use copies::{health, keep_for_backup, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::{Remains, recover, remains};
 pub use service::{Service, serve};

@@ -45,6 +45,7 @@ struct State {
     dropped_to: u64,
     dropped_bytes: u64,
     is_deleted: bool,
+    keeps_folded: bool,
 }
 
 #[derive(Clone)]
@@ -120,6 +121,20 @@ impl Parts {
 
     pub fn dropped_to(&self) -> u64 {
         self.state.lock().dropped_to
+    }
+
+    /// From now on no part is dropped, and none should be made.
+    pub fn keep_folded(&self) {
+        self.state.lock().keeps_folded = true;
+    }
+
+    /// For a node that is full.
+    pub fn stop_keeping_folded(&self) {
+        self.state.lock().keeps_folded = false;
+    }
+
+    pub fn keeps_folded(&self) -> bool {
+        self.state.lock().keeps_folded
     }
 
     /// How many of the segment's bytes take no room.
@@ -304,7 +319,8 @@ impl State {
     }
 
     fn last_before(&self, position: u64) -> Option<u64> {
-        Some(self.list[self.count_before(position).checked_sub(1)?].range.end)
+        let last = self.count_before(position).checked_sub(1).filter(|_| !self.keeps_folded)?;
+        Some(self.list[last].range.end)
     }
 }
 
