@@ -21,7 +21,8 @@ Any failure to look counts as a failure to confirm. It does not see a file that 
 What follows differs, since each owner has something else to save from. A journal closes the segment, and the host or the janitor makes another from the open files.
 The catalog has all in memory, and writes it again. The store has neither, so it stops until its folder is back.
 
-COST
+A check is one `statx`. By itself on ext4, at a load of 130, its median was 3.8 µs beside 247 µs for the `fdatasync` before it. A small flush makes three with its append, so it costs about 5% of one sync.
+I did not time whole flushes before and after.
 
 ## A pack that returns
 

@@ -47,4 +47,5 @@ The 16 streams gained nothing: each got 12 MiB/s here, so its bytes were a secon
 ## Costs
 
 - A flush after a stream has up to 64 MiB to copy and sync, not 8. So has a new segment's backlog.
-- After a restore of the catalog, a disk that has had a stream since the backup goes back to the backup's root. That used to take 256 MiB of writes, and now about 16.
+- After a restore of the catalog, a disk that has had a stream since the backup goes back to the backup's root. That used to take 256 MiB of writes, and then about 16.
+  That [lost flushed writes](bugs/loss-stream-after-backup-costs-the-restored-disk-its-journal.md), so a backup now turns parts off for the segments that it lists.
