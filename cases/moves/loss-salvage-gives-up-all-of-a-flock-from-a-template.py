@@ -1,4 +1,3 @@
-# Expected to fail: If its source is lost during a first move, a flock from a template that both sites have loses the template's blocks too.
 """A salvage after a move gives up the unchanged blocks of a flock that came from a template which both sites have.
 
 In the control the flock is a clone of the template's snapshot, and loses only the blocks that it wrote."""

@@ -434,7 +434,7 @@ fn summarise(task: &Task) -> Summary {
             Summary { kind, step, offered: outgoing.round_heard > 0, launched, whole }
         }
         Task::Receive(incoming) => {
-            let launched = incoming.launched == Some(Ok(()));
+            let launched = incoming.counts_as_launched();
             let taken = incoming.arrival == Some(Arrival::Taken);
             let step = match (taken, &incoming.target) {
                 (false, _) if incoming.stopped.is_some() => "giving the flock back to its source",

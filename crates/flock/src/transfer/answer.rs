@@ -8,7 +8,6 @@ use jiff::Timestamp;
 use link::Transfer;
 use site::Hold;
 
-use super::changes::ChangesDue;
 use super::destination::{Event, Stage};
 use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{dependents, incoming, live, prepare, recheck, room};
@@ -94,17 +93,8 @@ pub(super) async fn answer(
         }
     }
     let (key, lineage) = (&letter.flock, &letter.lineage);
-    let read = |tx| async move {
-        let report = report(&tx, key, lineage, id, asked.until).await?;
-        let may_be_due = asked.until == Want::Launched && report.launched.is_none();
-        Ok((report, may_be_due && tx.get::<ChangesDue>(id).await?.is_some()))
-    };
-    let (mut report, are_due) = flocks.transact(read).await?;
-    if are_due {
-        let come = flocks.catalog().wait(id, |due: Option<&ChangesDue>| due.is_none());
-        _ = tokio::time::timeout(asked.until.patience(), come).await;
-        (report, _) = flocks.transact(read).await?;
-    }
+    let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
+    let report = flocks.transact(read).await?;
     Ok(Report { received: Some((received, flocks.me.clone())), ..report })
 }
 
@@ -120,12 +110,9 @@ pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -
     let (part, Job { task, downtime_s, .. }) = (job.reported_part(), job);
     let listed = flock?.zip(task.target.as_ref());
     let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
-    let launched = match (until, task.launched) {
-        (Want::Launched, Some(Ok(()))) => {
-            let (placed, due) = tokio::try_join!(tx.get::<Placed>(id), tx.get::<ChangesDue>(id))?;
-            placed.filter(|_| due.is_none()).map(|placed| placed.0)
-        }
-        _ => None,
+    let launched = match until == Want::Launched && task.counts_as_launched() {
+        true => tx.get::<Placed>(id).await?.map(|placed| placed.0),
+        false => None,
     };
     let Incoming { arrival, round, reached, transfer, is_salvaged, .. } = task;
     let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
@@ -154,7 +141,7 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
             Want::Reached(reached) => {
                 job.part().is_some() || (task.round, task.reached) >= (asked.round, reached)
             }
-            Want::Launched => task.launched.is_some(),
+            Want::Launched => task.counts_as_launched() || matches!(task.launched, Some(Err(_))),
             Want::Closed | Want::ClosedSoon => false,
         }
 }
@@ -291,6 +278,7 @@ async fn open(
         part: refusal,
         memory_bytes: asked.memory_bytes,
         is_salvaged: false,
+        awaits_changes: false,
     };
     let mut job = Job {
         id: asked.id.clone(),

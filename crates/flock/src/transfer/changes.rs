@@ -1,15 +1,14 @@
 //! Having the changes to a move's maps cross early, so that a salvage gives up only blocks that changed.
 //!
-//! The destination fetches them while it starts the guests, and tells the source that they have
-//! started only afterwards. If they are too many for that, most cross before the guests stop.
+//! The destination fetches them while it starts the guests, and says that they have
+//! started only afterwards, or once the source is silent. If they are too many for that, most cross before the guests stop.
 //! See journal/maps-before-a-hand-over.md.
 
 use std::time::Duration;
 
-use catalog::{Record, Txn};
+use catalog::Txn;
 use format::{Name, Root};
 use link::{LinkError, Transfer, Wanted};
-use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tree::PageLimits;
 
@@ -18,19 +17,11 @@ use crate::records::{Cargo, Flock, Reached};
 use crate::repair::mend::stuck;
 use crate::{Description, Flocks};
 
-/// How long a preview waits for their measure, and a launch keeps its flock locked for them.
+/// How long a preview waits for their measure, the source may be silent, and a launch keeps its flock locked for them.
 pub const PATIENCE: Duration = Duration::from_secs(4);
 /// While the source answers. A failure may come after the pages have crossed, as if this site has lost a basis.
 const TRIES_MAX: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-/// The guests of the job of this key have started, and its changed pages have yet to come.
-#[derive(Serialize, Deserialize)]
-pub struct ChangesDue {}
-
-impl Record for ChangesDue {
-    const TABLE: &str = "job_changes_due";
-}
 
 /// At the source, for [`Cargo::has_many_changes`]. A wrong answer costs time, or leaves more to the hand-over.
 pub async fn are_many(
@@ -73,13 +64,13 @@ pub fn previewed(before: &Cargo, reached: Reached, next: &Description) -> Vec<Op
     next.images().map(|image| earlier(image).filter(|root| brought.contains(root))).collect()
 }
 
-/// At the destination of a hand-over. It waits for as long as bytes arrive, and through any silence, which
-/// it reports by cancelling `has_failed`. What a source that answers fails to give crosses with the rest.
+/// At the destination of a hand-over. It waits for as long as bytes arrive, and goes on through any silence, at which
+/// it cancels `is_silent`. What a source that answers fails to give crosses with the rest.
 pub async fn bring(
     flocks: &Flocks,
     transfer: &Transfer,
     cargo: &Cargo,
-    has_failed: &CancellationToken,
+    is_silent: &CancellationToken,
 ) {
     let previewed = cargo.previewed.iter().copied().chain(std::iter::repeat(None));
     let since =
@@ -93,8 +84,9 @@ pub async fn bring(
     while let Err(LinkError::Unavailable(cause)) = Box::pin(bring()).await {
         tracing::debug!(job = transfer.id, cause, "the changed pages have not come; trying again");
         tokio::time::sleep(RETRY_PAUSE).await;
-        if !stuck::answers(flocks, &transfer.from).await {
-            has_failed.cancel();
+        let answers = tokio::time::timeout(PATIENCE, stuck::answers(flocks, &transfer.from));
+        if answers.await != Ok(true) {
+            is_silent.cancel();
             continue;
         }
         tries += 1;

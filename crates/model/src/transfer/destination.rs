@@ -80,6 +80,11 @@ pub enum Effect<'a> {
 }
 
 impl Incoming {
+    /// Whether `move` may return. From then on a salvage gives up only blocks that have changed.
+    pub fn counts_as_launched(&self) -> bool {
+        self.launched == Some(Ok(())) && !(self.awaits_changes && self.transfer.is_some())
+    }
+
     /// Whether the round is a snapshot that has yet to arrive whole.
     pub fn is_round_unfinished(&self) -> bool {
         self.target.is_some() && self.reached != Reached::Committed
