@@ -24,6 +24,9 @@ A bound on the unstored bytes was rejected then, unbuilt, since a site whose sto
 **Fix, in 0.11.0.** That bound, but only on a link that has been full at under 160 Mbit/s, where sending again takes long and stores have little to do. Bulk waits while a quarter of a second of the link is unstored, plus what a large site's calls linger.
 It waits as for a full window. Had it waited as for full memory, the node would have given up its lease, and begun again at a sixth of the rate.
 
+The first form went by the pacer's rate alone. A starved machine made a loopback link seem full and slow, and the test of a link node's memory then failed 6 of 6 crowded runs, and in a direct comparison 1 of 5 against none.
+So the link must never have carried more either, and its least round trip must be over 5 ms. A starved site on a long, fast link can still be misjudged.
+
 **Test.** `stalled_stores_hold_a_slow_link_back_and_slow_ones_do_not`, on virtual time. The cluster's test is unchanged.
 
 | Link | A store takes | Most unstored | Fill |
