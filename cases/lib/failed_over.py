@@ -1,9 +1,12 @@
 """Small flocks at sites made by hand, and what a failover from east makes of them."""
 
 import os
+from contextlib import suppress
 from typing import Any
 
 from cluster import Cluster, uris
+from nbd import NbdError
+from partitioned_sites import put, text_of
 from sites_by_hand import Sites
 from verdict import need
 
@@ -32,3 +35,23 @@ def run_plan(sites: Sites | Cluster, *command: str) -> Any:
 
 def served(sites: Sites | Cluster, flock: str) -> list[str]:
     return sorted(vm for (vm, _), uri in uris(sites.run("show", flock)).items() if uri)
+
+
+def confirms(sites: Sites, site: str) -> bool:
+    """Whether that site confirms a write to the flock `shop`."""
+    with suppress(NbdError, OSError):
+        if served(sites, f"{site}:shop"):
+            put(sites, f"{site}:shop", f"written at {site}")
+            return True
+    return False
+
+
+def kept_when_fenced(sites: Sites, site: str) -> str:
+    """Waits for that site to give `shop` up, and returns the text that it has saved."""
+
+    def saved() -> list[str]:
+        names = (it["name"] for it in sites.run("show", f"{site}:shop")["snapshots"])
+        return [name for name in names if name.startswith("fenced-")]
+
+    (name,) = need(saved, 120, f"{site} to give way")
+    return text_of(sites.export(f"{site}:shop@{name}")["vm"])

@@ -16,7 +16,7 @@ mod server;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, provided};
+pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, in_same_epoch, provided};
 pub use dump::Dump;
 pub use epoch::{
     EpochError, Fork, Known, Taken, Takeover, Vouchers, can_serve_without, choose_epoch,
@@ -28,5 +28,6 @@ pub use parsed::Parsed;
 pub use protocol::{CHANGE_BYTES_MAX, Priority};
 pub use record::{CatalogError, Epoch, Record, Restored};
 pub use server::{
-    Keeper, Plan, Seen, Server, StartError, Survey, SurveyError, bootstrap, records_in, restore,
+    Keeper, Plan, Seen, Server, StartError, Survey, SurveyError, bootstrap, changed_flocks,
+    records_in, restore,
 };

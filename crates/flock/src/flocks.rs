@@ -54,7 +54,7 @@ pub struct Flocks {
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
     pub(crate) vigils: Arc<homes::vigil::Vigils>,
-    pub(crate) pulse: homes::comeback::LastPulse,
+    pub(crate) pulse: homes::pulse::LastPulse,
     pub(crate) silences: Arc<homes::probe::Silences>,
     pub(crate) throttles: Arc<throttle::Throttles>,
     pub(crate) admission: Arc<crate::admission::Admission>,

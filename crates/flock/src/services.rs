@@ -29,13 +29,13 @@ pub fn start(
     crate::overview::plans::serve(&flocks, wan);
     outages::serve(&flocks, wan);
     commands::verify::serve(&flocks, router);
-    wiring.spawn(outages::run);
+    wiring.spawn_across_restores(outages::run);
     wiring.spawn(runner::supervise);
-    wiring.spawn(crate::admission::keep_measuring);
+    wiring.spawn_across_restores(crate::admission::keep_measuring);
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
     wiring.spawn(crate::usage::run);
-    wiring.spawn(commands::health::partners::keep_asking);
+    wiring.spawn_across_restores(commands::health::partners::keep_asking);
     guests::start(&wiring);
     pairing::start(&wiring);
     repair::start(&wiring);

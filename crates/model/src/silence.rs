@@ -1,7 +1,7 @@
 //! Whether a site has been silent for long enough to be failed over. The rules alone, with no I/O and no clock.
 //!
-//! All of the silence must follow the command. East may only have been cut off before that, and then it has not been
-//! down for long enough to notice. See journal/counting-silence.md.
+//! All of the silence must follow the command. East may have been paused just then, and only cut off before, and then
+//! it has not been away for long enough to notice. See journal/counting-silence.md.
 //!
 //! The operator's [`Word`] is about one [outage](crate::outage). If east comes back and asks which flocks west has
 //! taken, it runs the others. So that question ends the word, even if west's own questions never get through.

@@ -90,7 +90,7 @@ pub struct Dropped {
     pub revision: u64,
     /// As `PROJECT/FLOCK@SNAPSHOT`.
     pub snapshots: BTreeSet<String>,
-    /// Those that were made, changed or deleted, as `PROJECT/FLOCK`.
+    /// Those that were made, changed, written or deleted, as `PROJECT/FLOCK`.
     pub flocks: BTreeSet<String>,
     /// How many records differ in each table.
     pub records: BTreeMap<String, usize>,
@@ -105,10 +105,10 @@ impl Dropped {
             return Ok(None);
         };
         let newer = survey.records().await?;
-        let mut keys = newer.differences(backup);
+        let keys = newer.differences(backup);
         let records = BTreeMap::from_iter(keys.iter().map(|(table, it)| (table.clone(), it.len())));
         let snapshots = snapshots_only_in(&newer, backup)?;
-        let flocks = keys.remove(Flock::TABLE).unwrap_or_default();
+        let flocks = catalog::changed_flocks(&newer, &keys)?;
         let dropped =
             Self { node, revision: newer.revision(), snapshots, flocks, records, saved_as: None };
         Ok((!dropped.records.is_empty()).then_some((dropped, newer)))

@@ -370,7 +370,7 @@ impl Node {
             &dir,
             me,
             (site.clone(), link),
-            flock::may_attach,
+            flock::may_run,
             router,
             stop.clone(),
         )

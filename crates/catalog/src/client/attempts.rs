@@ -7,9 +7,9 @@ use tokio::time::{Instant, sleep};
 
 use super::errand::Errand;
 use super::group::Groups;
-use super::proviso;
 use super::route::{DEADLINE, Route};
 use super::txn::Txn;
+use super::{binding, proviso};
 use crate::CatalogError;
 use crate::protocol::Priority;
 
@@ -65,7 +65,8 @@ impl<'a> Attempts<'a> {
 /// Commits an attempt whose body has succeeded. Returns false if the body must run again.
 #[rpc::boxed]
 pub async fn conclude(tx: &Txn, has_succeeded: bool) -> Result<bool, CatalogError> {
-    let checked = if has_succeeded { proviso::check(tx).await } else { Ok(()) };
+    let check = async { proviso::check(tx).await.and(binding::check(tx).await) };
+    let checked = if has_succeeded { check.await } else { Ok(()) };
     // No failure rests on a state that may have passed.
     if tx.expired() || (tx.is_reusing() && !(has_succeeded && checked.is_ok())) {
         tx.move_on();

@@ -11,39 +11,15 @@ use futures::future::join_all;
 use rpc::Router;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 
+use super::Catalog;
 use super::route::{FIND_TIMEOUT, Route};
-use super::{Catalog, Txn, provided};
 use crate::protocol::{Following, SEEK_PERIOD};
 use crate::{CatalogError, Epoch, Members, Node, Restored, Role};
 
 impl Catalog {
     pub async fn epoch(&self) -> Result<Epoch, CatalogError> {
         Ok(Epoch::of(self.get(Restored::KEY).await?.as_ref()))
-    }
-
-    /// Runs `work`, which was decided on in `epoch`. It writes nothing in any other: it is dropped
-    /// first, and this returns `None`. Tasks that it spawns are not bound.
-    pub async fn within<T>(&self, epoch: Epoch, work: impl Future<Output = T>) -> Option<T> {
-        let (ended, mut latest) = (CancellationToken::new(), self.latest_restore());
-        let end = ended.clone();
-        let is_current = move |tx: Txn| {
-            let end = end.clone();
-            async move {
-                if Epoch::of(tx.get(Restored::KEY).await?.as_ref()) != epoch {
-                    end.cancel();
-                    std::future::pending().await
-                }
-                Ok(())
-            }
-        };
-        tokio::select! {
-            biased;
-            () = ended.cancelled() => None,
-            () = async { _ = latest.wait_for(|latest| *latest > epoch.0).await } => None,
-            done = provided(is_current, work) => Some(done),
-        }
     }
 
     /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0.

@@ -122,6 +122,14 @@ fn prepare(
     fs::rename(scratch.path().join(DATABASE), dir.join(name)).and_then(|()| sync(dir)).map_err(io)
 }
 
+/// What the catalog holds that waits for [`take_next`].
+pub fn read_next(dir: &Path) -> Result<Contents, StartError> {
+    let io = |error: io::Error| storage_error(dir, error);
+    let scratch = tempfile::TempDir::with_prefix_in(SCRATCH, dir).map_err(io)?;
+    fs::copy(dir.join(NEXT), scratch.path().join(DATABASE)).map_err(io)?;
+    Ok(open_briefly(scratch.path())?.1)
+}
+
 pub fn has_next(dir: &Path) -> bool {
     dir.join(NEXT).exists()
 }

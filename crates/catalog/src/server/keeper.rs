@@ -18,6 +18,7 @@ use super::folder::{self, StartError, storage_error};
 use super::gated::Poll;
 use super::peers::{Append, Canvass, Piece};
 use super::recovery::Refusal;
+use super::saved::{self, Seen};
 use super::types::Id;
 use super::{Options, start_with, survey};
 use crate::{Catalog, Dump};
@@ -139,12 +140,24 @@ impl Keeper {
 
     /// Keeps a log that is about to be given up as a backup, and returns its file.
     pub fn save(&self, log: &Dump) -> Result<PathBuf, StartError> {
-        super::saved::save(&self.dir, log).map_err(|error| storage_error(&self.dir, error))
+        saved::save(&self.dir, log).map_err(|error| storage_error(&self.dir, error))
     }
 
-    /// No voter may be running.
+    /// No voter may be running. The node's own log is [saved](saved::save_unseen) first.
     pub fn take_next(&self) -> Result<(), StartError> {
-        folder::take_next(&self.dir, &self.mark).map_err(|error| storage_error(&self.dir, error))
+        let io = |error: io::Error| storage_error(&self.dir, error);
+        let own = folder::may_have_file(&self.dir).then(|| folder::open_briefly(&self.dir));
+        let own = match own.transpose() {
+            // The operator has been told, and the file is kept.
+            Err(StartError::Unreadable { .. }) => None,
+            own => own?.and_then(|(_, it)| survey::replay(it.image, it.log)),
+        };
+        if let Some(own) = own {
+            let next = survey::records_of(folder::read_next(&self.dir)?).unwrap_or_default();
+            let seen = next.get(Seen::KEY)?.unwrap_or_default();
+            saved::save_unseen(&self.dir, &self.me.name, &own, &seen).map_err(io)?;
+        }
+        folder::take_next(&self.dir, &self.mark).map_err(io)
     }
 
     /// Has the next start do without these voters.

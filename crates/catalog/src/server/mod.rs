@@ -67,7 +67,7 @@ use self::peers::Network;
 use self::presence::Attendance;
 use self::recovery::Gate;
 pub(crate) use self::roster::seats;
-pub use self::saved::Seen;
+pub use self::saved::{Seen, changed_flocks};
 pub use self::survey::{Plan, Survey, SurveyError, records_in};
 use self::types::{Id, Raft, ballot_of, id_of, position_of};
 use crate::Catalog;

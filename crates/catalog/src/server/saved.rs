@@ -1,6 +1,7 @@
 //! A log is saved as a backup before a restored catalog takes its place, if it has changes that no
 //! restore has seen. See [`crate::epoch::fork`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::RangeInclusive;
@@ -8,11 +9,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use format::Name;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::Voter;
 use super::disk::Image;
+use super::records::Records;
 use super::survey::{dump_of, replay};
 use crate::protocol::Ballot;
 use crate::record::{decode, path};
@@ -20,8 +23,6 @@ use crate::{CatalogError, Dump, Epoch, Fork, Record, Restored, Vouchers};
 
 /// Holds a [`Fork`] until the restored catalog does.
 const UNREPORTED: &str = "unreported-";
-/// Every snapshot changes its flock's record. Collection harms nothing else that a log may hold.
-const FLOCKS: &str = "flock/";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The revisions of earlier epochs that restores have kept, or have reported as dropped.
@@ -35,7 +36,7 @@ impl Record for Seen {
 }
 
 impl Seen {
-    const KEY: &str = "site";
+    pub(super) const KEY: &str = "site";
 
     pub fn in_log(log: &Dump) -> Result<Self, CatalogError> {
         let mut seen = log.get::<Self>(Self::KEY)?.unwrap_or_default();
@@ -87,6 +88,73 @@ fn unreported(dir: &Path) -> io::Result<Vec<(PathBuf, Fork)>> {
     Ok(found)
 }
 
+/// Must succeed before anything takes the place of a node's log, which has these `records`.
+pub(super) fn save_unseen(
+    dir: &Path,
+    node: &Name,
+    records: &Records,
+    seen: &Seen,
+) -> io::Result<()> {
+    // A leader changes its roster without anybody's vouching, so also after it is fenced.
+    let roster = path::<Vouchers>(Vouchers::KEY);
+    let mut unseen = BTreeMap::<String, BTreeSet<String>>::new();
+    for (key, row) in records.rows().iter().filter(|(key, _)| ***key != *roster) {
+        if !seen.revisions.iter().any(|it| it.contains(&row.version)) {
+            let (table, key) = key.split_once('/').unwrap_or((key, ""));
+            unseen.entry(table.into()).or_default().insert(key.into());
+        }
+    }
+    if unseen.is_empty() {
+        return Ok(());
+    }
+    let (revision, log) = (records.revision(), dump_of(records));
+    let file = save(dir, &log)?;
+    tracing::warn!(?file, "saved this node's log, which has changes that the restore did not see");
+    let mut flocks = changed_flocks(&log, &unseen).map_err(io::Error::other)?;
+    flocks.extend(unseen.get(TEMPLATES).into_iter().flatten().map(|it| format!("template {it}")));
+    if flocks.is_empty() {
+        return Ok(());
+    }
+    let fork = Fork::Saved { node: node.clone(), file, revision, flocks };
+    write(&dir.join(format!("{UNREPORTED}{revision}.json")), &fork)
+}
+
+const DISKS: &str = "disk";
+const TEMPLATES: &str = "template";
+
+/// As much of a flock's record as tells which disks are its own.
+#[derive(Serialize, Deserialize)]
+struct Flock {
+    disks: Option<DiskIds>,
+}
+
+impl Record for Flock {
+    const TABLE: &'static str = "flock";
+}
+
+/// Each is followed by `/VM/DISK` in the key of a disk.
+#[derive(Serialize, Deserialize)]
+struct DiskIds {
+    id: String,
+    #[serde(default)]
+    later_ids: BTreeMap<String, String>,
+}
+
+/// The flocks that these keys of a `log`, by table, belong to. A guest's writes change only its disk's record.
+pub fn changed_flocks(
+    log: &Dump,
+    keys: &BTreeMap<String, BTreeSet<String>>,
+) -> Result<BTreeSet<String>, CatalogError> {
+    let disks = keys.get(DISKS).into_iter().flatten();
+    let ids = BTreeSet::from_iter(disks.filter_map(|key| key.rsplitn(3, '/').nth(2)));
+    let mut flocks = keys.get(Flock::TABLE).cloned().unwrap_or_default();
+    for (key, Flock { disks }) in log.list()? {
+        let mut own = disks.iter().flat_map(|it| it.later_ids.values().chain([&it.id]));
+        flocks.extend(own.any(|id| ids.contains(id.as_str())).then_some(key));
+    }
+    Ok(flocks)
+}
+
 impl Voter {
     /// Must succeed before the `restored` image is installed. Its leader has this ballot.
     pub(super) async fn save_unseen(
@@ -113,28 +181,8 @@ impl Voter {
         let entries = self.log.entries();
         let image = self.machine.state.lock().image();
         let (Some(dir), Some(records)) = (&self.dir, replay(image, entries)) else { return Ok(()) };
-        // A leader changes its roster without anybody's vouching, so also after it is fenced.
-        let roster = path::<Vouchers>(Vouchers::KEY);
-        let unseen = records.rows().iter().filter(|(key, row)| {
-            ***key != *roster && !seen.revisions.iter().any(|it| it.contains(&row.version))
-        });
-        let unseen = Vec::from_iter(unseen.map(|(key, _)| key));
-        if unseen.is_empty() {
-            return Ok(());
-        }
-        let revision = records.revision();
-        let file = save(dir, &dump_of(&records))?;
-        tracing::warn!(
-            ?file,
-            "saved this node's log, which has changes that the restore did not see"
-        );
-        let flocks = unseen.iter().filter_map(|key| Some(key.strip_prefix(FLOCKS)?.to_owned()));
-        let flocks = std::collections::BTreeSet::from_iter(flocks);
-        if !flocks.is_empty() {
-            let fork = Fork::Saved { node: self.me.name.clone(), file, revision, flocks };
-            write(&dir.join(format!("{UNREPORTED}{revision}.json")), &fork)?;
-            self.has_saved.notify_one();
-        }
+        save_unseen(dir, &self.me.name, &records, seen)?;
+        self.has_saved.notify_one();
         Ok(())
     }
 

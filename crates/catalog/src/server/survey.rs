@@ -393,7 +393,7 @@ async fn inquire(endpoint: &Endpoint, peer: &Peer) -> Result<Account, RpcError> 
     }
 }
 
-fn records_of(contents: Contents) -> Option<Dump> {
+pub fn records_of(contents: Contents) -> Option<Dump> {
     replay(contents.image, contents.log).as_ref().map(dump_of)
 }
 

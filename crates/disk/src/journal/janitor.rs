@@ -36,6 +36,10 @@ struct Visit {
 }
 
 pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
+    site.catalog().in_each_epoch(|| look_after(shelf.clone(), me.clone(), site.clone())).await
+}
+
+async fn look_after(shelf: Arc<Shelf>, me: Name, site: Site) {
     let mut members = site.catalog().members();
     let nodes = Nodes::new(site);
     let mut visits = HashMap::<u64, Visit>::new();

@@ -15,8 +15,18 @@ pub(crate) struct Wiring<'a> {
 }
 
 impl Wiring<'_> {
-    /// Runs a loop until the node stops.
-    pub fn spawn<F: Future<Output = ()> + Send + 'static>(&self, run: impl FnOnce(Flocks) -> F) {
+    /// Runs a loop until the node stops. It begins again after each restore of the catalog.
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(&self, run: fn(Flocks) -> F) {
+        self.spawn_across_restores(move |flocks| async move {
+            flocks.catalog().in_each_epoch(|| run(flocks.clone())).await
+        });
+    }
+
+    /// For a loop that must also run while the catalog is away, and keeps nothing that a restore could undo.
+    pub fn spawn_across_restores<F>(&self, run: impl FnOnce(Flocks) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(run(self.flocks.clone())));
     }
 }

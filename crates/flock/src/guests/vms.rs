@@ -340,7 +340,7 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             return Ok(assigned);
         }
         let transits = host::transits(&tx, &job.id).await?;
-        // Guests that were paused here go on, as they would have if they had not been.
+        // Only its host can tell whether a guest that was paused here is still there, and may go on.
         if transits.is_empty() || matches!(job.task, Task::Receive(_)) {
             comeback::require_sure(&runner.flocks, &tx, &flock, None).await?;
         }

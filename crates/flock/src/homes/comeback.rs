@@ -1,5 +1,7 @@
-//! A site that [has been down](model::outage) asks its partners before it attaches a flock that has a copy elsewhere.
+//! The gate: no host attaches or starts a flock that has a copy elsewhere without present [`Proof`] that no site has
+//! taken it during an [outage](model::outage).
 //!
+//! Hosts ask [`may_run`] each time. Commands and jobs ask the same beforehand, to give the cause at once.
 //! Nothing is stopped or fenced on suspicion. With the link up the wait is one round trip for the whole site.
 
 use std::collections::BTreeSet;
@@ -9,30 +11,25 @@ use std::time::Duration;
 
 use catalog::{Catalog, Changed, Record, Txn};
 use format::Name;
-use futures::future::{BoxFuture, join_all};
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use host::{VmState, VmStatus};
-use jiff::Timestamp;
 use link::PairedSite;
-use model::outage::{BEAT_PERIOD, GAP_MAX, Pulse};
+use model::outage::Pulse;
 use serde::{Deserialize, Serialize};
 use site::Trouble;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{retraction, terms};
+use super::pulse::{self, Proof, is_fresh};
 use crate::flocks::Once;
 use crate::records::{Flock, Job, Key, Task};
 use crate::{Error, Flocks, Result};
 
 /// For the partners to answer, before an attachment is refused.
 const PATIENCE: Duration = Duration::from_secs(3);
-const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
-const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// For a link node's proof, before a host looks whether it needs any.
+const PROOF_PATIENCE: Duration = Duration::from_millis(100);
 const READ_AT_ONCE: usize = 32;
-
-/// The pulse as this link node last saw it, and when it began to look.
-pub type LastPulse = watch::Sender<Option<(Pulse, Instant)>>;
 
 /// The flock came here after so many [`Pulse::outages`], so those put it in no doubt. Keyed by its lineage.
 #[derive(Serialize, Deserialize)]
@@ -44,97 +41,10 @@ impl Record for CameAfter {
     const TABLE: &str = "flock_came_after";
 }
 
-/// Keeps the pulse, for as long as the site is paired.
-pub async fn beat(flocks: Flocks) {
-    let mut paired = flocks.catalog().mirror::<PairedSite>("").await;
-    while paired.wait_for(|all| !all.is_empty()).await.is_ok() {
-        let (began, last) = (Instant::now(), &flocks.pulse.borrow().clone());
-        let beat = |tx: Txn| async move {
-            let (stored, partners) =
-                tokio::try_join!(tx.get::<Pulse>(Pulse::KEY), tx.list::<PairedSite>(""))?;
-            let (now, ago) = (Timestamp::now(), last.as_ref().map(|(_, at)| at.elapsed()));
-            let mut pulse = stored.unwrap_or(Pulse { at: now, ..Pulse::default() });
-            // Another link node's beat will do.
-            let is_kept =
-                |(seen, at): &(Pulse, Instant)| seen.at != pulse.at && at.elapsed() < GAP_MAX;
-            if !last.as_ref().is_some_and(is_kept) || !pulse.is_recent(now) {
-                pulse.beat(now, ago, &partners.into_iter().map(|(_, it)| it.name).collect());
-                tx.put(Pulse::KEY, &pulse);
-            }
-            Ok((pulse, Instant::now()))
-        };
-        // A beat that commits long after it was judged would hide the wait.
-        match timeout(GAP_MAX, flocks.transact(beat)).await {
-            Ok(Ok(seen)) => {
-                flocks.pulse.send_replace(Some(seen));
-                sleep(BEAT_PERIOD.saturating_sub(began.elapsed())).await;
-            }
-            _ => sleep(RETRY_PAUSE_MIN).await,
-        }
-    }
-}
-
-/// Compares terms with each partner after an outage, which fences the flocks that it has taken.
-pub async fn ask_partners(flocks: Flocks) {
-    let owed = |last: &Option<(Pulse, Instant)>| {
-        last.as_ref().map(|(pulse, _)| (pulse.outages, pulse.unheard.clone())).unwrap_or_default()
-    };
-    let ask = async |site: &Name, outages| {
-        Box::pin(terms::compare(&flocks, site, true)).await?;
-        change(&flocks, |pulse| pulse.hear(site, outages)).await
-    };
-    let mut last = flocks.pulse.subscribe();
-    loop {
-        let now = owed(&last.borrow());
-        let insist = async |site: &Name| {
-            let mut backoff = rpc::Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
-            while ask(site, now.0).await.is_err() {
-                backoff.wait().await;
-            }
-        };
-        let asking = async {
-            join_all(Vec::from_iter(now.1.iter().map(insist))).await;
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            () = async { _ = last.wait_for(|last| owed(last) != now).await } => {}
-            () = asking => {}
-        }
-    }
-}
-
-async fn change(flocks: &Flocks, edit: impl Fn(&mut Pulse) + Sync) -> Result<()> {
-    let edit = &edit;
-    let update = |tx: Txn| async move {
-        let before = tx.get::<Pulse>(Pulse::KEY).await?.unwrap_or_default();
-        let mut after = before.clone();
-        edit(&mut after);
-        if after != before {
-            tx.put(Pulse::KEY, &after);
-        }
-        if after != before && after.unheard.is_empty() {
-            tx.list::<CameAfter>("").await?.iter().for_each(|(key, _)| tx.delete::<CameAfter>(key));
-        }
-        Ok(())
-    };
-    flocks.transact(update).await
-}
-
-impl Flocks {
-    /// The operator's word that no site has failed this one over.
-    #[rpc::boxed]
-    pub async fn resume(&self) -> Result<()> {
-        // The word covers an outage that has only just ended.
-        if !self.catalog().list::<PairedSite>("").await?.is_empty() {
-            _ = timeout(GAP_MAX, self.pulse.subscribe().wait_for(is_fresh)).await;
-        }
-        change(self, |pulse| pulse.unheard.clear()).await
-    }
-}
-
-fn is_fresh(last: &Option<(Pulse, Instant)>) -> bool {
-    last.as_ref().is_some_and(|(_, at)| at.elapsed() < GAP_MAX)
+/// For a site whose partners have all answered.
+pub async fn forget_arrivals(tx: &Txn) -> Result<()> {
+    tx.list::<CameAfter>("").await?.iter().for_each(|(key, _)| tx.delete::<CameAfter>(key));
+    Ok(())
 }
 
 /// The last step of each transaction on flocks. It does nothing unless a partner is unheard.
@@ -187,16 +97,10 @@ async fn doubt(
     if !standing.live {
         return Ok(Some(format!("{key} lives at site {me} now")));
     }
-    let (paired, came, untold) = tokio::join!(
-        tx.list::<PairedSite>(""),
-        tx.get::<CameAfter>(lineage),
-        retraction::untold_home(tx, flock),
-    );
-    let (mut paired, came, untold) = (paired?, came?, untold?);
+    let (mut paired, came) =
+        tokio::try_join!(tx.list::<PairedSite>(""), tx.get::<CameAfter>(lineage))?;
     // That one refuses the flock if it has taken it.
     paired.retain(|(_, site)| Some(&site.name) != moving_to);
-    // That one still takes itself for the home, and so promotes nothing. Any other may have.
-    paired.retain(|(_, site)| Some(&site.name) != untold.as_ref());
     if paired.is_empty() {
         return Ok(None);
     }
@@ -226,8 +130,7 @@ async fn read_pulse(tx: &Txn) -> Result<Option<Pulse>> {
 }
 
 fn is_sure(flocks: &Flocks) -> bool {
-    let last = flocks.pulse.borrow();
-    is_fresh(&last) && last.as_ref().is_some_and(|(pulse, _)| pulse.unheard.is_empty())
+    pulse::proof(flocks) == Proof::Sure
 }
 
 /// For a transaction that gives the flock's VMs hosts, or offers it to another site. Its job waits while this fails.
@@ -251,7 +154,7 @@ async fn doubt_now(
         return Ok(None);
     }
     let is_current = is_fresh(&flocks.pulse.borrow());
-    let Some(pulse) = read_pulse(tx).await? else { return Ok(None) };
+    let pulse = read_pulse(tx).await?.unwrap_or_default();
     Box::pin(doubt(tx, flock, moving_to, &pulse, is_current)).await
 }
 
@@ -320,9 +223,9 @@ pub async fn refuse_launch(flocks: &Flocks, key: &Key, once: &Once) -> Result<()
     if is_sure(flocks) || !flocks.rehearse(once, |_| async { Ok(()) }).await? {
         return Ok(());
     }
-    let is_current = |_: &Pulse| is_fresh(&flocks.pulse.borrow());
+    let proof = || pulse::await_proof(flocks, PATIENCE);
     let (path, deadline) = (&key.path(), Instant::now() + PATIENCE);
-    let cause = Box::pin(await_answers(flocks.catalog(), path, deadline, is_current)).await?;
+    let cause = Box::pin(await_answers(flocks.catalog(), path, deadline, proof)).await?;
     match cause {
         // Any other flock gets its own refusal.
         Some(cause) if flocks.flock(key).await?.live().is_ok() => Err(Error::Conflict(cause)),
@@ -330,58 +233,70 @@ pub async fn refuse_launch(flocks: &Flocks, key: &Key, once: &Once) -> Result<()
     }
 }
 
-/// What a host asks before it serves a launch that it has found at its start.
-pub fn may_attach(
+/// What a host asks before it attaches a VM's disks or starts its guest. A launch that `can_wait` was found at the
+/// agent's start, and has no guest.
+pub fn may_run(
     catalog: Catalog,
     path: String,
-    has_guest: bool,
+    can_wait: bool,
 ) -> BoxFuture<'static, Result<(), String>> {
     let ask = async move {
-        let deadline = Instant::now() + PATIENCE;
-        // All of the host's VMs share this read.
-        let Some(first) = catalog.table::<Pulse>().await?.get(Pulse::KEY).cloned() else {
-            return Ok(None);
+        let (catalog, deadline) = (&catalog, Instant::now() + PATIENCE);
+        let proof = || pulse::ask_for_proof(catalog);
+        let ask_link_nodes = async {
+            // If every VM of the site read its flock meanwhile, that would hold the answers up.
+            if can_wait {
+                // All of the host's VMs share the reads of whole tables.
+                match proof().await {
+                    Proof::Sure => return Ok(None),
+                    first => {
+                        let seen = catalog.table::<Pulse>().await?.get(Pulse::KEY).cloned();
+                        let is_heard = |now: &Pulse| {
+                            now.unheard.is_empty()
+                                && (first == Proof::Working || Some(now) != seen.as_deref())
+                        };
+                        let heard = catalog.wait(Pulse::KEY, |now| now.is_some_and(is_heard));
+                        let _or_not_yet = timeout_at(deadline, heard).await;
+                    }
+                }
+            }
+            await_answers(catalog, &path, deadline, proof).await
         };
-        // The host's clock may be wrong.
-        let is_current = |pulse: &Pulse| pulse.is_recent(Timestamp::now()) || pulse.at != first.at;
-        let is_heard = |pulse: &Pulse| is_current(pulse) && pulse.unheard.is_empty();
-        // If every VM of the site read its flock meanwhile, that would hold the answers up.
-        let answers = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_none_or(is_heard));
-        if is_heard(&first)
-            || (!has_guest && matches!(timeout_at(deadline, answers).await, Ok(Ok(_))))
-        {
-            return Ok(None);
+        let has_no_partner = async {
+            sleep(PROOF_PATIENCE).await;
+            catalog.table::<PairedSite>().await.is_ok_and(|all| all.is_empty())
+        };
+        tokio::select! {
+            biased;
+            cause = ask_link_nodes => cause,
+            true = has_no_partner => Ok(None),
         }
-        await_answers(&catalog, &path, deadline, is_current).await
     };
     ask.map(|cause| cause.map_err(|error| error.to_string())?.map_or(Ok(()), Err)).boxed()
 }
 
 /// Gives the partners until the `deadline`. Returns the [`doubt`] that is then left.
-async fn await_answers(
+async fn await_answers<F: Future<Output = Proof>>(
     catalog: &Catalog,
     path: &str,
     deadline: Instant,
-    is_current: impl Fn(&Pulse) -> bool + Sync,
+    proof: impl Fn() -> F,
 ) -> Result<Option<String>> {
-    let is_current = &is_current;
-    let look = |tx: Txn| async move {
-        let pulse = tx.get::<Pulse>(Pulse::KEY).await?;
-        let Some(pulse) = pulse.filter(|it| !is_current(it) || !it.unheard.is_empty()) else {
-            return Ok(None);
-        };
-        let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(None) };
-        let is_current = is_current(&pulse);
-        let cause = doubt(&tx, &flock, None, &pulse, is_current).await?;
-        Ok::<_, Error>(cause.map(|cause| (cause, pulse, is_current)))
-    };
     loop {
-        let Some((cause, seen, was_current)) = catalog.transact(look).await? else {
-            return Ok(None);
+        let was_current = match proof().await {
+            Proof::Sure => return Ok(None),
+            proof => proof == Proof::Working,
         };
+        let look = |tx: Txn| async move {
+            let (pulse, flock) = tokio::try_join!(tx.get(Pulse::KEY), tx.get::<Flock>(path))?;
+            let (pulse, Some(flock)) = (pulse.unwrap_or_default(), flock) else { return Ok(None) };
+            let cause = doubt(&tx, &flock, None, &pulse, was_current).await?;
+            Ok::<_, Error>(cause.map(|cause| (cause, pulse)))
+        };
+        let Some((cause, seen)) = catalog.transact(look).await? else { return Ok(None) };
         // Every VM of the site may be waiting, so a mere beat wakes none.
         let is_news = |now: &Pulse| now.unheard != seen.unheard || (!was_current && *now != seen);
-        let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_none_or(is_news));
+        let news = catalog.wait::<Pulse>(Pulse::KEY, |now| now.is_some_and(is_news));
         if Instant::now() >= deadline || timeout_at(deadline, news).await.is_err() {
             return Ok(Some(cause));
         }

@@ -6,6 +6,7 @@ pub mod homeless;
 pub mod inquiry;
 pub mod probe;
 pub mod promote;
+pub mod pulse;
 pub mod recover;
 pub mod retraction;
 pub mod take_back;
@@ -22,9 +23,10 @@ pub(crate) fn start(wiring: &Wiring) {
     probe::serve(wiring.flocks, wiring.wan);
     terms::serve(wiring.flocks, wiring.wan);
     homeless::serve(wiring.flocks, wiring.wan);
+    pulse::serve(wiring.flocks, wiring.router);
     wiring.spawn(terms::run);
-    wiring.spawn(comeback::beat);
-    wiring.spawn(comeback::ask_partners);
+    wiring.spawn_across_restores(pulse::keep);
+    wiring.spawn(pulse::ask_partners);
 }
 
 /// For `status`, which has found these partners `cut_off`.

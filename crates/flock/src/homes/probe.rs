@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use catalog::Role;
+use catalog::{NodeState, Role};
 use format::Name;
 use futures::future::select_ok;
 use model::silence::ASK_PAUSE;
@@ -30,17 +30,16 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, _: Call, CanEvacuate| async move {
         let commits = matches!(timeout(CHECK_TIMEOUT, flocks.catalog().tick()).await, Ok(Ok(_)));
         let members = flocks.members();
-        let (up, down): (Vec<_>, Vec<_>) =
+        let (up, mut down): (Vec<_>, Vec<_>) =
             members.with_role(Role::Storage).partition(|node| members.is_running(&node.name));
-        Ok(commits && moves_go_on(up.len(), &Vec::from_iter(down.iter().map(|it| &*it.rack))))
+        down.retain(|node| node.state != NodeState::Draining);
+        Ok(commits && takes_writes(up.len(), down.len()))
     });
 }
 
-/// With so many storage nodes `up`, and those of these racks `down`: at most two, or a rack and one more.
-fn moves_go_on(up: usize, down: &[&str]) -> bool {
-    let mates = |rack: &&str| down.iter().filter(|it| *it == rack && !rack.is_empty()).count();
-    let in_one_rack = down.iter().map(mates).fold(1, usize::max);
-    up >= down.len().clamp(1, 2) && down.len() <= in_one_rack + 1
+/// With so many storage nodes `up` and `down`. Any two stand in for the rest, so guests may be writing.
+fn takes_writes(up: usize, down: usize) -> bool {
+    up >= down.clamp(1, 2)
 }
 
 /// The first answer that any attempt gets. None waits for the one before.
@@ -106,14 +105,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_site_can_evacuate_after_any_failure_that_it_is_promised_to_work_through() {
-        for (up, down) in [(1, &[][..]), (1, &[""]), (2, &["", ""]), (4, &["a", "a", "a", "b"])] {
-            assert!(moves_go_on(up, down), "{down:?}");
+    fn a_site_works_while_it_can_take_a_write_however_many_nodes_are_off() {
+        for (up, down) in [(1, 0), (1, 1), (2, 2), (4, 4), (9, 3), (2, 4)] {
+            assert!(takes_writes(up, down), "{up}, {down}");
         }
-        for (up, down) in
-            [(0, &[""][..]), (1, &["", ""]), (9, &["", "", ""]), (2, &["a", "a", "b", "b"])]
-        {
-            assert!(!moves_go_on(up, down), "{down:?}");
+        for (up, down) in [(0, 1), (1, 2)] {
+            assert!(!takes_writes(up, down), "{up}, {down}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `promote`, and the fencing of the site that was home before.
 
-use catalog::Txn;
+use catalog::{Epoch, Txn};
 use format::Name;
 use futures::future::join_all;
 use jiff::Timestamp;
@@ -13,8 +13,9 @@ use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
 use crate::handover::{Standing, Term};
 use crate::homes::inquiry::{self, Finding, Inquiry, update_trace};
-use crate::homes::{comeback, retraction};
+use crate::homes::{comeback, pulse, retraction};
 use crate::pairing::detour::Route;
+use crate::pairing::partner;
 use crate::pairing::unpair::parting;
 use crate::protect::{deletion, narrowing};
 use crate::records::{
@@ -43,7 +44,9 @@ impl Flocks {
             false => Box::pin(self.require_homeless(key, &once)).await?,
         };
         let unfoldable = &self.fold_for_promotion(key).await?;
+        pulse::await_count(self).await;
         self.once(&once, |tx| async move {
+            Box::pin(ForgottenSite::take_in(&tx, &self.name, &[])).await?;
             let flock = Flock::load(&tx, key).await?;
             let latest = match homeless {
                 Some(finding) => finding.verdict(&tx, key, &flock.lineage).await?.term().clone(),
@@ -63,19 +66,27 @@ impl Flocks {
     }
 
     /// A home that has parted from this site cannot be told, and [asks](super::comeback) only its partners when it
-    /// comes back. Nothing would ever stop it.
+    /// comes back. Nothing would ever stop it. After a restore, any former partner may be that home.
     async fn require_home_would_ask(&self, tx: &Txn, flock: &Flock) -> Result<()> {
         let (me, key, home) = (&self.name, &flock.key, &flock.standing.term.home);
         parting::require_not_begun(tx, home).await?;
-        if tx.get::<ForgottenSite>(home).await?.is_none()
-            || tx.get::<PairedSite>(home).await?.is_some()
-            || deletion::is_deleted(tx, flock).await?
-        {
-            return Ok(());
-        }
+        let (former, paired, epoch) = tokio::try_join!(
+            inquiry::sites::<ForgottenSite>(tx),
+            inquiry::sites::<PairedSite>(tx),
+            partner::own_epoch(tx)
+        )?;
+        let mut parted = former.difference(&paired);
+        let (site, place) = match parted.clone().find(|site| *site == home) {
+            _ if deletion::is_deleted(tx, flock).await? => return Ok(()),
+            Some(home) => (home, "last lived at"),
+            None => match parted.next().filter(|_| epoch != Epoch::default()) {
+                Some(site) => (site, "may, for all that the restored catalog knows, live at"),
+                None => return Ok(()),
+            },
+        };
         Err(Error::Conflict(format!(
-            "{key} last lived at site {home}, which is no longer paired with this one, and so would never \
-             hear of the promotion; `site pair {me} {home}`, or `site unpair {me} {home} --force` if it \
+            "{key} {place} site {site}, which is no longer paired with this one, and so would never \
+             hear of the promotion; `site pair {me} {site}`, or `site unpair {me} {site} --force` if it \
              is gone for good"
         )))
     }

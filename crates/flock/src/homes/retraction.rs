@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use catalog::{Record, Txn};
-use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::handover::{Promotion, Term};
@@ -66,12 +65,6 @@ async fn is_being_copied(tx: &Txn, flock: &Flock) -> Result<bool> {
 pub async fn unannounced(flocks: &Flocks) -> Result<BTreeSet<String>> {
     let untold = flocks.catalog().list::<Untold>("").await?.into_iter();
     Ok(untold.filter(|(_, it)| !it.is_retracted).map(|(lineage, _)| lineage).collect())
-}
-
-/// The site that the flock was taken from, if no other site has heard of its present term.
-pub async fn untold_home(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
-    let untold = find(tx, &flock.lineage, &flock.standing.term).await?;
-    Ok(untold.map(|it| it.promotion.before.home))
 }
 
 /// The term that a message must carry in place of `term`, unless that is final.

@@ -61,8 +61,8 @@ const SERVE_WAIT: Duration = Duration::from_secs(3);
 /// A file in the data folder: the run folder went with the guests, so no record was lost with it.
 const UNPLUGGED: &str = "unplugged";
 
-/// Says why the disks of a flock may not be attached again for now, since another site may have taken it.
-/// The flag says that a guest is waiting for them.
+/// Says why a flock's disks may not be attached for now, nor its guests started, since another site may have taken it.
+/// The flag says that the launch was found at the agent's start, and that no guest waits for it.
 pub type MayAttach = fn(catalog::Catalog, String, bool) -> BoxFuture<'static, Result<(), String>>;
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.

@@ -295,8 +295,10 @@ impl Vm {
             return Ok(revised);
         }
         self.require_isolation()?;
-        if served.is_none() && self.is_inherited {
-            self.require_still_home().await?;
+        // A guest that lies paused for this launch is not kept waiting.
+        if served.is_none() && (self.is_inherited || !self.has_qemu()) {
+            let has_guest = || self.has_qemu() || self.gate.tickets.has_user();
+            self.require_still_home(self.is_inherited && !has_guest(), has_guest).await?;
         }
         let mut disks = served.as_deref().unwrap_or_default().to_vec();
         let failed = |error| HostError::of_disk(&revised.spec.name, &error);
@@ -330,12 +332,15 @@ impl Vm {
         Ok(revised)
     }
 
-    /// The site may have been failed over while this launch was not served. A guest that has lived through that
-    /// goes on if nobody can say, as it would behind a cut link.
-    async fn require_still_home(&self) -> Result<(), HostError> {
+    /// The site may have been failed over. A guest that has lived through that goes on if nobody can say, as it
+    /// would behind a cut link.
+    async fn require_still_home(
+        &self,
+        can_wait: bool,
+        has_guest: impl Fn() -> bool,
+    ) -> Result<(), HostError> {
         let Host { may_attach, site, .. } = &*self.host;
-        let has_guest = || self.has_qemu() || self.gate.tickets.has_user();
-        match may_attach(site.catalog().clone(), self.assignment.flock.clone(), has_guest()).await {
+        match may_attach(site.catalog().clone(), self.assignment.flock.clone(), can_wait).await {
             Err(cause) if !has_guest() => Err(HostError::Unavailable(cause)),
             _ => Ok(()),
         }

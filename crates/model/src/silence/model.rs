@@ -7,12 +7,10 @@
 use std::collections::{BTreeSet, HashSet};
 
 use format::Name;
-use jiff::Timestamp;
 
 use super::*;
-use crate::outage::{self, BEAT_PERIOD, Pulse};
+use crate::outage::{BEAT_PERIOD, Pulse};
 
-const SECOND: Duration = Duration::from_secs(1);
 const END: Time = Duration::from_secs(24);
 
 /// A guard to leave out, to show that the search notices.
@@ -23,8 +21,8 @@ enum Without {
     EndingTheWord,
     /// West counts the time in which it was paused itself.
     OwnGaps,
-    /// It counts silence from before the word.
-    WaitingAfterTheWord,
+    /// East takes a restart for a gap like any other, and measures it.
+    AskingAfterEachRestart,
 }
 
 /// At most so many of each.
@@ -47,8 +45,9 @@ enum Link {
 struct World {
     left: Faults,
     link: Link,
-    /// For how long, up to the gap that east is sure to notice.
-    east_down: Option<Duration>,
+    is_east_down: bool,
+    /// Its link node has started since the last beat.
+    has_restarted: bool,
     last_beat: Time,
     must_ask: bool,
     is_west_paused: bool,
@@ -56,8 +55,6 @@ struct World {
     returns: u64,
     word: Option<Word>,
     is_promoted: bool,
-    /// East has been back within that gap, between the word and the promotion, which no rule covers behind a cut.
-    was_brief: bool,
 }
 
 impl World {
@@ -65,14 +62,8 @@ impl World {
     fn choices(self, now: Time) -> Vec<Self> {
         let events: [fn(Self, Time) -> Option<Self>; 6] = [
             |mut it, _| {
-                match it.east_down.take() {
-                    Some(time) => {
-                        it.was_brief |=
-                            it.word.is_some() && !it.is_promoted && time < outage::GAP_MAX
-                    }
-                    None => it.east_down = Some(Duration::ZERO),
-                }
-                it.left.outages = it.left.outages.checked_sub(it.east_down.is_some().into())?;
+                (it.is_east_down, it.has_restarted) = (!it.is_east_down, true);
+                it.left.outages = it.left.outages.checked_sub(it.is_east_down.into())?;
                 Some(it)
             },
             |it, _| it.toggle(Link::Cut),
@@ -84,7 +75,7 @@ impl World {
             },
             |it, now| it.silence.is_none().then(|| Self { silence: Some(Silence::new(now)), ..it }),
             |it, now| {
-                let may = it.word.is_none() && it.east_down.is_some() && !it.is_west_paused;
+                let may = it.word.is_none() && it.is_east_down && !it.is_west_paused;
                 let word = Some(Word { returns: it.returns, given: Some(now) });
                 (may && it.silence.is_some()).then_some(Self { word, ..it })
             },
@@ -102,15 +93,15 @@ impl World {
     }
 
     /// Returns whether east writes.
-    fn run_east(&mut self, now: Time, partners: &BTreeSet<Name>) -> bool {
-        if let Some(time) = &mut self.east_down {
-            *time = outage::GAP_MAX.min(*time + SECOND);
+    fn run_east(&mut self, now: Time, partners: &BTreeSet<Name>, without: Without) -> bool {
+        if self.is_east_down {
             return false;
         }
-        if now >= self.last_beat + BEAT_PERIOD {
-            let date = |time| Timestamp::UNIX_EPOCH + time;
-            let mut pulse = Pulse { at: date(self.last_beat), ..Pulse::default() };
-            pulse.beat(date(now), None, partners);
+        let has_restarted = std::mem::take(&mut self.has_restarted);
+        if has_restarted || now >= self.last_beat + BEAT_PERIOD {
+            let vouches = !has_restarted || without == Without::AskingAfterEachRestart;
+            let mut pulse = Pulse::default();
+            pulse.beat(vouches.then(|| now - self.last_beat), partners);
             (self.last_beat, self.must_ask) = (now, self.must_ask || !pulse.unheard.is_empty());
         }
         if self.must_ask && self.link != Link::Cut && !self.is_west_paused && !self.is_promoted {
@@ -130,12 +121,11 @@ impl World {
         }
         let word = self.word.map(|word| match without {
             Without::EndingTheWord => Word { returns: self.returns, ..word },
-            Without::WaitingAfterTheWord => Word { given: None, ..word },
             _ => word,
         });
         // An answer takes a while, so the site can have come back since the last.
         let is_down = word.is_some_and(|word| silence.is_down(word, now));
-        if self.east_down.is_none() && self.link == Link::Open {
+        if !self.is_east_down && self.link == Link::Open {
             silence.hear_able(Time::ZERO, now);
         }
         is_down
@@ -145,7 +135,6 @@ impl World {
 #[derive(Default)]
 struct Found {
     has_two_writers: bool,
-    has_two_unexcused: bool,
     /// From the word to a promotion.
     least_wait: Option<Duration>,
 }
@@ -155,7 +144,8 @@ fn search(left: Faults, without: Without) -> Found {
     let mut worlds = HashSet::from([World {
         left,
         link: Link::Open,
-        east_down: None,
+        is_east_down: false,
+        has_restarted: false,
         last_beat: Time::ZERO,
         must_ask: false,
         is_west_paused: false,
@@ -163,13 +153,11 @@ fn search(left: Faults, without: Without) -> Found {
         returns: 0,
         word: None,
         is_promoted: false,
-        was_brief: false,
     }]);
     for now in (1..=END.as_secs()).map(Time::from_secs) {
         for mut world in std::mem::take(&mut worlds).into_iter().flat_map(|it| it.choices(now)) {
-            if world.run_east(now, partners) && world.is_promoted {
+            if world.run_east(now, partners, without) && world.is_promoted {
                 found.has_two_writers = true;
-                found.has_two_unexcused |= !world.was_brief;
                 continue;
             }
             if !world.is_promoted && world.run_west(now, without) {
@@ -185,14 +173,13 @@ fn search(left: Faults, without: Without) -> Found {
 }
 
 #[test]
-fn a_site_that_stays_down_for_its_failover_or_a_whole_gap_never_writes_beside_its_standby() {
+fn a_site_that_was_down_at_the_word_never_writes_beside_its_standby() {
     let faults = Faults { outages: 1, cuts: 1, pauses: 0 };
     let found = search(faults, Without::Nothing);
-    assert!(!found.has_two_unexcused);
-    assert!(found.has_two_writers, "the manual's limit of a brief outage behind a cut has gone");
+    assert!(!found.has_two_writers);
     assert_eq!(found.least_wait, Some(PATIENCE));
-    for without in [Without::EndingTheWord, Without::WaitingAfterTheWord] {
-        assert!(search(faults, without).has_two_unexcused, "{without:?}");
+    for without in [Without::EndingTheWord, Without::AskingAfterEachRestart] {
+        assert!(search(faults, without).has_two_writers, "{without:?}");
     }
 }
 

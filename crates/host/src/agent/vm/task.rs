@@ -145,6 +145,15 @@ impl Vm {
     }
 
     async fn start(self: &Arc<Self>, is_boot: bool) -> Result<(), HostError> {
+        let has_run = || match self.is_steered {
+            true => {
+                self.has_moved_in() || matches!(self.phase(), Some(Phase::Running | Phase::Stalled))
+            }
+            false => self.gate.tickets.has_user(),
+        };
+        if !has_run() {
+            self.require_still_home(false, has_run).await?;
+        }
         self.heed_grants_before_start().await?;
         if is_boot && self.gate.is_vacant() {
             self.begin_boot();
