@@ -181,6 +181,8 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [One list of sites](list-of-sites.md) | Every site answers a failover or has been given up. It replaces the inference about third sites |
 | [Asking after an outage](asking-after-an-outage.md) | A site that was down asks before it attaches a flock |
 | [A site's return](returning-site.md) | Its hosts neither serve nor read the flocks that were taken |
+| [One gate, and no dates](one-gate.md) | Hosts ask a running link node before each attachment and start, and every restart of a site counts as an outage |
+| [Work belongs to its epoch](work-and-epochs.md) | Jobs and loops begin again after a restore, at no cost in round trips |
 | [Counting the silence](counting-silence.md) | A wait of 2 s for a site that had long been silent was built, and withdrawn as unsafe |
 | [Every flock](every-flock.md) | A standby knows all the flocks of its partner, and one function admits them |
 | [What a failover may take](failover-evidence.md) | Each promotion rests on a recent, unbroken silence, and on third sites' answers |

@@ -42,7 +42,7 @@ The model that checked the changed tests objected that I had widened a checker t
 | Way to keep both | Verdict |
 |---|---|
 | Count only silence that is no mere cut | A site with no power looks exactly like a cut, so a disaster would gain nothing |
-| A site asks after every restart, however short | It is safe, and not built. Any restart of a site's only link node during a cut would need `site resume` |
+| A site asks after every restart, however short | It is safe, and was [built later](one-gate.md). Any restart of a site's only link node during a cut would need `site resume` |
 | A site that is cut off beats faster, and takes 2 s for an outage | Not built. Every election during a cut would hold its flocks back |
 | **Wait 8 s after the command** | Chosen. `--even-if-up` skips the wait, with just this risk |
 

@@ -1,11 +1,9 @@
-# A site that returns does not ask the restored site that it took a flock from
+# A site that returned did not ask the restored site that it took a flock from
 
-A tester (a model) found it in [the closing runs](../closing-runs.md). West is failed over, and east goes down before west hears. West is restored and promotes the flock by force. East returns behind a cut link, and both run it.
+A tester (a model) found it in [the closing runs](../closing-runs.md). West was failed over, and east went down before west heard. West was restored and promoted the flock by force. East returned behind a cut link, and both ran it.
 
-**Cause.** After an outage, a site does not wait for the one that it has just taken a flock from, since that is usually dead.
+**Cause.** After an outage, a site did not wait for the one that it had just taken a flock from, since that is usually dead. It was left open at first, because the wait was judged the greater harm.
 
-**Open.** Asking it too would hold a failover's launches after any 7 s of trouble with the catalog, until an operator ran `site resume`. That was judged the greater harm, and was not built. When the sites meet, the loser's writes are kept as a snapshot.
+**Fix.** The exemption is gone, after a second tester found [a plainer way](loss-returned-site-runs-flock-that-it-had-taken-back.md) through it. See [the gate](../one-gate.md).
 
 **Test.** The case of this name.
-
-<!-- area: homes -->

@@ -34,6 +34,7 @@ pub fn start(
     wiring.spawn_across_restores(crate::admission::keep_measuring);
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
+    wiring.spawn(crate::template::damage::run);
     wiring.spawn(crate::usage::run);
     wiring.spawn_across_restores(commands::health::partners::keep_asking);
     guests::start(&wiring);

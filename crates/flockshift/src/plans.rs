@@ -192,7 +192,12 @@ impl Common {
         request: &impl serde::Serialize,
     ) -> anyhow::Result<()> {
         if !self.dry_run {
-            return jobs::report(session, &self.start(session, site, route, request).await?);
+            let job = &self.start(session, site, route, request).await?;
+            return match self.detach {
+                // A plan can end before the reply is made, and the exit code must not depend on that.
+                true => session.print(job, jobs::describe(job)),
+                false => jobs::report(session, job),
+            };
         }
         let (client, route) = (session.client(site)?, format!("{route}/estimate"));
         let trial: PlanTrial = spin("checking", client.post(&route, request)).await?;

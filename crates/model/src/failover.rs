@@ -100,8 +100,18 @@ impl Need {
         Self::Nothing(End::Skipped(format!("{OTHER_STANDBY}{standby}")))
     }
 
-    pub fn is_another_standbys(&self) -> bool {
-        matches!(self, Self::Nothing(End::Skipped(why)) if why.starts_with(OTHER_STANDBY))
+    /// The site that the flock is left to.
+    pub fn other_standby(&self) -> Option<Name> {
+        let Self::Nothing(End::Skipped(why)) = self else { return None };
+        Name::new(why.strip_prefix(OTHER_STANDBY)?).ok()
+    }
+
+    /// Of a flock whose `standby` cannot be asked.
+    pub fn unvouched(standby: &Name, me: &Name) -> Self {
+        failure(format!(
+            "{OTHER_STANDBY}{standby}, which does not answer or is not paired with this one; fail it over \
+             there, or here after `site unpair {me} {standby} --force` if that site is lost too"
+        ))
     }
 
     /// Of a flock that its `standby`, as this site knows it, would not see to.

@@ -25,7 +25,7 @@ pub struct Pulse {
     pub beats: u64,
     /// How many gaps there have been.
     pub outages: u64,
-    /// The partners that have yet to say, since the last, which flocks they have taken.
+    /// The sites that have yet to say, since the last, which flocks they have taken.
     pub unheard: Partners,
 }
 

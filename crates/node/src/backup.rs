@@ -81,6 +81,11 @@ pub async fn save(
         true => path.canonicalize().context("it is a link that leads to no file")?,
         false => std::path::absolute(path)?,
     };
+    if keys.cannot_tell_owner_of(&path) {
+        let kept = path.with_added_extension("before-0.10");
+        ensure!(!kept.try_exists()?, "{} is in the way; move it", kept.display());
+        std::fs::rename(&path, kept)?;
+    }
     keys.require_replaceable(&path, &backup)?;
     backup.rewind()?;
     let folder = path.parent().unwrap_or(&path);
@@ -129,6 +134,14 @@ impl Keys {
     pub(crate) fn open(&self, path: &Path) -> anyhow::Result<Backup> {
         let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
         self.read(&file, path)
+    }
+
+    /// A backup from before 0.10.0 names its site only to a secret key, which a machine that makes them need not have.
+    fn cannot_tell_owner_of(&self, path: &Path) -> bool {
+        let Ok(mut old) = File::open(path).map(BufReader::new) else { return false };
+        self.keys.is_empty()
+            && old.fill_buf().is_ok_and(|it| it.starts_with(ENCRYPTED))
+            && Owner::in_header(old).is_none()
     }
 
     fn require_replaceable(&self, path: &Path, new: &File) -> anyhow::Result<()> {

@@ -51,14 +51,15 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&node.name, &Enrolment { public_pem: key.public_pem });
     records.put(&token.key, &Credential::first_admin());
 
-    let clients = with_site(config, &settings, token.secret, new_key())?;
+    let ca_file = &ca_file(config, &settings, &authority.0.cert_pem)?;
+    let clients = with_site(config, &settings, ca_file, token.secret, new_key())?;
     require_writable(config, &settings)?;
     folder.save_roll(&Roll::in_records(&records)?)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     // Only now, or a folder that holds an old catalog would get the new site's label.
     data::claim(&settings, &authority.0.cert_pem)?;
     folder.save_place(&node)?;
-    folder::write(&config.with_file_name(ca_file(&settings)), &authority.0.cert_pem)?;
+    folder::write(&config.with_file_name(ca_file), &authority.0.cert_pem)?;
     folder::write(config, &clients)?;
     folder.save(&settings, &cert_pem, &authority.0.cert_pem, &[settings.peer()])?;
     Ok(true)
@@ -83,7 +84,8 @@ pub async fn init_from_backup(
     let ca_pem = &authority.0.cert_pem;
     ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
     // Refuses a configuration that cannot take the site, before there is a catalog.
-    with_site(config, &settings, Token::generate().secret, backup_key.clone())?;
+    let ca_file = &ca_file(config, &settings, ca_pem)?;
+    with_site(config, &settings, ca_file, Token::generate().secret, backup_key.clone())?;
     require_writable(config, &settings)?;
     let identity = authority.identify(&node, &folder, &dump)?;
     let (cert_pem, endpoint) = (identity.cert_pem.clone(), Endpoint::new(identity)?);
@@ -101,8 +103,8 @@ pub async fn init_from_backup(
             .await?;
     let token = done.token.take().context("the restore made no admin credential")?;
     folder.save_place(&node)?;
-    folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;
-    folder::write(config, &with_site(config, &settings, token, backup_key)?)?;
+    folder::write(&config.with_file_name(ca_file), ca_pem)?;
+    folder::write(config, &with_site(config, &settings, ca_file, token, backup_key)?)?;
     folder.save(&settings, &cert_pem, ca_pem, &[settings.peer()])?;
     Ok(Restoration { kept_log, ..done })
 }
@@ -124,8 +126,12 @@ fn require_writable(config: &Path, settings: &Settings) -> anyhow::Result<()> {
     Ok(std::fs::remove_file(trial)?)
 }
 
-fn ca_file(settings: &Settings) -> String {
-    format!("{}-ca.pem", settings.site)
+/// Another site of this name keeps its file, which other configurations may name.
+fn ca_file(config: &Path, settings: &Settings, ca_pem: &str) -> anyhow::Result<String> {
+    let (site, id) = (&settings.site, format::Fingerprint::of_data(ca_pem.as_bytes()).to_string());
+    let usual = format!("{site}-ca.pem");
+    let is_free = folder::read(&config.with_file_name(&usual))?.is_none_or(|pem| pem == ca_pem);
+    Ok(if is_free { usual } else { format!("{site}-{}-ca.pem", &id[..8]) })
 }
 
 fn has_site(config: &Path, settings: &Settings) -> anyhow::Result<bool> {
@@ -136,6 +142,7 @@ fn has_site(config: &Path, settings: &Settings) -> anyhow::Result<bool> {
 fn with_site(
     path: &Path,
     settings: &Settings,
+    ca_file: &str,
     token: String,
     backup_key: String,
 ) -> anyhow::Result<String> {
@@ -146,8 +153,7 @@ fn with_site(
         path.display()
     );
     let urls = settings.api_address.iter().map(|address| format!("https://{address}")).collect();
-    let entry =
-        SiteConfig { urls, ca: ca_file(settings).into(), token, backup_key: Some(backup_key) };
+    let entry = SiteConfig { urls, ca: ca_file.into(), token, backup_key: Some(backup_key) };
     let added = Config { sites: [(site, entry)].into(), ..Config::default() }.to_toml()?;
     let text = folder::read(path)?.map(|text| text + "\n").unwrap_or_default() + &added;
     Config::parse(&text, path.into())

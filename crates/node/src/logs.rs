@@ -114,11 +114,14 @@ impl Dropped {
         Ok((!dropped.records.is_empty()).then_some((dropped, newer)))
     }
 
-    /// The backup's own entry is completed after it was taken, the lock clock ticks, and a restore follows
-    /// the newest roster.
+    /// The backup's own entry is completed after it was taken, a restore follows the newest roster, and the
+    /// rest change with time alone.
     pub(crate) fn matters(&self) -> bool {
-        let expected = [AuditEntry::TABLE, flock::LockClock::TABLE, catalog::Vouchers::TABLE];
-        !self.records.iter().all(|(table, count)| *count == 1 && expected.contains(&table.as_str()))
+        let single = [AuditEntry::TABLE, catalog::Vouchers::TABLE];
+        !self.records.iter().all(|(table, count)| {
+            flock::TICKING_TABLES.contains(&table.as_str())
+                || (*count == 1 && single.contains(&table.as_str()))
+        })
     }
 
     /// Fails if a restore of `backup` may drop what a log holds, other than those of the `lost`.

@@ -64,7 +64,7 @@ impl Flocks {
             }
             let may_be_elsewhere = flock.deleted_order.is_some()
                 || flock.snapshots.iter().any(|it| !it.shared.is_empty());
-            let before = flock.clone();
+            let mut before = flock.clone();
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
@@ -73,8 +73,9 @@ impl Flocks {
             if name.is_none() {
                 retraction::retract(&tx, &mut flock).await?;
             }
-            // A promotion that has been taken back made no home.
-            if ends_at_home && flock.standing.live {
+            // A promotion that has been taken back made no home, but this site may have been one before.
+            if ends_at_home && flock.standing.term.home == self.name {
+                before.standing.term = flock.standing.term.clone();
                 deletion::announce(&tx, &before, copies).await?;
                 if may_be_elsewhere {
                     // It shows a census that the flock went no further.

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 use site::Trouble;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::inquiry;
 use super::pulse::{self, Proof, is_fresh};
+use super::terms::STATUS_PATIENCE;
 use crate::flocks::Once;
 use crate::records::{Flock, Job, Key, Task};
 use crate::{Error, Flocks, Result};
@@ -97,11 +99,11 @@ async fn doubt(
     if !standing.live {
         return Ok(Some(format!("{key} lives at site {me} now")));
     }
-    let (mut paired, came) =
-        tokio::try_join!(tx.list::<PairedSite>(""), tx.get::<CameAfter>(lineage))?;
+    let (rivals, came) = tokio::join!(pulse::rivals(tx, me), tx.get::<CameAfter>(lineage));
+    let (mut rivals, came) = (rivals?, came?);
     // That one refuses the flock if it has taken it.
-    paired.retain(|(_, site)| Some(&site.name) != moving_to);
-    if paired.is_empty() {
+    rivals.retain(|site| Some(site) != moving_to);
+    if rivals.is_empty() {
         return Ok(None);
     }
     if !is_current {
@@ -109,7 +111,7 @@ async fn doubt(
             "no link node of site {me} is working, so another site may have failed {key} over; start one"
         )));
     }
-    let unheard = paired.iter().map(|(_, it)| &it.name).find(|site| pulse.unheard.contains(*site));
+    let unheard = rivals.intersection(&pulse.unheard).next();
     Ok(unheard.filter(|_| came.is_none_or(|it| it.outages < pulse.outages)).map(|site| {
         format!(
             "site {me} has been down, and site {site} has yet to say whether it has failed {key} over; bring \
@@ -193,6 +195,17 @@ pub async fn refuse_move(flocks: &Flocks, key: &Key, to: &Name) -> Result<()> {
     cause.map_or(Ok(()), |cause| Err(Error::Conflict(cause)))
 }
 
+/// Whether the flock has been here since before an outage, after which `site` has yet to answer.
+pub async fn awaits(flocks: &Flocks, flock: &Flock, site: &Name) -> Result<bool> {
+    pulse::await_count(flocks).await;
+    let look = |tx: Txn| async move {
+        let mut pulse = read_pulse(&tx).await?.unwrap_or_default();
+        pulse.unheard.retain(|it| it == site);
+        Ok(flock.standing.live && doubt(&tx, flock, None, &pulse, true).await?.is_some())
+    };
+    flocks.transact(look).await
+}
+
 /// The paths of this site's flocks that run no guest, and can start none until `site` answers.
 pub async fn awaiting(flocks: &Flocks, site: &Name) -> Result<BTreeSet<String>> {
     let pulse = flocks.catalog().get::<Pulse>(Pulse::KEY).await?;
@@ -262,14 +275,16 @@ pub fn may_run(
             }
             await_answers(catalog, &path, deadline, proof).await
         };
-        let has_no_partner = async {
+        let was_never_paired = async {
             sleep(PROOF_PATIENCE).await;
-            catalog.table::<PairedSite>().await.is_ok_and(|all| all.is_empty())
+            let (pulse, paired) =
+                tokio::join!(catalog.table::<Pulse>(), catalog.table::<PairedSite>());
+            pulse.is_ok_and(|it| it.is_empty()) && paired.is_ok_and(|it| it.is_empty())
         };
         tokio::select! {
             biased;
             cause = ask_link_nodes => cause,
-            true = has_no_partner => Ok(None),
+            true = was_never_paired => Ok(None),
         }
     };
     ask.map(|cause| cause.map_err(|error| error.to_string())?.map_or(Ok(()), Err)).boxed()
@@ -306,18 +321,39 @@ async fn await_answers<F: Future<Output = Proof>>(
 /// For `status`.
 pub async fn problems(flocks: &Flocks, cut_off: &[Name]) -> Result<Vec<Trouble>> {
     let (me, catalog) = (&flocks.name, flocks.catalog());
-    if cut_off.is_empty() {
+    if is_sure(flocks) {
         return Ok(Vec::new());
     }
-    let pulse = catalog.get::<Pulse>(Pulse::KEY).await?.unwrap_or_default();
-    let silent = cut_off.iter().filter(|site| pulse.unheard.contains(*site));
+    // It may be asked the moment that the site is back.
+    let is_known = |now: Option<&Pulse>| {
+        now.is_none_or(|pulse| pulse.unheard.iter().all(|site| cut_off.contains(site)))
+    };
+    let _or_they_are_slow = timeout(STATUS_PATIENCE, catalog.wait(Pulse::KEY, is_known)).await;
+    let read = |tx: Txn| async move {
+        let (pulse, rivals, paired) = tokio::try_join!(
+            read_pulse(&tx),
+            pulse::rivals(&tx, me),
+            inquiry::sites::<PairedSite>(&tx)
+        )?;
+        Ok((&pulse.unwrap_or_default().unheard & &rivals, paired))
+    };
+    let (unheard, paired) = flocks.transact(read).await?;
     let describe = |site: &Name| {
+        let cure = match (paired.contains(site), cut_off.contains(site)) {
+            (true, true) => "bring the link back".into(),
+            (true, false) => format!("see what `status {site}` says holds it up"),
+            (false, _) => {
+                format!(
+                    "`site pair {me} {site}`, or `site unpair {me} {site} --force` if it is lost"
+                )
+            }
+        };
         let text = format!(
             "this site has been down, and site {site} has yet to say whether it has failed it over, so flocks \
-             that have a copy elsewhere do not start; bring the link back, or make sure that it has not and \
+             that have a copy elsewhere do not start; {cure}, or make sure that it has not and \
              run `site resume {me} --force`"
         );
         Trouble::of("may have been failed over", site, text)
     };
-    Ok(silent.map(describe).collect())
+    Ok(unheard.iter().map(describe).collect())
 }

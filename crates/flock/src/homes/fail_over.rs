@@ -131,6 +131,27 @@ async fn last_before(flocks: &Flocks, key: &Key, time: Timestamp) -> Result<Earl
     flocks.transact(find).await
 }
 
+/// For a flock that lives here already, and that a failover to before `time` would start as it is.
+pub async fn require_no_later(flocks: &Flocks, key: &Key, time: Timestamp) -> Result<()> {
+    let sound = &match last_before(flocks, key, time).await {
+        Err(error) if error.is_transient() => return Err(error),
+        found => found.ok(),
+    };
+    let compare = |tx: Txn| async move {
+        let flock = Flock::load(&tx, key).await?;
+        let Some(Earlier { snapshot, .. }) = sound else { return Ok(false) };
+        let then = flock.contents(&tx, flock.entry(snapshot)?).await?;
+        Ok(flock.live()?.describe(&tx).await?.same_content(&then))
+    };
+    let (me, project) = (&flocks.name, &key.project);
+    flocks.transact(compare).await?.then_some(()).ok_or_else(|| {
+        Error::Conflict(format!(
+            "it lives here already, in a state that may be later, and was not started; `stop` it, \
+             `restore {me}:{key} --before {time:.0} --project {project}`, and `launch` it"
+        ))
+    })
+}
+
 pub async fn parties(tx: &Txn, lost: &Name, me: &Name) -> Result<Parties> {
     let gone = inquiry::sites::<GoneSite>(tx).await?;
     Ok(Parties { lost: lost.clone(), me: me.clone(), gone })

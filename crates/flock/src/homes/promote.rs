@@ -13,7 +13,7 @@ use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
 use crate::handover::{Standing, Term};
 use crate::homes::inquiry::{self, Finding, Inquiry, update_trace};
-use crate::homes::{comeback, pulse, retraction};
+use crate::homes::{comeback, outbid, pulse, retraction};
 use crate::pairing::detour::Route;
 use crate::pairing::partner;
 use crate::pairing::unpair::parting;
@@ -293,6 +293,22 @@ impl Flocks {
         lineage: &str,
         term: &Term,
     ) -> Result<Option<Flock>> {
+        let found = self.take_in(key, lineage, term, true).await?;
+        let Some(seen) = found.as_ref().filter(|it| outbid::is_challenged(it, term)) else {
+            return Ok(found);
+        };
+        Box::pin(outbid::defend(self, seen, term)).await?;
+        self.take_in(key, lineage, term, false).await
+    }
+
+    /// It changes nothing if it `spares_failover`, and the term would undo one.
+    async fn take_in(
+        &self,
+        key: &Key,
+        lineage: &str,
+        term: &Term,
+        spares_failover: bool,
+    ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
             let standing =
@@ -302,6 +318,7 @@ impl Flocks {
                     update_trace(&tx, lineage, |trace| trace.note_passed_over(term)).await?
                 }
                 _ if standing.is_untaken(term, &self.name) => {}
+                Some(flock) if spares_failover && outbid::is_challenged(flock, term) => {}
                 Some(flock) if flock.standing.term != *term => {
                     let is_news = flock.standing.term < *term;
                     self.give_way(&tx, flock, term).await?;

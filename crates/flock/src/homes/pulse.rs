@@ -8,13 +8,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use link::PairedSite;
-use model::outage::{BEAT_PERIOD, GAP_MAX, Pulse};
+use model::outage::{BEAT_PERIOD, GAP_MAX, Partners, Pulse};
 use rpc::{Method, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{comeback, terms};
+use super::{comeback, inquiry, relay, terms};
+use crate::pairing::{acquaintance, site_list};
 use crate::{Flocks, Result};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
@@ -111,6 +112,18 @@ pub async fn await_count(flocks: &Flocks) {
     await_proof(flocks, GAP_MAX).await;
 }
 
+/// The sites that may take a flock from site `me` while it is down: all on its list but its former partners,
+/// which refuse to.
+pub async fn rivals(tx: &Txn, me: &Name) -> Result<Partners> {
+    let (paired, list, met) = tokio::join!(
+        inquiry::sites::<PairedSite>(tx),
+        site_list::read(tx, me),
+        acquaintance::all(tx)
+    );
+    let (listed, met) = (list?.members().into_keys().map(|id| id.name), met?);
+    Ok(listed.filter(|site| met.iter().all(|it| it.site != *site)).chain(paired?).collect())
+}
+
 /// A site with no partner only reads, so that its first pairing counts as no outage.
 pub async fn keep(flocks: Flocks) {
     loop {
@@ -129,14 +142,13 @@ pub async fn keep(flocks: Flocks) {
 async fn beat(flocks: &Flocks) -> Result<(Pulse, Instant)> {
     let (began, last) = (Instant::now(), flocks.pulse.borrow().clone());
     let read = |tx: Txn| async move {
-        let (stored, paired) =
-            tokio::try_join!(tx.get::<Pulse>(Pulse::KEY), tx.list::<PairedSite>(""))?;
-        Ok((stored.unwrap_or_default(), paired.into_iter().map(|(_, it)| it.name).collect()))
+        let (stored, rivals) = tokio::join!(tx.get::<Pulse>(Pulse::KEY), rivals(&tx, &flocks.name));
+        Ok((stored?.unwrap_or_default(), rivals?))
     };
     let (before, worked) = &match last {
         Some((pulse, at)) if is_fresh(&last) => (pulse, Some(at)),
         _ => {
-            let (pulse, partners): (_, model::outage::Partners) = flocks.transact(read).await?;
+            let (pulse, partners): (_, Partners) = flocks.transact(read).await?;
             if partners.is_empty() {
                 return Ok((Pulse { unheard: partners, ..pulse }, began));
             }
@@ -170,7 +182,10 @@ pub async fn ask_partners(flocks: Flocks) {
         last.as_ref().map(|(pulse, _)| (pulse.outages, pulse.unheard.clone())).unwrap_or_default()
     };
     let ask = async |site: &Name, outages| {
-        Box::pin(terms::compare(&flocks, site, true)).await?;
+        match flocks.catalog().get::<PairedSite>(site).await? {
+            Some(_) => Box::pin(terms::compare(&flocks, site, true)).await?,
+            None => Box::pin(relay::compare(&flocks, site)).await?,
+        }
         change(&flocks, |pulse| pulse.hear(site, outages)).await
     };
     let mut last = flocks.pulse.subscribe();

@@ -26,6 +26,15 @@ use crate::repair::sparing;
 use crate::runner::Runner;
 use crate::{GoneSite, Result};
 
+/// Their records change while nobody does anything, so they alone make no log worth keeping.
+pub const TICKING_TABLES: [&str; 5] = [
+    crate::LockClock::TABLE,
+    model::outage::Pulse::TABLE,
+    super::vigil::Returns::TABLE,
+    crate::usage::TABLES[0],
+    crate::usage::TABLES[1],
+];
+
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ForgottenSite {}

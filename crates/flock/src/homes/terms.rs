@@ -31,8 +31,8 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(50);
 const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How long `status` gives a comparison, which it may ask about the moment that the sites are paired.
-const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
-const TERMS_PER_CALL: usize = 2048;
+pub(super) const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
+pub(super) const TERMS_PER_CALL: usize = 2048;
 const LETTERS_AT_ONCE: usize = 64;
 
 /// The pairing for which terms have been compared. Keyed by the other site's name.
@@ -91,7 +91,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 /// Hosts may still write a flock that this site took in a time which a restore has made it forget.
-async fn require_recovered(flocks: &Flocks) -> Result<()> {
+pub(super) async fn require_recovered(flocks: &Flocks) -> Result<()> {
     let epoch = flocks.transact(|tx| async move { partner::own_epoch(&tx).await }).await?;
     match recover::recovery(flocks.catalog(), epoch).await? {
         Recovery::Waiting => {
@@ -113,7 +113,7 @@ fn fences(
 }
 
 /// By lineage. A restored flock is left to its `confirm` job, which asks every paired site.
-async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Key>, Term)>> {
+pub(super) async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Key>, Term)>> {
     let unannounced = retraction::unannounced(flocks).await?;
     let (held, mut gone) = flocks.catalog().snapshot2::<Flock, Remnant>().await?;
     gone.retain(|(lineage, remnant)| fences(flocks, lineage, remnant, &unannounced));

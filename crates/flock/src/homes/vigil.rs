@@ -27,7 +27,7 @@ pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
 
 /// How often a site has asked, after an outage, which of its flocks this one has taken. Keyed by its name.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
-struct Returns(u64);
+pub(super) struct Returns(u64);
 
 impl Record for Returns {
     const TABLE: &str = "site_returns";

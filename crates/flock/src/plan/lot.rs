@@ -61,6 +61,24 @@ pub async fn at_first(flocks: &Flocks, task: &PlanTask, items: &[Item]) -> Resul
     }))
 }
 
+/// For flocks that could not be weighed. Those that all go to one site would race for its quota when that answers, so
+/// the less urgent wait for the `first` priority. `is_silent` if that site is known not to answer.
+pub async fn unweighable(
+    flocks: &Flocks,
+    items: &[Item],
+    first: Option<crate::Priority>,
+    is_silent: bool,
+) -> HeldBack {
+    let open = Vec::from_iter(items.iter().filter(|item| item.end.is_none()));
+    let later = open.iter().filter(|item| Some(item.priority) > first && item.attempts == 0);
+    let deferred = BTreeSet::from_iter(later.map(|item| item.flock.path()));
+    let sites = BTreeSet::from_iter(open.iter().filter_map(|item| item.action.destination()));
+    let may_race = sites.len() == 1
+        && !deferred.is_empty()
+        && (is_silent || scarce(flocks, &open, 0).await.is_err());
+    if may_race { HeldBack { deferred, ..HeldBack::default() } } else { HeldBack::default() }
+}
+
 fn held_back(Verdict { mut refused, deferred }: Verdict) -> HeldBack {
     refused.retain(|it| matches!(it.kind, Hindrance::Quota | Hindrance::Room));
     let crowded_out = refused.into_iter().map(|it| it.flock).collect();

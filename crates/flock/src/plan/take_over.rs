@@ -202,6 +202,9 @@ async fn begin(turn: &Turn, need: &Need) -> Result<()> {
             }
         }
     }
+    if let (Need::Launch, Some(time)) = (need, before) {
+        Box::pin(fail_over::require_no_later(flocks, &turn.item().flock, *time)).await?;
+    }
     let permit = permit.as_deref();
     turn.begin(|tx, item| async move {
         let acted = act(turn, &tx, item, need, permit).await?;

@@ -1,7 +1,7 @@
 //! Dry runs of plans.
 
 use format::Name;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use jiff::Timestamp;
 use model::failover::Need;
 use serde::{Deserialize, Serialize};
@@ -188,7 +188,10 @@ pub(super) async fn try_failover(
             Need::Nothing(end) => item.end = Some(end.clone()),
             Need::Launch => {
                 let text = "an earlier plan has brought it here, and it has not started; the next launches it again";
-                item.end = Some(End::failed(Error::Conflict(text.into())));
+                let check = |time| Box::pin(fail_over::require_no_later(flocks, &item.flock, time));
+                let refusal =
+                    OptionFuture::from(task.before.map(check)).await.and_then(Result::err);
+                item.end = Some(End::failed(refusal.unwrap_or(Error::Conflict(text.into()))));
             }
             Need::CallOff(_) => {
                 let text =

@@ -1,8 +1,8 @@
-//! A failover skips a flock that has another standby, unless that site says that it would not see to it.
+//! A failover skips a flock that has another standby, only if that site says that it would see to it.
 //!
 //! East changes a flock's standby from north to west, and is lost before west has heard. Each would skip it for the other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::Txn;
@@ -43,7 +43,7 @@ async fn answer(
 ) -> Result<BTreeSet<String>> {
     let mut disowned = BTreeSet::new();
     for it in candidates::of(flocks, lost, &Scope::default()).await?.all {
-        if unknown.remove(&it.lineage) && it.need.is_another_standbys() {
+        if unknown.remove(&it.lineage) && it.need.other_standby().is_some() {
             disowned.insert(it.lineage);
         }
     }
@@ -61,31 +61,34 @@ async fn answer(
     Ok(disowned)
 }
 
-/// The [`candidates`], once the other standbys that answer have been asked about theirs.
+/// The [`candidates`], once the other standbys have been asked about theirs.
 #[rpc::boxed]
 pub async fn checked(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidates> {
     let mut found = candidates::of(flocks, lost, scope).await?;
-    if !found.all.iter().any(|it| it.need.is_another_standbys()) {
-        return Ok(found);
+    let mut theirs = BTreeMap::<Name, BTreeSet<String>>::new();
+    for it in &found.all {
+        if let Some(standby) = it.need.other_standby() {
+            theirs.entry(standby).or_default().insert(it.lineage.clone());
+        }
     }
-    let partners = flocks.catalog().list::<PairedSite>("").await?;
-    let ask = async |site: &Name| {
-        let skip = Need::elsewhere(site);
-        let theirs = found.all.iter().filter(|it| it.need == skip).map(|it| it.lineage.clone());
-        let question = Disowned { lost: lost.clone(), lineages: theirs.collect() };
-        if question.lineages.is_empty() || site == lost || flocks.link.is_cut(site) {
-            return None;
-        }
-        flocks.link.call(site, &question, TIMEOUT).await.ok()?.ok()
+    let ask = async |(site, lineages): (Name, BTreeSet<String>)| {
+        let question = &Disowned { lost: lost.clone(), lineages };
+        let is_paired = matches!(flocks.catalog().get::<PairedSite>(&site).await, Ok(Some(_)));
+        let answer = match is_paired {
+            _ if site == *lost => Some(BTreeSet::new()),
+            true => flocks.silences.persist(&site, || flocks.ask(&site, question, TIMEOUT)).await,
+            false => None,
+        };
+        (site, answer)
     };
-    let answers = join_all(Vec::from_iter(partners.iter().map(|(_, it)| ask(&it.name)))).await;
-    for ((_, site), disowned) in partners.iter().zip(answers) {
-        let (skip, disowned) = (Need::elsewhere(&site.name), disowned.unwrap_or_default());
-        for it in
-            found.all.iter_mut().filter(|it| it.need == skip && disowned.contains(&it.lineage))
-        {
-            it.need = Need::disowned(&it.key, it.has_copy, &site.name, &flocks.name);
-        }
+    let answers = BTreeMap::from_iter(join_all(Vec::from_iter(theirs.into_iter().map(ask))).await);
+    for it in &mut found.all {
+        let Some(standby) = it.need.other_standby() else { continue };
+        it.need = match &answers[&standby] {
+            Some(disowned) if !disowned.contains(&it.lineage) => continue,
+            Some(_) => Need::disowned(&it.key, it.has_copy, &standby, &flocks.name),
+            None => Need::unvouched(&standby, &flocks.name),
+        };
     }
     Ok(found)
 }

@@ -196,7 +196,8 @@ pub async fn run(flocks: Flocks) {
         couriers.retain(|partner, _| due.contains(partner));
         for partner in due {
             couriers.entry(partner).or_insert_with_key(|(site, _)| {
-                AbortOnDropHandle::new(tokio::spawn(keep_telling(flocks.clone(), site.clone())))
+                let telling = keep_telling(flocks.clone(), site.clone());
+                AbortOnDropHandle::new(tokio::spawn(catalog::in_same_epoch(telling)))
             });
         }
         tokio::select! {

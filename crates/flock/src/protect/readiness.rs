@@ -84,7 +84,11 @@ fn lateness(flocks: &Flocks, candidate: &Candidate, damage: &Damage) -> Option<S
     let Candidate { flock, schedule, cover, age_s, .. } = candidate;
     let flock = flock.as_deref()?;
     if let Some(it) = schedule.as_ref().and_then(|it| view(it, flock, damage, &flocks.name)) {
-        let exposure = it.exposure(Timestamp::now());
+        let mut exposure = it.exposure(Timestamp::now());
+        // While the schedule has no copy of its own, a failover takes whichever there is.
+        if it.age_s.is_none() {
+            exposure.age_s = exposure.age_s.max(age_s.unwrap_or_default());
+        }
         let cause = format!("its copy is late, and {:.0} s of work may be lost", exposure.age_s);
         return exposure.is_late().then_some(cause);
     }

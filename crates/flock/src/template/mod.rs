@@ -3,6 +3,7 @@
 //! A template has its own description and its own pin, and so has each flock that is made from it. They
 //! share chunks and nothing else, so any of them can be deleted first. See journal/templates.md.
 
+pub(crate) mod damage;
 mod identity;
 mod launch;
 mod publish;

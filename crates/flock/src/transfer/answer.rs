@@ -93,7 +93,14 @@ pub(super) async fn answer(
         }
     }
     let (key, lineage) = (&letter.flock, &letter.lineage);
-    let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
+    // The wait may have outlasted a restore, which knows nothing of the job.
+    let read = |tx| async move {
+        let admits = partner::admits(&tx, &letter.from, letter.epochs.unwrap_or_default());
+        match tokio::join!(admits, report(&tx, key, lineage, id, asked.until)) {
+            (Ok(false), _) => Err(partner::other_epoch(&letter.from)),
+            (is_admitted, report) => is_admitted.and(report),
+        }
+    };
     let report = flocks.transact(read).await?;
     Ok(Report { received: Some((received, flocks.me.clone())), ..report })
 }

@@ -36,6 +36,9 @@ impl Record for Event {
     const TABLE: &str = "usage_event";
 }
 
+/// Those that each reading changes.
+pub(crate) const TABLES: [&str; 2] = [Sums::TABLE, LastReading::TABLE];
+
 /// Keyed by the month and the project.
 impl Record for Sums {
     const TABLE: &str = "usage_month";

@@ -37,7 +37,9 @@ pub async fn give_turns(flocks: Flocks) {
                 tasks.entry(path.clone()).or_insert_with(|| {
                     let (flock, room) =
                         (Unattended { flocks: flocks.clone(), path: path.clone() }, room.clone());
-                    AbortOnDropHandle::new(tokio::spawn(async move { flock.tend(&room).await }))
+                    AbortOnDropHandle::new(tokio::spawn(catalog::in_same_epoch(async move {
+                        flock.tend(&room).await
+                    })))
                 });
             }
         }
