@@ -1,4 +1,3 @@
-# Expected to fail: `site init` under a site's name, with another configuration in the same folder, replaces `SITE-ca.pem` and locks the admin out of the first site.
 """Founding a site leaves every other configuration in that folder working.
 
 The second `site init` is first refused, with the advice to name another file, and then follows that advice.

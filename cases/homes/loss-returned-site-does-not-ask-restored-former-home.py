@@ -1,4 +1,3 @@
-# Expected to fail: After `promote --force` at a site that was failed over and then restored, the flock's new home can return behind a cut link and run it too.
 """West is lost, and failed over to east. East goes down before west hears. West is restored, and its flock is promoted by
 force while east is off. East returns behind a cut link, and must not run the flock.
 

@@ -1,4 +1,3 @@
-# Expected to fail: A failover at a restored standby is `done`, and says nothing of the flocks that were made and copied after its backup.
 """A failover accounts for every flock, or says that its list of the lost site's flocks may be out of date.
 
 East is lost, and west has to be restored from a backup that is older than the flock `mail`. In the control the backup is newer."""

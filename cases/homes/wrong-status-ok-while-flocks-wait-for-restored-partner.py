@@ -1,4 +1,3 @@
-# Expected to fail: After an outage, `status` is ok while no flock can start, if the partner is reachable and is still being restored.
 """While a site's flocks wait for a partner's word after an outage, `status` there says so.
 
 Both sites lose power. West needs a restore, and its hosts are still off. In the control they are on, and east's flock starts."""
