@@ -72,6 +72,7 @@ def salvage(s: Sites, flock: str = "west:shop") -> int:
 def restart_west(s: Sites) -> None:
     s.stop("w1")
     s.start("w1")
+    need(lambda: s.run("site", "resume", "west", "--force") or True, 60, "west, with east lost")
     need(lambda: s.run("show", "west:shop")["vms"][0]["state"] == "serving", 60, "west to start")
 
 

@@ -39,6 +39,7 @@ def trial():
         assert len(missing) == len(missing_first) + 2, missing_first
         kill_site(c, "west")
         start_site(c, "west")
+        c.run("site", "resume", "west", "--force")
         c.run("launch", "west:shop", "--disks-only")
         check_reads(c, "west:shop", truth, missing)
         c.run("stop", "west:shop")
@@ -46,6 +47,7 @@ def trial():
             assert not c.run("gc", "west")["warnings"]
         kill_site(c, "west")
         start_site(c, "west")
+        c.run("site", "resume", "west", "--force")
         c.run("launch", "west:shop", "--disks-only")
         check_reads(c, "west:shop", truth, missing)
         assert check_export(c, "west:shop", truth) == missing
