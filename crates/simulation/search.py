@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs many seeds of the simulation's `disasters` scenario, and cuts each failure down to the steps that it needs."""
+"""Runs many seeds of the simulation's `disasters` or `comebacks`, and cuts each failure down to the steps that it needs."""
 
 import argparse
 import os
@@ -10,6 +10,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+
+@dataclass
+class Program:
+    file: Path
+    scenario: str
 
 
 @dataclass
@@ -26,11 +32,11 @@ class Run:
         )
 
 
-def run(program: Path, seed: int, steps: list[str] | None = None) -> Run:
+def run(program: Program, seed: int, steps: list[str] | None = None) -> Run:
     with tempfile.TemporaryDirectory() as folder:
         env = os.environ | {"SIMULATION_CHILD_SEED": str(seed), "TMPDIR": folder}
         env |= {"STEPS": "; ".join(steps)} if steps else {}
-        command = [str(program), "--exact", "disasters", "--nocapture"]
+        command = [str(program.file), "--exact", program.scenario, "--nocapture"]
         ended = subprocess.run(command, env=env, capture_output=True, text=True, check=False)
 
     def after(mark: str) -> list[str]:
@@ -41,7 +47,7 @@ def run(program: Path, seed: int, steps: list[str] | None = None) -> Run:
     return Run(seed, after("step: "), {what: int(count) for what, count in pairs}, failure)
 
 
-def shrink(program: Path, failed: Run) -> Run:
+def shrink(program: Program, failed: Run) -> Run:
     """Leaves out ever shorter stretches of steps, as long as the run still fails in the same way."""
     for length in (8, 4, 2, 1):
         for start in reversed(range(0, len(failed.steps), length)):
@@ -58,6 +64,7 @@ def main() -> int:
         "program", type=Path, help="what `cargo test -p flockshift-simulation --no-run` built"
     )
     parser.add_argument("seeds", nargs="+", help="each a number, or FIRST..END")
+    parser.add_argument("--scenario", choices=["disasters", "comebacks"], default="disasters")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--shrink", action="store_true", help="cut each failure down")
     parser.add_argument("--stop-early", action="store_true", help="begin no seed after a failure")
@@ -65,18 +72,19 @@ def main() -> int:
     ends = [[int(it) for it in text.split("..")] for text in args.seeds]
     seeds = [seed for it in ends for seed in (range(*it) if len(it) == 2 else it)]
 
+    program = Program(args.program, args.scenario)
     runs: list[Run] = []
 
     def attempt(seed: int) -> None:
         if args.stop_early and any(it.failure for it in runs):
             return
-        runs.append(done := run(args.program, seed))
+        runs.append(done := run(program, seed))
         if done.failure:
-            done = shrink(args.program, done) if args.shrink else done
+            done = shrink(program, done) if args.shrink else done
             steps = "; ".join(done.steps)
             print(
                 f"seed {seed} FAILS {done.failure}\n    SEEDS={seed}..{seed + 1} STEPS='{steps}' "
-                "cargo test -p flockshift-simulation -- --exact disasters --nocapture",
+                f"cargo test -p flockshift-simulation -- --exact {args.scenario} --nocapture",
                 flush=True,
             )
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Shows that the `disasters` scenario finds a fault whose fix is taken out: run.sh [SEEDS], by default 0..500.
+# Shows that `disasters`, or the scenario that a patch names, finds a fault whose fix is taken out: run.sh [SEEDS], by default 0..500.
 # The patches go on a throwaway copy of HEAD. Each acts only when MUTANT names it, so one build serves them all.
 set -euo pipefail
 cd "$(dirname "$0")/../../.."
@@ -17,7 +17,8 @@ status=0
 for file in crates/simulation/mutants/*.patch; do
     mutant=$(basename "$file" .patch)
     log=$work/$mutant.log
-    MUTANT=$mutant crates/simulation/search.py "$program" "${1:-0..500}" --stop-early > "$log" || true
+    scenario=$(sed -n 's/^Scenario: //p' "$file")
+    MUTANT=$mutant crates/simulation/search.py "$program" "${1:-0..500}" --scenario "${scenario:-disasters}" --stop-early > "$log" || true
     if found=$(grep -m1 "FAILS .*$(sed -n 's/^Fails with: //p' "$file")" "$log"); then
         echo "$mutant: $found"
     else

@@ -126,6 +126,11 @@ fn disasters() {
     run_seeds("disasters", ("0..12", 1), disasters::run, &disasters::COMBINATIONS);
 }
 
+#[test]
+fn comebacks() {
+    run_seeds("comebacks", ("0..8", 1), disasters::comebacks, &disasters::COMEBACK_COMBINATIONS);
+}
+
 fn simulate(
     test: &str,
     sites: &'static [&str],

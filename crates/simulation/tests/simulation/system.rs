@@ -21,6 +21,7 @@ thread_local! {
     /// The seed, and how many random bytes have been drawn. `None` on other threads.
     static DRAWS: Cell<Option<(u64, u64)>> = const { Cell::new(None) };
     static ELAPSED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static DATE_LAG: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static READINGS: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -40,6 +41,10 @@ pub fn set_elapsed(time: Duration) {
     READINGS.set(0);
 }
 
+pub fn set_date_back(by: Duration) {
+    DATE_LAG.set(ELAPSED.get().min(DATE_LAG.get() + by));
+}
+
 pub fn elapsed() -> Duration {
     ELAPSED.get()
 }
@@ -52,7 +57,8 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, out: *mut timespec) -> c_in
             return libc::syscall(libc::SYS_clock_gettime, clock, out) as c_int;
         }
         let gained = READINGS.replace(READINGS.get() + 1) / READINGS_PER_MICROSECOND;
-        let now = EPOCH + ELAPSED.get() + Duration::from_micros(gained);
+        let lag = if clock == libc::CLOCK_REALTIME { DATE_LAG.get() } else { Duration::ZERO };
+        let now = EPOCH + ELAPSED.get() + Duration::from_micros(gained) - lag;
         out.write(timespec { tv_sec: now.as_secs() as _, tv_nsec: now.subsec_nanos().into() });
     }
     0

@@ -3,6 +3,8 @@
 //! Steps are drawn to suit what the sites last showed, since most commands on random names would
 //! only be refused. Whether a step is allowed is still left to the sites.
 
+mod comebacks;
+
 use std::collections::VecDeque;
 
 use rand::rngs::SmallRng;
@@ -23,7 +25,11 @@ const REPEATS_MAX: usize = 3;
 type Deed = fn(&mut Chooser, &Operator) -> Option<String>;
 
 /// Each deed with its name, its usual weight, and the deeds that are most dangerous right after it.
-const DEEDS: [(&str, Deed, u32, &str); 18] = [
+pub type Deeds = &'static [(&'static str, Deed, u32, &'static str)];
+
+pub use self::comebacks::DEEDS as COMEBACKS;
+
+pub const DEEDS: Deeds = &[
     ("pair", Chooser::pair, 1, "move evacuate"),
     ("unpair", Chooser::unpair, 1, "restore failover"),
     ("give-up", Chooser::give_up, 1, "failover promote"),
@@ -46,8 +52,9 @@ const DEEDS: [(&str, Deed, u32, &str); 18] = [
 
 pub struct Chooser {
     rng: SmallRng,
-    /// This seed's weight for each of [`DEEDS`].
-    weights: [u32; DEEDS.len()],
+    deeds: Deeds,
+    /// This seed's weight for each.
+    weights: Vec<u32>,
     /// Those of the last deed.
     sequels: &'static str,
     /// Whether this operator gives false words too.
@@ -63,13 +70,14 @@ pub struct Chooser {
 }
 
 impl Chooser {
-    pub fn new(seed: u64) -> Self {
+    pub fn new(seed: u64, deeds: Deeds) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let weights = DEEDS.map(|(_, _, weight, _)| weight * rng.random_range(0..4));
+        let weights = deeds.iter().map(|it| it.2 * rng.random_range(0..4)).collect();
         let large = rng.random_ratio(1, 5).then(|| SITES[rng.random_range(0..2)]);
         let (lies, (queue, last_step, departures)) = (rng.random_ratio(1, 4), Default::default());
         let mut chooser = Self {
             rng,
+            deeds,
             weights,
             sequels: "absence",
             lies,
@@ -135,7 +143,9 @@ impl Chooser {
     fn draw(&mut self, operator: &Operator) -> Option<String> {
         let is_sequel = self.odds(2, 3);
         let suits = |name| !is_sequel || self.sequels.split(' ').any(|it| it == name);
-        let deeds = Vec::from_iter(DEEDS.iter().zip(self.weights).filter(|(it, _)| suits(it.0)));
+        let deeds = Vec::from_iter(
+            self.deeds.iter().zip(self.weights.clone()).filter(|(it, _)| suits(it.0)),
+        );
         let (_, deed, _, sequels) = deeds.choose_weighted(&mut self.rng, |it| it.1).ok()?.0;
         deed(self, operator).inspect(|_| self.sequels = sequels)
     }

@@ -49,15 +49,33 @@ pub const COMBINATIONS: [&str; 12] = [
     "false words",
 ];
 
+pub const COMEBACK_COMBINATIONS: [&str; 5] = [
+    "returns behind a cut",
+    "clocks that stood still",
+    "hosts back before their link node",
+    "promotions at a former home",
+    "restores at two sites",
+];
+
 pub fn run(seed: u64, root: &Path) -> Result<Counts> {
+    run_with(Chooser::new(seed, chooser::DEEDS), &ROLES, seed, root)
+}
+
+/// The same, with deeds that aim at a site's return.
+pub fn comebacks(seed: u64, root: &Path) -> Result<Counts> {
+    let no_link = [Role::Storage, Role::Catalog, Role::Host];
+    run_with(Chooser::new(seed, chooser::COMEBACKS), &no_link, seed, root)
+}
+
+/// A large site's second and third machines have the `later_roles`.
+fn run_with(chooser: Chooser, later_roles: &[Role], seed: u64, root: &Path) -> Result<Counts> {
     // As in a release, where no task's panic goes unnoticed.
     std::panic::set_hook(Box::new(|panic| {
         println!("failure: {panic}");
         std::process::exit(1);
     }));
     let mut sim = world::builder(seed, TICK).simulation_duration(TIME_MAX).build();
-    let chooser = Chooser::new(seed);
-    let machines = ["1", "2", "3"].map(|number| (number, &ROLES[..]));
+    let machines = [("1", &ROLES[..]), ("2", later_roles), ("3", later_roles)];
     let sites = SITES.map(|site| Datacenter::new(site, &machines[..chooser.size_of(site)], root));
     let machines = world::add_machines(&mut sim, &sites);
     let stage = Rc::new(Stage::default());

@@ -50,9 +50,13 @@ pub struct Operator<'a> {
     falsely_given_up: BTreeSet<SiteName>,
     /// Failovers that may yet take a flock: where each runs, and the site that it calls lost.
     open_failovers: BTreeSet<(SiteName, SiteName)>,
-    /// When each site that is down went down, and the flocks that have been taken from it without a wait.
-    outages: BTreeMap<SiteName, (Instant, Vec<FlockName>)>,
+    /// Those that have ever been given with `--even-if-up`.
+    hasty: BTreeSet<(SiteName, SiteName)>,
+    /// When each site that is down went down.
+    outages: BTreeMap<SiteName, Instant>,
+    /// Those that have yet to return.
     failed_over: BTreeSet<SiteName>,
+    failed_over_ever: BTreeSet<SiteName>,
     restored: BTreeSet<SiteName>,
     /// Whether a site has lost or given up anything, so that data may be missing at another.
     pub has_stranded: bool,
@@ -71,8 +75,10 @@ impl<'a> Operator<'a> {
             job: None,
             falsely_given_up: BTreeSet::new(),
             open_failovers: BTreeSet::new(),
+            hasty: BTreeSet::new(),
             outages: BTreeMap::new(),
             failed_over: BTreeSet::new(),
+            failed_over_ever: BTreeSet::new(),
             restored: BTreeSet::new(),
             has_stranded: false,
         }
@@ -170,6 +176,7 @@ impl<'a> Operator<'a> {
                     ["heal"] => self.heal(),
                     ["down", what] => self.down(what, Event::Unplug).await,
                     ["kill", what] => self.down(what, Event::Crash).await,
+                    ["stop-clock", site] => self.stop_clock(self.site(site)),
                     ["up", what] => self.up(what).await,
                     ["lose", site] => self.lose(self.site(site), None).await,
                     _ => bail!("there is no step `{step}`"),

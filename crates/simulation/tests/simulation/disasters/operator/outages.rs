@@ -1,7 +1,6 @@
 //! Cut links, machines that are down or lost, and restores.
 
-use std::time::Duration;
-
+use catalog::Role;
 use format::Name;
 use futures::future::join_all;
 use serde_json::json;
@@ -12,10 +11,6 @@ use crate::datacenter::Datacenter;
 use crate::disasters::FLOCKS;
 use crate::machine::Machine;
 use crate::world::Event;
-
-/// A failover takes this much silence for a loss. `--even-if-up` and `promote --force` do not wait, so
-/// their word is false of a site that is back sooner.
-const OUTAGE_MIN: Duration = Duration::from_secs(8);
 
 impl Operator<'_> {
     /// Restores on one machine. If it is to be `alone`, the site's others are lost first.
@@ -40,6 +35,9 @@ impl Operator<'_> {
                 let removal = json!({"action": "force_remove"});
                 let _unless_earlier = site.post(&format!("/v1/nodes/{name}"), removal).await;
             }
+            if self.restored.iter().any(|it| *it != site.name) {
+                self.stage.note("restores at two sites", on);
+            }
             self.restored.insert(site.name);
             self.forfeit(&FLOCKS, site.name);
         }
@@ -63,7 +61,15 @@ impl Operator<'_> {
         join_all(self.machines(what).iter().map(|it| it.stop(self.stage, how))).await;
         let site = self.site(what);
         if !site.is_up() {
-            self.outages.entry(site.name).or_insert((Instant::now(), Vec::new()));
+            self.outages.entry(site.name).or_insert(Instant::now());
+        }
+    }
+
+    /// For a site that is down. There is one date for all sites, so the others see it step back.
+    pub(super) fn stop_clock(&self, site: &Datacenter) {
+        if let Some(since) = self.outages.get(site.name) {
+            self.stage.note("clocks that stood still", site.name);
+            crate::system::set_date_back(since.elapsed());
         }
     }
 
@@ -72,16 +78,17 @@ impl Operator<'_> {
         if machines.iter().all(|it| it.is_up()) {
             return;
         }
-        if self.open_failovers.iter().any(|(_, lost)| *lost == site.name) {
+        // One that does not wait also does not notice that the site is back.
+        if self.open_failovers.iter().any(|it| it.1 == site.name && self.hasty.contains(it)) {
             self.belie(&FLOCKS, site.name);
         }
-        let brief = self.outages.remove(site.name).filter(|it| it.0.elapsed() < OUTAGE_MIN);
-        for flock in brief.into_iter().flat_map(|(_, taken)| taken) {
-            self.belie(&[flock], site.name);
-        }
+        self.outages.remove(site.name);
         if self.failed_over.remove(site.name) {
             let is_cut = self.cuts.iter().any(|ends| ends.contains(&site.name));
             self.stage.note(if is_cut { "returns behind a cut" } else { "returns" }, site.name);
+        }
+        if !site.machines[0].is_up() && machines.iter().all(|it| !it.node.has(Role::Link)) {
+            self.stage.note("hosts back before their link node", site.name);
         }
         join_all(machines.iter().map(|it| it.start(self.stage))).await;
         site.await_service().await;

@@ -35,8 +35,10 @@ impl Operator<'_> {
         for rival in self.rivals(at, flock).into_iter().filter(|_| force) {
             self.belie(&[flock], rival);
         }
-        self.outages.values_mut().filter(|_| force).for_each(|(_, taken)| taken.push(flock));
         let done = self.command(at, flock, "promote", json!({"force": force})).await?;
+        if force && self.failed_over_ever.contains(at) {
+            self.stage.note("promotions at a former home", at);
+        }
         self.stage.note(if force { "forced promotions" } else { "promotions" }, at);
         Ok(done)
     }
@@ -53,9 +55,8 @@ impl Operator<'_> {
         let before = self.ledger.borrow().belied.clone();
         if lost.is_up() {
             self.belie(&FLOCKS, lost.name);
-        } else if let Some((_, taken)) = self.outages.get_mut(lost.name).filter(|_| even_if_up) {
-            taken.extend(FLOCKS);
         }
+        self.hasty.extend(standbys.iter().filter(|_| even_if_up).map(|at| (at.name, lost.name)));
         let homes = |this: &Self| {
             FLOCKS.map(|flock| {
                 standbys.iter().filter(|at| this.sights[at.name].is_home(flock)).count()
@@ -77,6 +78,7 @@ impl Operator<'_> {
             if now > earlier {
                 self.stage.note("flocks failed over", flock);
                 self.failed_over.insert(lost.name);
+                self.failed_over_ever.insert(lost.name);
             } else if is_over && now == earlier {
                 // A word that nothing came of excuses nothing.
                 self.ledger.borrow_mut().belied.retain(|it| it.0 != flock || before.contains(it));
