@@ -1,6 +1,7 @@
 """A flock that has moved away does not launch at a one-node site that is rebuilt from a backup older than the pairing.
 
-One that stayed can be promoted. In the control the node keeps its own folder."""
+Nor can it be promoted, since its home would never hear of that. One that stayed can be, once the two are paired.
+In the control the node keeps its own folder."""
 
 import os
 import shutil
@@ -32,9 +33,15 @@ def trial(sites, control):
     need(lambda: sites.status("east"), 60, "the restored catalog")
     if until(lambda: sites.run("launch", "east:shop", "--disks-only"), 15):
         return False, "east launches it, and it lives at west too"
-    sites.run("promote", "east:stayer", "--force")
-    is_launched, reply = sites.attempt("launch", "east:stayer", "--disks-only")
-    return is_launched, f"only the promoted flock launches: {is_launched or reply}"
+    is_promoted, said = sites.attempt("promote", "east:shop", "--force")
+    if is_promoted or "`site pair east west`" not in str(said):
+        return False, f"the promotion said: {said}"
+    sites.run("site", "pair", "east", "west")
+    sites.attempt("promote", "east:stayer", "--force")  # In the control it may be confirmed by now.
+    if not until(lambda: sites.run("launch", "east:stayer", "--disks-only"), 60):
+        return False, f"the flock that stayed does not launch: {sites.run('job', 'ls', 'east')}"
+    is_launched, reply = sites.attempt("launch", "east:shop", "--disks-only")
+    return not is_launched, f"the launch of the flock that left said: {reply}"
 
 
 main(trial)

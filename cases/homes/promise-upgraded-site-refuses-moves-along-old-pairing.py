@@ -33,6 +33,7 @@ def after(s: Sites, _: Facts) -> tuple[bool, str]:
     for node in "e1", "w1":
         s.start(node)
     need(lambda: s.status("east") and s.status("west"), 60, "the sites to start")
+    s.run("site", "resume", "east", "--force")  # North is off, and has failed nothing over.
     need(lambda: s.run("show", "east:shop")["vms"][0]["state"] == "serving", 60, "the disk")
     report = run_plan(s, "site", "evacuate", "east", "west")
     errors = [it["error"] for it in report["flocks"]]
