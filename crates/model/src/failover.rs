@@ -106,6 +106,13 @@ impl Need {
         Name::new(why.strip_prefix(OTHER_STANDBY)?).ok()
     }
 
+    /// Of a flock that site `source` has handed to the `lost` one, with no answer.
+    pub fn handed_over(source: &Name, lost: &Name) -> Self {
+        failure(format!(
+            "site {source} had handed it to site {lost}, and has its latest state; fail it over at {source}"
+        ))
+    }
+
     /// Of a flock whose `standby` cannot be asked.
     pub fn unvouched(standby: &Name, me: &Name) -> Self {
         failure(format!(

@@ -310,6 +310,7 @@ impl Voter {
                 self.lead(),
                 self.checkpoint_when_due(),
                 self.tidy(),
+                self.save_when_restored(),
                 self.report_saved(),
             )
         };

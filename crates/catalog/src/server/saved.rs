@@ -23,6 +23,8 @@ use crate::{CatalogError, Dump, Epoch, Fork, Record, Restored, Vouchers};
 
 /// Holds a [`Fork`] until the restored catalog does.
 const UNREPORTED: &str = "unreported-";
+/// Takes that one's place, so that a fork which has been dismissed is not reported again.
+const REPORTED: &str = "reported-";
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The revisions of earlier epochs that restores have kept, or have reported as dropped.
@@ -112,7 +114,7 @@ pub(super) fn save_unseen(
     tracing::warn!(?file, "saved this node's log, which has changes that the restore did not see");
     let mut flocks = changed_flocks(&log, &unseen).map_err(io::Error::other)?;
     flocks.extend(unseen.get(TEMPLATES).into_iter().flatten().map(|it| format!("template {it}")));
-    if flocks.is_empty() {
+    if flocks.is_empty() || dir.join(format!("{REPORTED}{revision}.json")).try_exists()? {
         return Ok(());
     }
     let fork = Fork::Saved { node: node.clone(), file, revision, flocks };
@@ -170,17 +172,40 @@ impl Voter {
             return Ok(());
         };
         let (seen, voter) = (decode(&key, &seen.value.plain()).unwrap_or_default(), self.clone());
-        let saved = rpc::joined(rpc::spawn_blocking(move || voter.save_beyond(&seen))).await;
+        let saved =
+            rpc::joined(rpc::spawn_blocking(move || voter.save_beyond(&seen, u64::MAX))).await;
         saved.map_err(|error| {
             tracing::error!(%error, "cannot save this node's log, so it keeps it for now; make room");
         })
     }
 
-    fn save_beyond(&self, seen: &Seen) -> io::Result<()> {
+    /// A voter that is due no seat is sent no image, so it looks for itself when it hears of a restore.
+    pub(super) async fn save_when_restored(self: &Arc<Self>) {
+        let Some(client) = &self.options.client else { return };
+        let mut restores = client.latest_restore();
+        let save = async |floor| {
+            let seen = client.get::<Seen>(Seen::KEY).await.map_err(io::Error::other)?;
+            let (Some(seen), voter) = (seen, self.clone()) else { return Ok(()) };
+            rpc::joined(rpc::spawn_blocking(move || voter.save_beyond(&seen, floor))).await
+        };
+        loop {
+            let floor = *restores.borrow_and_update();
+            let is_older = self.standing().await.is_some_and(|(own, _)| own.log.index < floor);
+            if is_older && save(floor).await.is_err() {
+                sleep(RETRY_PAUSE).await;
+            } else if restores.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// It does nothing if the log has reached the revision `floor`, as it has once it is the restored one.
+    fn save_beyond(&self, seen: &Seen, floor: u64) -> io::Result<()> {
         // In this order, so that no checkpoint between the two leaves a gap.
         let entries = self.log.entries();
         let image = self.machine.state.lock().image();
-        let (Some(dir), Some(records)) = (&self.dir, replay(image, entries)) else { return Ok(()) };
+        let records = replay(image, entries).filter(|it| it.revision() < floor);
+        let (Some(dir), Some(records)) = (&self.dir, records) else { return Ok(()) };
         save_unseen(dir, &self.me.name, &records, seen)?;
         self.has_saved.notify_one();
         Ok(())
@@ -193,7 +218,9 @@ impl Voter {
             let dir = dir.clone();
             for (note, fork) in rpc::joined(rpc::spawn_blocking(move || unreported(&dir))).await? {
                 client.put(&fork.key(), &fork).await.map_err(io::Error::other)?;
-                rpc::joined(rpc::spawn_blocking(move || fs::remove_file(note))).await?;
+                let name = note.file_name().unwrap_or_default().to_string_lossy();
+                let done = note.with_file_name(name.replacen(UNREPORTED, REPORTED, 1));
+                rpc::joined(rpc::spawn_blocking(move || fs::rename(note, done))).await?;
             }
             io::Result::Ok(())
         };

@@ -28,8 +28,9 @@ impl Flocks {
         // First, so that whatever has been looked at by now is among the damage below.
         let is_behind = crate::repair::mend::is_behind(self).await?;
         // Side by side, since each read waits its turn at a busy catalog.
-        let (damage, stuck, mixed, holes, held_up) = tokio::join!(
+        let (damage, templates, stuck, mixed, holes, held_up) = tokio::join!(
             Box::pin(self.catalog().snapshot2::<Loss, Damage>()),
+            Box::pin(crate::template::damage::problems(self)),
             Box::pin(crate::repair::mend::stuck::list(self)),
             Box::pin(crate::homes::recover::mixed(self.catalog())),
             Box::pin(self.describe_holes()),
@@ -47,6 +48,7 @@ impl Flocks {
                 Some(Trouble::of("damaged", flock, describe(flock, damage)?))
             })
             .collect();
+        lost.extend(templates?);
         for (names, problem) in stuck? {
             health.damaged.extend(names);
             lost.push(problem);

@@ -157,11 +157,16 @@ pub async fn parties(tx: &Txn, lost: &Name, me: &Name) -> Result<Parties> {
     Ok(Parties { lost: lost.clone(), me: me.clone(), gone })
 }
 
-/// The whole copy that a failover of site `lost` would take at site `me`, if there is one.
+/// The whole copy that a failover of site `lost` would take at site `me`, or that the flock left there.
 pub async fn offer(tx: &Txn, flock: &Flock, lost: &Name, me: &Name) -> Result<Option<Age>> {
     let (parties, schedule, damage) =
         tokio::try_join!(parties(tx, lost, me), Schedule::find(tx, flock), flock.damage(tx))?;
-    let would_take = Need::of(flock, schedule.as_ref(), None, &parties) == Some(Need::Promotion)
+    // The state in which a flock left is later than its standby's copy, until its new home has sent one.
+    let is_offered = |need: Need| {
+        need == Need::Promotion
+            || (need.other_standby().is_some() && flock.as_handed_over(me).is_some())
+    };
+    let would_take = Need::of(flock, schedule.as_ref(), None, &parties).is_some_and(is_offered)
         && (parties.gone.contains(lost) || tx.get::<PairedSite>(lost).await?.is_some());
     let choice = flock.promotable(&damage).filter(|it| would_take && it.entry.missing_bytes == 0);
     Ok(choice.map(|it| Age::of(&it.entry.label)))

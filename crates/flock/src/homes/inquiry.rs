@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use catalog::{Epoch, Record, Txn};
 use format::Name;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use link::PairedSite;
 use rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::census::{Census, Claim, Gap, Obstacle, Recovery, Reply, Role, Trace, Verdict};
 use crate::handover::{Standing, Term};
 use crate::homes::probe::PATIENCE;
-use crate::homes::{fail_over, recover, retraction};
+use crate::homes::{fail_over, recover, retraction, vigil};
 use crate::pairing::acquaintance::{self, Acquaintance};
 use crate::pairing::detour::{Portable, Route};
 use crate::pairing::partner::{self, Epochs, Partner};
@@ -424,8 +424,8 @@ impl Inquiry<'_> {
                  can say whether it moved on, and only `promote --force` takes it"
             ),
             Obstacle::LaterCopy(site) => format!(
-                "site {site} has a later copy of {key}; fail it over there, or take this site's with \
-                 `promote {me}:{key} --force`"
+                "site {site} has a later copy of {key}; fail it over there or `promote {site}:{key} --force`, \
+                 or take this site's with `promote {me}:{key} --force`"
             ),
             Obstacle::PartnerLost(site) => partner_lost(me, &site, key),
             Obstacle::Changed => return changed(key),
@@ -450,7 +450,11 @@ async fn answer(flocks: &Flocks, from: &Name, question: &Question) -> Result<Opt
     let listed_at = lost.as_ref().map(|_| &flocks.name);
     // First, so that the reply names every partner that the nodes have reported.
     let recovery = recover::recovery(flocks.catalog(), epochs.to).await?;
+    // A site that is about to take a flock back is not lost, whatever a failover here has been told.
+    let takes_back = claim.is_some() && lost.is_none();
+    let tick = OptionFuture::from(takes_back.then(|| flocks.catalog().tick())).await.transpose()?;
     let read = |tx: Txn| async move {
+        tick.into_iter().for_each(|tick| vigil::note_return_in(&tx, from, tick));
         let view = View::read_listed(&tx, flock, lineage, listed_at);
         let (is_admitted, mut view) = tokio::try_join!(partner::admits(&tx, from, *epochs), view)?;
         if let Some(lost) = lost.as_ref().filter(|_| is_admitted && view.reply.role == Role::Moving)

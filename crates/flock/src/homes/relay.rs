@@ -36,7 +36,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
         if question.to != flocks.name {
             return pass_on(&flocks, question).await;
         }
-        terms::require_recovered(&flocks).await?;
+        terms::require_recovered(&flocks, &question.terms).await?;
         let own = terms::known(&flocks).await?.into_iter().map(|(lineage, it)| (lineage, it.1));
         Ok(own.filter(|(id, term)| question.terms.get(id).is_some_and(|it| it < term)).collect())
     });

@@ -5,6 +5,7 @@
 //! both directions. It is owed until the catalog says that it was made for this very pairing.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Record, Txn};
@@ -17,12 +18,13 @@ use serde::{Deserialize, Serialize};
 use site::Trouble;
 use tokio::time::timeout;
 
-use crate::census::Recovery;
+use crate::census::{Recovery, Role};
 use crate::flocks::heir;
 use crate::handover::Term;
-use crate::homes::{recover, retraction, vigil};
+use crate::homes::{inquiry, recover, retraction, vigil};
 use crate::pairing::acquaintance::{self, Acquaintance};
 use crate::pairing::partner;
+use crate::protect::spread;
 use crate::records::{Flock, Key, Remnant, Task};
 use crate::transfer::wire::{Body, Letter};
 use crate::{Error, Flocks, Result};
@@ -68,7 +70,7 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
         let caller = flocks.caller(&call).await?;
         if is_back {
             vigil::note_return(&flocks, &caller).await?;
-            require_recovered(&flocks).await?;
+            require_recovered(&flocks, &theirs.iter().cloned().collect()).await?;
         }
         let mut own = known(&flocks).await?;
         let differing = theirs.into_iter().filter_map(|(lineage, their_term)| {
@@ -91,8 +93,20 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
 }
 
 /// Hosts may still write a flock that this site took in a time which a restore has made it forget.
-pub(super) async fn require_recovered(flocks: &Flocks) -> Result<()> {
+/// Nor can it speak for a restored flock whose term is later than the caller's, until its `confirm` job has.
+pub(super) async fn require_recovered(
+    flocks: &Flocks,
+    theirs: &BTreeMap<String, Term>,
+) -> Result<()> {
     let epoch = flocks.transact(|tx| async move { partner::own_epoch(&tx).await }).await?;
+    let is_unsettled = |flock: &&Arc<Flock>| {
+        let is_earlier = |term: &Term| *term < flock.standing.term;
+        inquiry::role(flock) == Role::Restored && theirs.get(&flock.lineage).is_some_and(is_earlier)
+    };
+    if let Some(flock) = flocks.catalog().table::<Flock>().await?.values().find(is_unsettled) {
+        let (me, key) = (&flocks.name, &flock.key);
+        return Err(Error::Unavailable(format!("site {me} is settling where {key} lives")));
+    }
     match recover::recovery(flocks.catalog(), epoch).await? {
         Recovery::Waiting => {
             Err(Error::Unavailable(format!("site {} is being restored", flocks.name)))
@@ -121,7 +135,10 @@ pub(super) async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Ke
     for (_, flock) in held {
         match flock.unconfirmed && flock.standing.live {
             true => known.remove(&flock.lineage),
-            false => known.insert(flock.lineage, (Some(flock.key), flock.standing.term)),
+            false => {
+                let term = spread::term_for_others(&flock, &flocks.name).clone();
+                known.insert(flock.lineage, (Some(flock.key), term))
+            }
         };
     }
     Ok(known)
@@ -130,7 +147,9 @@ pub(super) async fn known(flocks: &Flocks) -> Result<BTreeMap<String, (Option<Ke
 pub async fn compare(flocks: &Flocks, site: &Name, is_back: bool) -> Result<()> {
     let own = &known(flocks).await?;
     let terms = Vec::from_iter(own.iter().map(|(lineage, it)| (lineage.clone(), it.1.clone())));
-    for some in terms.chunks(TERMS_PER_CALL) {
+    // A site with no terms must still say that it is back, and be heard.
+    for some in terms.chunks(TERMS_PER_CALL).chain((is_back && terms.is_empty()).then_some(&[][..]))
+    {
         let differing =
             flocks.ask(site, &Compare { terms: some.to_vec(), is_back }, TIMEOUT).await?;
         let settle = |(lineage, there): (String, Option<Key>)| async move {

@@ -25,7 +25,7 @@ const LINGER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Vigils(Mutex<BTreeMap<Name, watch::Sender<Seen>>>);
 
-/// How often a site has asked, after an outage, which of its flocks this one has taken. Keyed by its name.
+/// Rises whenever a site asks, after an outage or a restore, which of its flocks this one has taken. Keyed by its name.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Returns(u64);
 
@@ -41,6 +41,12 @@ pub async fn note_return(flocks: &Flocks, site: &Name) -> Result<()> {
         Ok(())
     };
     flocks.transact(note).await
+}
+
+/// The same for a transaction, of which thousands may run at once. It reads nothing, and so conflicts with none of them.
+/// The `tick` must be [the catalog's](catalog::Catalog::tick), and new.
+pub fn note_return_in(tx: &Txn, site: &Name, tick: u64) {
+    tx.put(site, &Returns(tick));
 }
 
 /// For [`Word::returns`].

@@ -10,6 +10,7 @@ use format::Name;
 use model::failover::Need;
 
 use super::{Damages, age_s, inventory};
+use crate::handover::Term;
 use crate::homes::{comeback, fail_over};
 use crate::records::inventory::{Cover, Listed};
 use crate::records::plan::Scope;
@@ -19,6 +20,8 @@ use crate::{Flocks, Priority, Result};
 pub struct Candidate {
     pub key: Key,
     pub lineage: String,
+    /// The latest that this site knows of.
+    pub term: Term,
     pub priority: Priority,
     pub cover: Cover,
     pub need: Need,
@@ -80,6 +83,7 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
         all.push(Candidate {
             key: flock.key.clone(),
             lineage: flock.lineage.clone(),
+            term: listed.as_ref().map_or(&flock.standing.term, |it| &it.term).clone(),
             priority: flock.priority,
             cover: listed.map_or_else(known_cover, |it| it.cover),
             need,
@@ -99,11 +103,12 @@ pub async fn of(flocks: &Flocks, lost: &Name, scope: &Scope) -> Result<Candidate
         // Otherwise it has left that site since, and has been deleted here.
         if remnant.is_none_or(|Remnant(term)| term <= listed.term) {
             let need = Need::without_copy(&listed, lost, me);
-            let Listed { key, lineage, priority, cover, .. } = listed;
+            let Listed { key, lineage, term, priority, cover, .. } = listed;
             let (flock, schedule, has_copy, age_s) = (None, None, false, None);
             all.push(Candidate {
                 key,
                 lineage,
+                term,
                 priority,
                 cover,
                 need,

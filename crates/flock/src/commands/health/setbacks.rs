@@ -72,7 +72,6 @@ impl Flocks {
             cut_off.iter().map(|site| Trouble::of("cut off", site, describe_silence(site))),
         );
         problems.extend(crate::homes::problems(self, &cut_off).await?);
-        problems.extend(crate::template::damage::problems(self).await?);
         problems.extend(lost.iter().map(|(host, flocks)| {
             let (fate, cure) = match members.get(host) {
                 Some(_) => ("down", "start it, or `launch` each flock"),
