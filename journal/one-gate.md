@@ -48,4 +48,8 @@ world in which east simply died, where it must fail over. The word "gone for goo
 
 ## Cost
 
-COSTS
+- Each launch of a VM makes two calls to a link node of its own site, one before it attaches and one before it starts. A guest that moves live makes none.
+- A site whose link nodes all restart behind a cut link, or while a site on its list is away, starts no flock that has a copy until that site answers or an operator runs `site resume --force`.
+  Before, a gap under 7 s was free. That includes a standby that restarts after a failover, and an upgrade while the partner runs the other release. Guests that ran on are not touched.
+- Of 263 cases that restart nodes of paired sites, three needed that command.
+- A site with no partner reads a few records every 2 s.
