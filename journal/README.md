@@ -107,6 +107,9 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [Guests that outlive their agent](guests.md) | The agent binds QEMU's control socket itself, so after a restart it always finds the guest |
 | [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Removed: such a socket is now [retired](../docs/hosts.md#sockets) |
 | [Restarts](restarts.md) | A silent host's VMs are withdrawn and launched in one transaction. Silence counts only while the catalog answers, and it is off by default |
+| [A lease on reads](read-lease.md) | The catalog renews it, or else the storage nodes, at which a taker recalls the host. Only the next host's first write waits |
+| [One way to take a VM](taking-a-vm.md) | Every taker leaves the record, and the host, which has the proof, decides whether a guest is left |
+| [What should run](what-should-run.md) | A failed start leaves the VM owed, in the record that moves and failovers already carry |
 | [Hot chunks in a boot storm](hot-chunks.md) | One cache for each host. Extra copies, and hosts that serve each other, both lost |
 | [Networks](networks.md) | The agent opens taps for QEMU. Each site grants networks and MAC prefixes to projects |
 | [One path for writes](one-path-for-writes.md) | Large writes are journalled whole. It undoes the entry on large writes |

@@ -5,9 +5,14 @@ export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
 name=$(echo "$1/$2" | tr / :)
 shift 2
 
-# The VM runs on another host by now. A domain with other disks belongs to a later launch.
+# The VM has been taken from this host. A domain with other disks belongs to a later launch.
 if [ -n "${FLOCKSHIFT_OUSTED-}" ]; then
-  running=$(virsh list --name)
+  # libvirt may be restarting. If it stays away, the agent runs this again.
+  patience=$(($(date +%s) + 20))
+  until running=$(virsh list --name); do
+    [ "$(date +%s)" -lt $patience ] || exit 1
+    sleep 0.2
+  done
   printf '%s\n' "$running" | grep -qxF -- "$name" || exit 0
   xml=$(virsh dumpxml "$name")
   case $xml in *"/${1##*/}"*) virsh destroy "$name" ;; esac

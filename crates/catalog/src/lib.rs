@@ -19,8 +19,8 @@ pub mod testing;
 pub use client::{Catalog, Changed, Changes, Kept, Mirror, Txn, in_same_epoch, provided};
 pub use dump::Dump;
 pub use epoch::{
-    EpochError, Fork, Known, Taken, Takeover, Vouchers, can_serve_without, choose_epoch,
-    forget_epochs, keepers, partners, take_epoch,
+    EpochError, Fork, Known, READ_LEASE, Taken, Takeover, Vouchers, can_serve_without,
+    choose_epoch, forget_epochs, keepers, partners, take_epoch,
 };
 pub use keys::Enrolment;
 pub use node::{Fitness, Members, Node, NodeState, Role};

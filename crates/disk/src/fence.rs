@@ -15,6 +15,7 @@ use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::journal::{Remains, Unreadable, remains};
 use crate::named::resolve;
+use crate::read_lease;
 use crate::record::{DiskRecord, Lease, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 use crate::{DiskError, DiskState};
@@ -23,7 +24,7 @@ use crate::{DiskError, DiskState};
 const CACHE_BYTES: u64 = 4 << 20;
 const ATTEMPTS_MAX: u32 = 4;
 
-/// Stops the disk's writer, and returns a root with every write that it acknowledged.
+/// Stops the disk's writer, also from reading, and returns a root with every write that it acknowledged.
 ///
 /// Any node may call it, any number of times. With `up_to`, a disk whose attachment number has
 /// passed that is left alone. A disk that was detached costs one read.
@@ -87,7 +88,7 @@ pub async fn is_silenced(site: &Site, link: &Link, id: &str) -> Result<bool, Dis
         .map(|_| true)
 }
 
-/// Stops the writer from changing the record. Returns a hold if it left a journal.
+/// Stops the writer from changing the record, and from answering reads. Returns a hold if it left a journal.
 async fn revoke(
     site: &Site,
     id: &str,
@@ -100,7 +101,8 @@ async fn revoke(
         }
         let has_journal = !record.journal.segments.is_empty();
         record.tell_holder(&tx, id);
-        if record.holder.take().is_some() {
+        if let Some(holder) = record.holder.take() {
+            record.readers.insert(holder);
             record.journal.ticket = rand::random();
             if !has_journal {
                 close_fold_hold(&tx, id);
@@ -111,7 +113,14 @@ async fn revoke(
         let hold = if has_journal { Some(open_fold_hold(&tx, id).await?) } else { None };
         Ok((record, hold))
     };
-    site.catalog().grouped().transact(revoke).await
+    let catalog = &site.catalog().grouped();
+    let (mut record, hold) = catalog.transact(revoke).await?;
+    let readers = &std::mem::take(&mut record.readers);
+    if !readers.is_empty() {
+        read_lease::outlast(catalog, id, readers).boxed().await?;
+        read_lease::forget(catalog, &record.lease(id), readers).boxed().await?;
+    }
+    Ok((record, hold))
 }
 
 async fn settle(

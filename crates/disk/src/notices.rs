@@ -1,11 +1,11 @@
 //! How a host hears what others do to its disks, through one watch for all of them.
 //!
 //! Whoever takes a disk from its holder, or changes its roots, rewrites one of the holder's notices in
-//! the same transaction. The disks that share that notice then read their records. A notice only
-//! saves time: a writer that has not heard is stopped by its journal's nodes.
+//! the same transaction. The disks that share that notice then read their records. A writer that has
+//! not heard is stopped by its journal's nodes, and a reader by its [lease](crate::read_lease).
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Backoff;
 use crate::live::Attached;
+use crate::read_lease::{ReadLease, Tenure};
 use crate::record::DiskRecord;
-use crate::wake::Pulse;
 
 /// A host that has had a notice looks for more only after this long, so that it rereads all its
 /// disks at most once a second however many are taken.
@@ -30,7 +30,7 @@ const REST_PER_NOTICE: Duration = Duration::from_millis(4);
 
 /// Keyed by the host and a [`shelf`]. Only its changes count.
 #[derive(Serialize, Deserialize)]
-struct Notice(u32);
+pub(crate) struct Notice(pub u32);
 
 impl Record for Notice {
     const TABLE: &str = "disk_notice";
@@ -49,11 +49,27 @@ impl DiskRecord {
     }
 }
 
+/// How many notices each shelf has had.
+pub(crate) struct Shelves([watch::Sender<u64>; 256]);
+
+impl Default for Shelves {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| watch::Sender::new(0)))
+    }
+}
+
+impl Shelves {
+    pub fn count(&self, shelf: u8) {
+        self.0[usize::from(shelf)].send_modify(|count| *count += 1);
+    }
+}
+
 /// One per host.
 #[derive(Default)]
 pub(crate) struct Notices {
-    following: OnceLock<(Vec<watch::Receiver<u64>>, AbortOnDropHandle<()>)>,
-    pub pulse: Arc<Pulse>,
+    shelves: Arc<Shelves>,
+    pub lease: Arc<ReadLease>,
+    following: OnceLock<AbortOnDropHandle<()>>,
     /// By the transfer's hold.
     arrivals: Mutex<HashMap<String, WeakShared<BoxFuture<'static, bool>>>>,
 }
@@ -62,11 +78,16 @@ pub(crate) struct Notices {
 pub(crate) struct Ear {
     count: watch::Receiver<u64>,
     checked: AtomicU64,
-    /// The end of the host's last pause that has been looked into.
-    pub woke: AtomicU64,
+    /// Held for a look, which all of the disk's reads share.
+    checking: tokio::sync::Mutex<()>,
+    pub tenure: Tenure,
 }
 
 impl Ear {
+    pub fn has_checked_all(&self) -> bool {
+        *self.count.borrow() <= self.checked.load(SeqCst)
+    }
+
     /// Waits for more notices than `heard`, and returns their count.
     async fn beyond(&self, heard: u64) -> u64 {
         let count = self.count.clone().wait_for(|count| *count > heard).await.map(|count| *count);
@@ -78,16 +99,23 @@ impl Ear {
 impl Notices {
     /// Misses no change that is made after the call.
     pub fn listen(&self, catalog: &Catalog, me: &Name, id: &str) -> Ear {
-        let (shelves, _) = self.following.get_or_init(|| {
-            let (senders, receivers) = (0..=u8::MAX).map(|_| watch::channel(0)).unzip();
-            let following = follow(catalog.clone(), format!("{me}/"), senders);
-            let pulse = self.pulse.clone();
-            let both = async move { _ = tokio::join!(following, pulse.keep_beating()) };
-            (receivers, AbortOnDropHandle::new(tokio::spawn(both)))
+        let tenure = self.lease.join();
+        self.following.get_or_init(|| {
+            let (catalog, prefix) = (catalog.clone(), format!("{me}/"));
+            let (shelves, lease) = (self.shelves.clone(), self.lease.clone());
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let keeping = lease.keep(&catalog, &prefix, &shelves);
+                tokio::join!(follow(&catalog, &prefix, &shelves), keeping);
+            }))
         });
-        let count = shelves[usize::from(shelf(id))].clone();
+        let count = self.shelves.0[usize::from(shelf(id))].subscribe();
         let checked = AtomicU64::new(*count.borrow());
-        Ear { count, checked, woke: self.pulse.woke().into() }
+        Ear { count, checked, checking: Default::default(), tenure }
+    }
+
+    /// Does what a notice about this disk would.
+    pub fn doubt(&self, id: &str) {
+        self.shelves.count(shelf(id));
     }
 
     /// Returns true once the hold has closed. All of a transfer's disks share one wait.
@@ -107,8 +135,8 @@ impl Notices {
     }
 }
 
-async fn follow(catalog: Catalog, prefix: String, shelves: Vec<watch::Sender<u64>>) {
-    let mut notices = catalog.changes::<Notice>(&prefix);
+async fn follow(catalog: &Catalog, prefix: &str, shelves: &Shelves) {
+    let mut notices = catalog.changes::<Notice>(prefix);
     // A restore takes every disk, and writes no notice.
     let mut restores = catalog.mirror::<Restored>("").await;
     loop {
@@ -117,13 +145,12 @@ async fn follow(catalog: Catalog, prefix: String, shelves: Vec<watch::Sender<u64
             Ok(()) = restores.changed() => (true, Vec::new()),
             news = notices.next() => news,
         };
-        let named =
-            |(key, _): &(String, _)| shelves.get(key[prefix.len()..].parse::<usize>().ok()?);
-        let told: Vec<_> = match is_for_all {
-            true => shelves.iter().collect(),
+        let named = |(key, _): &(String, _)| key[prefix.len()..].parse().ok();
+        let told: Vec<u8> = match is_for_all {
+            true => (0..=u8::MAX).collect(),
             false => changed.iter().filter_map(named).collect(),
         };
-        told.iter().for_each(|shelf| shelf.send_modify(|count| *count += 1));
+        told.iter().for_each(|shelf| shelves.count(*shelf));
         if !is_for_all {
             tokio::time::sleep(REST_PER_NOTICE * told.len() as u32).await;
         }
@@ -134,12 +161,26 @@ impl Attached {
     /// Returns once the catalog no longer has this attachment.
     pub async fn taken_away(&self) {
         loop {
-            let heard = self.ear.beyond(self.ear.checked.load(Relaxed)).await;
-            if !self.look().boxed().await {
+            self.ear.beyond(self.ear.checked.load(SeqCst)).await;
+            if !self.check_notices().boxed().await {
                 return;
             }
-            self.ear.checked.fetch_max(heard, Relaxed);
         }
+    }
+
+    /// Looks at the record if a notice has come since the last look. Returns whether the disk is still held.
+    pub async fn check_notices(&self) -> bool {
+        let due = *self.ear.count.borrow();
+        let _turn = self.ear.checking.lock().await;
+        if due <= self.ear.checked.load(SeqCst) {
+            return true;
+        }
+        let heard = *self.ear.count.borrow();
+        let is_held = self.look().await;
+        if is_held {
+            self.ear.checked.fetch_max(heard, SeqCst);
+        }
+        is_held
     }
 
     /// Takes up a new edition, and returns whether the disk is still held.
@@ -167,7 +208,7 @@ impl Attached {
         if !self.state.lock().may_be_replaced() {
             return;
         }
-        let mut heard = self.ear.checked.load(Relaxed);
+        let mut heard = self.ear.checked.load(SeqCst);
         self.spawn(|disk| async move {
             let arriving = disk.state.lock().arriving.clone();
             let (notices, catalog) = (&disk.shared.notices, &disk.shared.catalog);

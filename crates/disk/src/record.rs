@@ -1,5 +1,7 @@
 //! A disk's record in the catalog, and the pin that always changes with it.
 
+use std::collections::BTreeSet;
+
 use catalog::{Catalog, CatalogError, Dump, Record, Restored, Txn};
 use format::{Name, Root};
 use link::Transfer;
@@ -20,6 +22,9 @@ pub(crate) struct DiskRecord {
     /// Names the one process that may take up the present attachment with no commit. See [`attach_for`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attached_for: Option<u64>,
+    /// Earlier holders that may not know yet, and still answer reads. See [`crate::read_lease`].
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub readers: BTreeSet<Name>,
     pub root: Root,
     /// See [`crate::replace`].
     #[serde(default, skip_serializing_if = "is_first")]
@@ -111,7 +116,8 @@ pub struct DiskState {
     /// Goes up each time a host attaches the disk.
     pub attachment: u64,
     pub holder: Option<Name>,
-    /// Whether there are, or may come, writes that `root` lacks. [`crate::fence`] settles them.
+    /// Whether there are, or may come, writes that `root` lacks, or a former holder may still answer reads.
+    /// [`crate::fence`] settles that.
     pub journal_open: bool,
     /// If not, `root` has every write that has been flushed.
     #[serde(default)]
@@ -193,7 +199,9 @@ impl DiskRecord {
             holder: self.holder.clone(),
             has_journal: !self.journal.segments.is_empty(),
             past_damage: self.journal.past_damage,
-            journal_open: self.holder.is_some() || !self.journal.segments.is_empty(),
+            journal_open: self.holder.is_some()
+                || !self.readers.is_empty()
+                || !self.journal.segments.is_empty(),
             arriving: self.arriving.as_ref().map(|arriving| arriving.transfer.clone()),
         }
     }
@@ -217,6 +225,7 @@ impl DiskRecord {
     ) -> Result<(), CatalogError> {
         self.attachment = tx.next_number(self.attachment).await?;
         self.tell_holder(tx, id);
+        self.readers.extend(self.holder.take().filter(|holder| holder != host));
         (self.holder, self.attached_for) = (Some(host.clone()), process);
         self.journal.ticket = rand::random();
         if self.journal.segments.is_empty() {
@@ -317,6 +326,7 @@ pub async fn create(
         attachment: replaced.map_or(0, |replaced| replaced.attachment + 1),
         holder: None,
         attached_for: None,
+        readers: BTreeSet::new(),
         root,
         edition: 0,
         rest: None,
@@ -428,7 +438,7 @@ pub enum Age {
 /// its root as of the backup, like everything else in it, where it would otherwise be damaged.
 pub fn after_restore(dump: &mut Dump, age: Age) -> Result<(), CatalogError> {
     for (id, mut record) in dump.list::<DiskRecord>()? {
-        record.holder = None;
+        (record.holder, record.readers) = Default::default();
         record.journal.from_backup |= age == Age::MayLag;
         record.may_be_collected = true;
         if record.journal.segments.is_empty() && record.journal.floor.take().is_some() {

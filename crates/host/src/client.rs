@@ -18,10 +18,15 @@ use tokio_util::sync::CancellationToken;
 use crate::placement::Placer;
 use crate::record::{HostFacts, VmId};
 use crate::wire::{self, PATIENCE, Report};
-use crate::{Assignment, CutDisk, DiskStatus, HostError, Mode, VmState, VmStatus, paths, unassign};
+use crate::{
+    Assignment, CutDisk, DiskStatus, HostError, Mode, Unsaved, VmState, VmStatus, paths, unassign,
+};
 
 /// For calls that have a safe way to go on without the host.
 pub(crate) const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// For a host to say that a guest no longer writes elsewhere.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(12);
 
 /// What a host should load ahead of one VM's launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,10 +76,26 @@ impl Hosts {
         Ok(can_ask.into_values().any(|can| can))
     }
 
-    /// Fails if a guest is known to have writes that are not in the flock. No silence fails it.
+    /// Fails if a guest is known to have writes that are not in the flock. A silent host's last word holds.
     pub async fn check_disks(&self, vms: &[Assignment]) -> Result<(), HostError> {
-        let others = Vec::from_iter(vms.iter().filter(|vm| vm.mode == Mode::DisksOnly));
-        self.each(&others, wire::CheckDisks, SHORT_PATIENCE).await.into_values().flatten().collect()
+        let members = self.site.catalog().members().borrow().clone();
+        let mut others = vms.iter().filter(|vm| vm.mode == Mode::DisksOnly);
+        let asked = Vec::from_iter(others.clone().filter(|vm| members.is_running(&vm.host)));
+        let is_in_doubt = asked.iter().any(|vm| vm.foreign_disk.is_some());
+        let patience = if is_in_doubt { CLEARING_PATIENCE } else { SHORT_PATIENCE };
+        let mut answers = self.each(&asked, wire::CheckDisks, patience).await;
+        let verdict = |vm: &Assignment| match answers.remove(&vm.id()) {
+            Some(Ok(answer)) => answer,
+            _ => vm.require_own_disks(),
+        };
+        others.try_for_each(verdict)
+    }
+
+    /// Those whose hosts say that their guests have been started.
+    #[rpc::boxed]
+    pub async fn begun(&self, vms: &[Assignment]) -> Vec<Name> {
+        let reports = self.reports(vms).await;
+        vms.iter().filter(|vm| reports[&vm.id()].has_begun).map(|vm| vm.spec.name.clone()).collect()
     }
 
     /// Those whose guests are known to be off though nobody asked them to be.
@@ -263,13 +284,13 @@ async fn withdraw(tx: Txn, vms: &[Assignment]) -> Result<Attachments, HostError>
     let states: Vec<_> = disks.iter().map(|id| disk::state(&tx, id)).collect();
     let (standing, states) =
         tokio::try_join!(tx.get_many::<Assignment>(&keys), try_join_all(states))?;
-    for (vm, standing) in vms.iter().zip(standing) {
-        match standing {
-            Some(standing) if standing.launch == vm.launch => unassign(&tx, &standing),
-            Some(_) => return Err(HostError::NotAssigned { vm: vm.spec.name.clone() }),
-            None => {}
-        }
+    let is_later = |(vm, now): &(&Assignment, &Option<Assignment>)| {
+        now.as_ref().is_some_and(|now| now.launch != vm.launch)
+    };
+    if let Some((vm, _)) = vms.iter().zip(&standing).find(is_later) {
+        return Err(HostError::NotAssigned { vm: vm.spec.name.clone() });
     }
+    unassign(&tx, &Vec::from_iter(standing.into_iter().flatten())).await?;
     Ok(disks.into_iter().zip(states.into_iter().map(|state| Some(state?.attachment))).collect())
 }
 
@@ -316,6 +337,8 @@ pub(crate) fn describe(
         runs_here.map(|facts| paths::console(&facts.consoles, &vm.id()).display().to_string());
     let Report { state, awaits, has_lost_memory, is_unbegun, is_ready, error, .. } = report;
     let (name, host) = (vm.spec.name.clone(), vm.host.clone());
+    let last_word = vm.foreign_disk.as_ref().filter(|_| state == VmState::Unknown);
+    let error = last_word.map(|disk| Unsaved::Foreign(disk.clone()).to_string()).or(error);
     VmStatus {
         name,
         host,

@@ -260,6 +260,8 @@ pub enum Mark {
     ThawSent,
     /// The [cell](crate::qemu::cell) of the last QEMU has not been sealed, so its guest has not run.
     Unsealed,
+    /// The guest has passed its test of readiness.
+    Ready,
 }
 
 impl Mark {
@@ -270,6 +272,7 @@ impl Mark {
             Self::Frozen => "frozen",
             Self::ThawSent => "thaw-sent",
             Self::Unsealed => "unsealed",
+            Self::Ready => "ready",
         }
     }
 }

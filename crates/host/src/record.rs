@@ -15,10 +15,11 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::ousted::Ousted;
 use crate::paths::RunDir;
 use crate::spec::is_zero;
 use crate::strays::Strays;
-use crate::{Author, Nic, VmSpec, Waiting, Want, is_rehearsal};
+use crate::{Author, ForeignDisk, HostError, Nic, Unsaved, VmSpec, Waiting, Want, is_rehearsal};
 
 /// Keeps a launch's transaction small.
 const ATTACHED_AT_ONCE_MAX: usize = 512;
@@ -63,6 +64,9 @@ pub struct Assignment {
     /// Written by its host, whose run folder may be full, and may not outlive a reboot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub power_off: Option<PowerOff>,
+    /// Written by its host, so that nobody goes on without the writes there while that cannot be asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub foreign_disk: Option<ForeignDisk>,
     /// The VM has run elsewhere before, so its host runs the arrival hook once it has booted.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub is_arrival: bool,
@@ -146,6 +150,9 @@ pub(crate) struct HostFacts {
     /// It has a hook by which to shut `--disks-only` VMs down.
     #[serde(default)]
     pub stops_guests: bool,
+    /// It has a hook that starts them. Up to 0.10.0 only `stops_guests` hints at that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub starts_guests: Option<bool>,
     /// The machine's boot in which its run folder was last [stamped](RunDir::stamp).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamped_in: Option<String>,
@@ -157,6 +164,12 @@ pub(crate) struct HostFacts {
     /// Drawn by each agent as it starts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub agent: Option<u64>,
+}
+
+impl HostFacts {
+    pub fn starts_guests(&self) -> bool {
+        self.starts_guests.unwrap_or(self.stops_guests)
+    }
 }
 
 impl Record for HostFacts {
@@ -180,6 +193,12 @@ impl Assignment {
     pub fn stays_off(&self) -> bool {
         let holds = |it: &PowerOff| it.boot == self.want.boot && it.only_in.is_none();
         self.power_off.as_ref().is_some_and(holds)
+    }
+
+    /// Fails if its host last said that the guest writes to a disk which is not the flock's.
+    pub fn require_own_disks(&self) -> Result<(), HostError> {
+        let Some(disk) = self.foreign_disk.clone() else { return Ok(()) };
+        Err(HostError::Unsaved { vm: self.spec.name.clone(), cause: Unsaved::Foreign(disk) })
     }
 
     /// Those that the agent connects.
@@ -247,30 +266,20 @@ pub fn revise(tx: &Txn, vm: Assignment) {
     Assignment { revision: vm.revision + 1, ..vm }.save(tx);
 }
 
-/// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets
-/// go of the disks when it notices; [`Hosts::release`](crate::Hosts::release) waits for that.
-pub fn unassign(tx: &Txn, vm: &Assignment) {
-    tx.delete::<Load>(&vm.load_key());
-    tx.delete::<Assignment>(&vm.id().key());
-}
-
-/// A launch that was taken from its silent host, which has yet to end its guest. Keyed by the host and the launch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Ousted(pub Assignment);
-
-impl Record for Ousted {
-    const TABLE: &str = "host_ousted";
-}
-
-/// As [`unassign`], for a VM that is about to start elsewhere while its guest may still run. Another
-/// hypervisor's is then ended by the stop hook.
+/// The one way to take a VM from a host, given an assignment that was read in this transaction. The host ends the guest and
+/// lets go of the disks when it notices, however late; [`Hosts::release`](crate::Hosts::release) waits for the disks.
 #[rpc::boxed]
-pub async fn oust(tx: &Txn, vm: &Assignment) -> Result<(), CatalogError> {
-    unassign(tx, vm);
-    if vm.mode == Mode::DisksOnly
-        && tx.get::<HostFacts>(&vm.host).await?.is_some_and(|host| host.stops_guests)
-    {
-        tx.put(&format!("{}\n{}", vm.load_key(), vm.launch), &Ousted(vm.clone()));
+pub async fn unassign(tx: &Txn, vms: &[Assignment]) -> Result<(), CatalogError> {
+    for vm in vms {
+        tx.delete::<Load>(&vm.load_key());
+        tx.delete::<Assignment>(&vm.id().key());
+    }
+    let others = Vec::from_iter(vms.iter().filter(|vm| Ousted::may_outlive_launch(vm)));
+    let hosts = Vec::from_iter(others.iter().map(|vm| vm.host.to_string()));
+    for (vm, host) in others.into_iter().zip(tx.get_many::<HostFacts>(&hosts).await?) {
+        if host.is_some_and(|host| host.stops_guests) {
+            tx.put(&Ousted::key(vm), &Ousted::of(vm));
+        }
     }
     Ok(())
 }
@@ -328,6 +337,10 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
     for (key, vm) in dump.list::<Assignment>()? {
         dump.delete::<Load>(&vm.load_key());
         dump.delete::<Assignment>(&key);
+        let has_hook = dump.get::<HostFacts>(&vm.host)?.is_some_and(|host| host.stops_guests);
+        if has_hook && Ousted::may_outlive_launch(&vm) {
+            dump.put(&Ousted::key(&vm), &Ousted::of(&vm));
+        }
     }
     crate::transit::after_restore(dump)
 }

@@ -7,6 +7,8 @@ use catalog::{Catalog, CatalogError, Node, Role};
 use disk::DiskId;
 use format::Name;
 use futures::future::{join_all, try_join_all};
+use rand::seq::IteratorRandom;
+use rpc::Router;
 use serde::{Deserialize, Serialize};
 
 use crate::client::SHORT_PATIENCE;
@@ -22,9 +24,33 @@ rpc::method!(ListStalled, "host.stalled.v1" -> Vec<DiskId>);
 
 /// Whether the host serves some VM, and none of its disks is stalled.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct IsAtWork;
+pub(crate) struct IsAtWork {
+    /// It must also hold its lease on reads. A host that only its neighbours reach does not.
+    pub needs_lease: bool,
+}
 
-rpc::method!(IsAtWork, "host.at_work.v1" -> bool);
+rpc::method!(IsAtWork, "host.at_work.v2" -> bool);
+
+/// Has another node ask, over its own path, whether that host [is at work](IsAtWork).
+#[derive(Serialize, Deserialize)]
+struct AskAfter(Name);
+
+rpc::method!(AskAfter, "host.ask_after.v1" -> bool);
+
+/// How many other link nodes are asked after a silent host, and how many other hosts.
+const WITNESSES_PER_ROLE: usize = 2;
+
+/// For every node.
+pub fn answer_for_others(router: &Router, catalog: &Catalog) {
+    router.handle_with(catalog, |catalog, _, AskAfter(host)| async move {
+        is_at_work(&catalog, &host, &IsAtWork { needs_lease: true }).await
+    });
+}
+
+async fn is_at_work(catalog: &Catalog, host: &Name, asked: &IsAtWork) -> bool {
+    let Some(peer) = catalog.members().borrow().get(host).map(Node::peer) else { return false };
+    catalog.endpoint().call_on(LANE, &peer, asked, SHORT_PATIENCE).await.unwrap_or(false)
+}
 
 /// The [stalled](disk::Disks::stalled) disks of each host that is up, or `None` if it does not answer.
 #[rpc::boxed]
@@ -37,17 +63,25 @@ pub async fn stalled_disks(catalog: &Catalog) -> Vec<(Name, Option<Vec<DiskId>>)
     join_all(Vec::from_iter(members.up_with_role(Role::Host).map(ask))).await
 }
 
-/// Whether a host that shows as down is running another release, or answers this node and is
-/// [at work](IsAtWork). Its guests are then only waiting for an upgrade, or are well.
+/// Whether a host that shows as down is running another release, or is [at work](IsAtWork) as this node or
+/// one of a few others finds. Its guests are then only waiting for an upgrade, or are well.
 #[rpc::boxed]
 pub async fn shows_life(catalog: &Catalog, host: &Name) -> bool {
-    let Some(peer) = catalog.members().borrow().get(host).map(Node::peer) else { return false };
-    let endpoint = catalog.endpoint();
-    let (is_at_work, other_release) = tokio::join!(
-        endpoint.call_on(LANE, &peer, &IsAtWork, SHORT_PATIENCE),
+    let (members, endpoint) = (catalog.members().borrow().clone(), catalog.endpoint());
+    let Some(peer) = members.get(host).map(Node::peer) else { return false };
+    let others = |role| {
+        let others = members.up_with_role(role).filter(|it| it.name != *endpoint.name());
+        others.map(Node::peer).sample(&mut rand::rng(), WITNESSES_PER_ROLE)
+    };
+    let witnesses = BTreeSet::from_iter([Role::Link, Role::Host].into_iter().flat_map(others));
+    let request = &AskAfter(host.clone());
+    let ask = |witness| endpoint.call_on(LANE, witness, request, SHORT_PATIENCE);
+    let (is_at_work, told, other_release) = tokio::join!(
+        is_at_work(catalog, host, &IsAtWork { needs_lease: false }),
+        join_all(Vec::from_iter(witnesses.iter().map(ask))),
         endpoint.other_protocol(&peer, SHORT_PATIENCE)
     );
-    is_at_work.unwrap_or(false) || other_release.is_some()
+    is_at_work || told.contains(&Ok(true)) || other_release.is_some()
 }
 
 /// Each host that is down or has been removed and still has VMs, with their flocks.

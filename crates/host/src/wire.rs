@@ -132,6 +132,8 @@ pub struct Report {
     pub awaits: Option<Awaited>,
     pub has_lost_memory: bool,
     pub is_unbegun: bool,
+    /// Its guest has been started, whatever has become of it since.
+    pub has_begun: bool,
     pub is_ready: Option<bool>,
     /// The VMs that come after it must wait for it to be ready.
     pub is_awaited: bool,

@@ -36,6 +36,10 @@ pub struct Silences {
     /// When the last gap ended.
     steady_since: Duration,
     began: BTreeMap<Name, Duration>,
+    /// How long each of these had been silent when this node first saw that.
+    earlier: BTreeMap<Name, Duration>,
+    /// When each of these silent hosts was last found at work.
+    heard: BTreeMap<Name, Duration>,
     crowd_max: usize,
 }
 
@@ -69,6 +73,8 @@ impl Silences {
             false => self.steady_since = self.clock,
         }
         self.began.retain(|host, _| silent.contains(host));
+        self.earlier.retain(|host, _| silent.contains(host));
+        self.heard.retain(|host, at| silent.contains(host) && self.clock - *at <= GRACE);
         silent.iter().for_each(|host| _ = self.began.entry(host.clone()).or_insert(self.clock));
         self.crowd_max = crowd_max;
     }
@@ -76,6 +82,29 @@ impl Silences {
     /// The host has turned out to be at work, though the catalog does not hear it.
     pub fn hear(&mut self, host: &Name) {
         self.began.remove(host);
+        self.earlier.remove(host);
+        self.heard.insert(host.clone(), self.clock);
+    }
+
+    /// A host that this node has just found silent has been so for `time`, as another saw. That says only
+    /// which hosts it vanished with, since it may have been back while nobody looked.
+    pub fn backdate(&mut self, host: &Name, time: Duration) {
+        self.earlier.insert(host.clone(), time);
+    }
+
+    /// How long each host has been silent that is not known to be at work.
+    pub fn ages(&self) -> impl Iterator<Item = (&Name, Duration)> + Clone {
+        let unheard = self.began.iter().filter(|(host, _)| !self.heard.contains_key(*host));
+        unheard.map(|(host, began)| (host, self.age(host, *began)))
+    }
+
+    fn age(&self, host: &Name, began: Duration) -> Duration {
+        self.clock - began + self.earlier.get(host).copied().unwrap_or_default()
+    }
+
+    /// Whether the hosts have had time to be heard since this node's start, and since the catalog last failed.
+    pub fn has_settled(&self) -> bool {
+        self.clock - self.steady_since >= GRACE
     }
 
     pub fn hosts_silent_for(&self, time: Duration) -> impl Iterator<Item = &Name> {
@@ -86,10 +115,11 @@ impl Silences {
     pub fn judge(&self, host: &Name, after: Duration) -> Verdict {
         let Some(began) = self.began.get(host) else { return Verdict::Wait };
         let silence = self.clock - *began;
-        if silence < after || self.clock - self.steady_since < GRACE {
+        if silence < after || !self.has_settled() {
             return Verdict::Wait;
         }
-        let crowd = self.began.iter().filter(|(_, other)| other.abs_diff(*began) < after);
+        let age = self.age(host, *began);
+        let crowd = self.ages().filter(|(_, other)| other.abs_diff(age) < after);
         match crowd.clone().count() {
             hosts if hosts > self.crowd_max => {
                 Verdict::AskOperator(crowd.map(|(host, _)| host.clone()).collect())

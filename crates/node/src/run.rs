@@ -124,6 +124,7 @@ async fn serve(
     let doorman = Doorman::start(&folder, &catalog, &router)?;
     crate::last_addresses::follow(folder.clone(), catalog.clone());
     catalog.witness(folder.path(), settings.peer(), &router, stop.clone())?;
+    host::answer_for_others(&router, &catalog);
     memory::serve(&folder, &router);
     collect::serve_restore_age(&router);
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;

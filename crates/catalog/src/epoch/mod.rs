@@ -15,6 +15,7 @@ mod lease_model;
 mod model;
 pub mod partners;
 mod pledge;
+mod recall;
 pub(crate) mod roster;
 pub(crate) mod rounds;
 mod takeover;
@@ -22,5 +23,6 @@ pub(crate) mod witness;
 
 pub use fork::{Fork, choose_epoch};
 pub use pledge::forget_epochs;
+pub use recall::READ_LEASE;
 pub use roster::Vouchers;
 pub use takeover::{EpochError, Known, Taken, Takeover, can_serve_without, take_epoch};

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::lease::Lease;
 use super::pledge::Pledge;
+use super::recall::Recalls;
 use super::roster::{Roster, Version, Vouchers};
 use crate::Catalog;
 use crate::protocol::NotLeader;
@@ -76,7 +77,7 @@ rpc::method!(Announce, "catalog.announce.v2" -> Result<(), NotLeader>);
 
 pub struct Witness {
     pub(super) dir: PathBuf,
-    key: u64,
+    pub(super) key: u64,
     /// The highest term or epoch that it is known to be free to follow.
     pub(super) checked: AtomicU64,
     /// Nodes that were found to follow another history, for the catalog to record.
@@ -86,6 +87,7 @@ pub struct Witness {
     /// As the catalog last listed them.
     pub(super) vouchers: Mutex<Option<Arc<Vouchers>>>,
     pub(super) lease: Lease,
+    pub(super) recalls: Recalls,
 }
 
 /// The highest epoch that the stopped node whose key is in `dir` has heard of.
@@ -123,9 +125,11 @@ impl Catalog {
             seating: Mutex::new(pledge.roster.as_ref().map(Roster::seating).unwrap_or_default()),
             vouchers: Mutex::default(),
             lease: Lease::default(),
+            recalls: Recalls::default(),
         });
         self.tell_who_leads(router);
         self.answer_about_forks(router);
+        self.hear_recalls(router);
         router
             .handle_with(self, |catalog, _, request| async move { catalog.vouch(&request).await });
         router.handle_with(self, move |catalog, _, request| async move {

@@ -43,7 +43,7 @@ impl LiveDisk {
         let disk = &self.disk;
         disk.state.lock().detaching = true;
         // Its fold may wait for the link, or leave writes in the journal.
-        if disk.state.lock().arriving.is_some() {
+        if disk.state.lock().arriving.is_some() || !disk.is_alone.is_cancelled() {
             return Ok(None);
         }
         disk.take_sample().await;

@@ -181,8 +181,8 @@ async fn reassign(
     chosen: BTreeMap<Name, Name>,
 ) -> Result<()> {
     let mut flock = job.locked_flock(tx).await?;
+    host::unassign(tx, &vms).await?;
     for vm in vms {
-        host::unassign(tx, &vm);
         let mut vm = Assignment {
             launch: match is_reassigned(&vm, &job.id) {
                 true => format!("{}+", vm.launch),
@@ -195,6 +195,7 @@ async fn reassign(
             want: Want::default(),
             late_for: None,
             power_off: None,
+            foreign_disk: None,
             is_arrival: !flock.isolated,
             ..vm
         };
@@ -270,7 +271,8 @@ async fn choose_hosts(
     hardware: &BTreeMap<Name, Hardware>,
 ) -> Result<BTreeMap<Name, Name>> {
     let Some(Assignment { flock, mode, .. }) = vms.first() else { return Ok(BTreeMap::new()) };
-    let hosts = runner.flocks.hosts.placing(flock);
+    let last_hosts = vms.iter().map(|vm| (vm.spec.name.clone(), vm.host.clone())).collect();
+    let hosts = runner.flocks.hosts.placing(flock).after(&last_hosts, false);
     let specs = Vec::from_iter(vms.iter().map(|vm| vm.spec.clone()));
     let able = hosts.prefer_able(&specs, &Default::default(), *mode).await.unwrap_or_default();
     let chosen = hosts.choose_with_room(&specs, &able, Some(leaving), hardware).await?;

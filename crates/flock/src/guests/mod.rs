@@ -1,10 +1,12 @@
 //! Starting, stopping and moving a flock's VMs on this site's hosts.
 
+mod absence;
 pub mod addresses;
 pub mod console;
 pub mod evacuate;
 pub mod launch;
 pub mod memory;
+pub mod owed;
 pub mod relief;
 pub mod restart;
 pub mod stop;

@@ -4,6 +4,7 @@
 //! job's own fenced transactions, and calls to hosts name a launch, so a runner that wakes late
 //! cannot disturb VMs that were launched after it.
 
+mod failure;
 mod power;
 mod silence;
 mod turns;
@@ -15,12 +16,14 @@ use catalog::Txn;
 use disk::DiskId;
 use format::Name;
 use futures::future::{join_all, try_join_all};
-use host::{Assignment, Awaited, HostError, Mode, Power, VmSpec, VmState, VmStatus, Want};
+use host::{Assignment, HostError, Mode, Placing, Power, VmSpec, VmState, VmStatus, Want};
 use jiff::Timestamp;
 use site::Hold;
 
 pub use self::power::{ask, start};
 pub use self::turns::give_turns;
+use crate::guests::absence::Absences;
+use crate::guests::owed::{self, Overdue};
 use crate::guests::{memory, relief};
 use crate::handover::Arrival;
 use crate::homes::comeback;
@@ -68,7 +71,7 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 /// Launches the VMs that are not [off](Disks::off), or `only` some, in the flock's mode, moving any
 /// whose host is down to another.
 ///
-/// A VM that will not start is the inner error. The others are left running, and if there are
+/// A VM that will not start is the inner error, and stays [owed]. The others are left running, and if there are
 /// none the flock is left stopped.
 pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>>> {
     Ok(boot(runner, only).await?.map(|statuses| statuses.into_iter().map(view).collect()))
@@ -76,8 +79,20 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
 
 /// As [`launch`], with the hosts' own reports.
 pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>>> {
+    let booted = try_boot(runner, only).await;
+    match &booted {
+        Ok(Err(error)) => Box::pin(failure::record(runner, only, error, true)).await?,
+        Err(error) if !error.is_transient() => {
+            Box::pin(failure::record(runner, only, error, false)).await?;
+        }
+        _ => {}
+    }
+    booted
+}
+
+async fn try_boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>>> {
     let hosts = &runner.flocks.hosts;
-    let (mut rebooted, began, mut has_met_holes) = (Vec::new(), Instant::now(), false);
+    let (mut rebooted, mut absences, mut has_met_holes) = (Vec::new(), Absences::default(), false);
     let is_meant = |vm: &Assignment| only.is_empty() || only.contains(&vm.spec.name);
     let want_boots = |vms: &mut [Assignment]| {
         vms.iter_mut().filter(|vm| is_meant(vm)).for_each(|vm| vm.want_boot(runner.author()));
@@ -87,21 +102,23 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
     loop {
         let flock = assign(runner, &want_boots).await?;
         let mut assigned = Vec::from_iter(flock.iter().filter(|vm| is_meant(vm)).cloned());
-        let (_, stranded) = by_liveness(runner, &assigned);
+        let (_, mut stranded) = by_liveness(runner, &assigned);
+        let is_any_down = !stranded.is_empty();
+        absences.look(&runner.flocks.members(), stranded.iter().map(|vm| &vm.host));
         // A guest's memory is on its host, whose agent may only be restarting.
         let patience = |vm: &Assignment| match vm.guest {
             Some(_) => HOST_PATIENCE,
             None if earlier.contains(&vm.launch) => RESTART_PATIENCE,
             None => Duration::ZERO,
         };
-        if stranded.iter().any(|vm| began.elapsed() < patience(vm)) {
+        stranded.retain(|vm| absences.has_lasted(&vm.host, patience(vm)));
+        if is_any_down && stranded.is_empty() {
             tokio::time::sleep(HOST_RETRY_PAUSE).await;
             continue;
         }
         if !stranded.is_empty() {
             // With nowhere else to go, they keep their place and wait for their host.
-            let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();
-            hosts.placing(&stranded[0].flock).choose(&specs, &Default::default()).await?;
+            require_other_hosts(runner, &stranded).await?;
             withdraw_to_relaunch(runner, &stranded).await?;
             rebooted.extend(
                 stranded.into_iter().filter(|vm| vm.guest.is_some()).map(|vm| vm.spec.name),
@@ -142,33 +159,34 @@ pub async fn boot(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmStatus>
             refusers.push(host.clone());
             continue;
         }
-        let is_idle = |vm: &VmStatus| {
-            (vm.state == VmState::Off || vm.state == VmState::Starting && vm.is_unbegun)
-                && vm.awaits != Some(Awaited::Sectors)
-        };
-        let (_, _, all) = current(runner).await?;
-        // Only its launch remembers that a guest has left writes outside the flock.
-        if hosts.status(&all).await.iter().all(is_idle) && hosts.check_disks(&all).await.is_ok() {
-            halt(runner, Halt::Force).await?;
-            let mark_stopped = |tx: Txn, job: Job| async move {
-                let mut flock = job.locked_flock(&tx).await?;
-                flock.set_mode(None);
-                flock.save(&tx);
-                Ok(())
-            };
-            runner.update(mark_stopped).await?;
-        }
         return Ok(Err(error.into()));
     }
+}
+
+/// Chooses hosts as the flock's guests need them.
+pub fn placing<'a>(flocks: &'a Flocks, path: &'a str, flock: &'a Flock) -> Placing<'a> {
+    flocks.hosts.placing(path).after(&flock.hosts, flock.was_hooked)
+}
+
+/// Fails unless hosts that are up have room for these VMs, and any hook that started them.
+async fn require_other_hosts(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    let specs = Vec::from_iter(vms.iter().map(|vm| vm.spec.clone()));
+    let last_hosts = vms.iter().map(|vm| (vm.spec.name.clone(), vm.host.clone())).collect();
+    let hosts = runner.flocks.hosts.placing(&vms[0].flock).after(&last_hosts, false);
+    match vms[0].mode {
+        mode @ Mode::DisksOnly => {
+            hosts.choose_able(&specs, &BTreeMap::new(), mode).await?.map_err(Error::Conflict)
+        }
+        Mode::Qemu { .. } => Ok(hosts.choose(&specs, &BTreeMap::new()).await?),
+    }
+    .map(drop)
 }
 
 /// Takes from a host the VMs that it has no room for, if others have. Returns whether there were any.
 async fn withdraw_refused(runner: &Runner, host: &Name, vms: &[Assignment]) -> Result<bool> {
     let hosts = &runner.flocks.hosts;
     let refused = hosts.refused(host, vms).await;
-    let Some(Assignment { flock, .. }) = refused.first() else { return Ok(false) };
-    let specs = Vec::from_iter(refused.iter().map(|vm| vm.spec.clone()));
-    if hosts.placing(flock).choose(&specs, &BTreeMap::new()).await.is_err() {
+    if refused.is_empty() || require_other_hosts(runner, &refused).await.is_err() {
         return Ok(false);
     }
     withdraw_to_relaunch(runner, &refused).await.map(|()| true)
@@ -308,7 +326,12 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     }
     let flock = assign(runner, &|vms| vms.iter_mut().for_each(Assignment::want_as_before)).await?;
     let (reachable, _) = by_liveness(runner, &flock);
-    Ok(runner.flocks.hosts.start_in_order(runner, flock, &reachable).await?.map(drop)?)
+    let started = runner.flocks.hosts.start_in_order(runner, flock, &reachable).await?;
+    let Err(error) = started.map_err(Error::from) else { return Ok(()) };
+    if !error.is_transient() {
+        Box::pin(failure::record(runner, &[], &error, false)).await?;
+    }
+    Err(error)
 }
 
 /// Has the guests in the job's transits go on, and starts no other VM that is off.
@@ -353,14 +376,19 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             true => as_run(&tx, &flock, mode, homeless.into_iter()).await?,
             false => homeless.into_iter().filter_map(as_paused).collect(),
         };
-        let path = job.flock.path();
-        let hosts = runner.flocks.hosts.placing(&path);
-        let choose = async |earlier: &BTreeMap<Name, Name>| match job.task {
+        let (path, last_hosts, owed) = (job.flock.path(), flock.hosts.clone(), flock.unstarted());
+        let is_receiving = matches!(job.task, Task::Receive(_));
+        let overdue = match owed.is_empty() || is_receiving {
+            true => Overdue::default(),
+            false => Overdue::of(&tx, &flock).await?,
+        };
+        let hosts = runner.flocks.hosts.placing(&path).after(&last_hosts, flock.was_hooked);
+        let hosts = hosts.shunning(&overdue.failed_on);
+        let choose = async |earlier: &BTreeMap<Name, Name>| match mode {
             // Its hosts were asked before its guests stopped.
-            Task::Receive(_) => hosts.choose(&homeless, earlier).await,
+            Mode::Qemu { .. } if is_receiving => hosts.choose(&homeless, earlier).await,
             _ => hosts.prefer_able(&homeless, earlier, mode).await,
         };
-        let last_hosts = flock.hosts.clone();
         flock.hosts.extend(match transits.is_empty() {
             true => match choose(&flock.hosts).await {
                 Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
@@ -370,6 +398,9 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
             },
             false => memory::hosts(&transits),
         });
+        let chosen = Vec::from_iter(disks.launched().filter_map(|vm| flock.hosts.get(&vm.name)));
+        flock.was_hooked =
+            mode == Mode::DisksOnly && runner.flocks.hosts.start_guests(&chosen).await;
         let (launch, waves) = (random_id(), waves(&disks));
         let mut assigning = Vec::new();
         for spec in homeless {
@@ -377,7 +408,9 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
                 flock: flock.key.path(),
                 launch: launch.clone(),
                 host: flock.hosts[&spec.name].clone(),
-                is_arrival: is_arrival(&flock, last_hosts.get(&spec.name), &spec.name),
+                // Routes have yet to follow it to a host that has failed to start it.
+                is_arrival: is_arrival(&flock, last_hosts.get(&spec.name), &spec.name)
+                    || (!flock.isolated && overdue.failed_on.contains_key(&spec.name)),
                 disks: disks.ids(&spec),
                 wave: waves[&spec.name],
                 leaders: host::leaders(&Vec::from_iter(&disks.vms), &spec),
@@ -390,6 +423,7 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
                 want: Want::default(),
                 late_for: None,
                 power_off: None,
+                foreign_disk: None,
             };
             let transit = transits.iter().find(|transit| transit.spec.name == vm.spec.name);
             vm.want_boot(runner.author());
@@ -435,7 +469,19 @@ pub async fn await_hosts(runner: &Runner, vms: &[Assignment]) {
 
 /// Takes VMs from their hosts. A disk that cannot be folded keeps its journal, which the next launch reads.
 async fn withdraw_to_relaunch(runner: &Runner, vms: &[Assignment]) -> Result<()> {
-    unassign(runner, vms).await?;
+    let withdraw = |tx: Txn, job: Job| async move {
+        let (mut flock, standing) = standing(&tx, &job, vms).await?;
+        standing.iter().try_for_each(Assignment::require_own_disks)?;
+        // A guest may have run there, so the VM is owed one even if this launch fails.
+        let had_run = standing.iter().filter(|vm| !runner.flocks.members().is_running(&vm.host));
+        let had_run = Vec::from_iter(had_run.map(|vm| vm.spec.name.clone()));
+        if !had_run.is_empty() {
+            owed::owe(&tx, &mut flock, &had_run).await?;
+            flock.save(&tx);
+        }
+        Ok(host::unassign(&tx, &standing).await?)
+    };
+    runner.update(withdraw).await?;
     match runner.flocks.hosts.release(vms).await {
         Err(HostError::Disk { .. }) => Ok(()),
         released => Ok(released?),
@@ -455,14 +501,18 @@ async fn unassign(runner: &Runner, vms: &[Assignment]) -> Result<()> {
         return Ok(());
     }
     let unassign = |tx: Txn, job: Job| async move {
-        let (_, _, assigned) = read(&tx, &job).await?;
-        let is_meant = |now: &&Assignment| {
-            vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch)
-        };
-        assigned.iter().filter(is_meant).for_each(|vm| host::unassign(&tx, vm));
-        Ok(())
+        Ok(host::unassign(&tx, &standing(&tx, &job, vms).await?.1).await?)
     };
     runner.update(unassign).await
+}
+
+/// The locked flock, and those of these launches that still stand, as they now are.
+async fn standing(tx: &Txn, job: &Job, vms: &[Assignment]) -> Result<(Flock, Vec<Assignment>)> {
+    let (flock, _, mut assigned) = read(tx, job).await?;
+    assigned.retain(|now| {
+        vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch)
+    });
+    Ok((flock, assigned))
 }
 
 /// Stops the VMs. On success every disk is fenced and folded, so its root holds all its writes.
@@ -608,7 +658,10 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
     let deadline = Instant::now() + patience;
     loop {
         let (began, is_last) = (Timestamp::now(), Instant::now() >= deadline);
-        let (reachable, _) = by_liveness(runner, &assigned);
+        let (reachable, stranded) = by_liveness(runner, &assigned);
+        if manner == Manner::Forced {
+            stranded.iter().try_for_each(Assignment::require_own_disks)?;
+        }
         let leaves_out = manner == Manner::Forced
             && (is_last || unsettled(runner, Some(&reachable)).await?.is_empty());
         let vms = if leaves_out { &reachable } else { &assigned };

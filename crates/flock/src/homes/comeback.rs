@@ -165,7 +165,7 @@ async fn doubt_now(
 pub async fn withdraw_launches(flocks: &Flocks, tx: &Txn, flock: &Flock) -> Result<()> {
     if !is_sure(flocks) {
         let vms = host::assignments(tx, &flock.key.path()).await?;
-        vms.iter().for_each(|vm| host::unassign(tx, vm));
+        host::unassign(tx, &vms).await?;
     }
     Ok(())
 }

@@ -223,10 +223,15 @@ pub async fn promote(flocks: &Flocks, tx: &Txn, copy: Flock, permit: &Permit) ->
     let snapshot = Name::new(taken.snapshot)?;
 
     let mut flock = Flock::load(tx, &copy.key).await?;
+    let mut lacking = copy.wanted_vms().unwrap_or_default();
+    lacking.retain(|vm| flock.disks.as_ref().is_some_and(|disks| disks.vm(vm).is_err()));
     let note = if flock.before_promotion.is_none() {
         Some("its copy does not say whether it ran; `launch` it if it did".into())
     } else if taken.missing_bytes > 0 {
         Some(format!("its copy has holes: {} bytes are missing", taken.missing_bytes))
+    } else if !lacking.is_empty() {
+        let vms = Vec::from_iter(lacking.iter().map(Name::as_str));
+        Some(format!("its copy lacks VM {}, which ran at its home", vms.join(", ")))
     } else {
         taken.passed_over.first().map(|later| format!("a later snapshot was passed over: {later}"))
     };

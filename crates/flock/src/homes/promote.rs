@@ -248,10 +248,7 @@ impl Flocks {
         else {
             return Ok(None);
         };
-        host::assignments(tx, &flock.key.path())
-            .await?
-            .iter()
-            .for_each(|vm| host::unassign(tx, vm));
+        host::unassign(tx, &host::assignments(tx, &flock.key.path()).await?).await?;
         // Its holder may be waiting for the link, and must find out now that it has lost the disks.
         if let Some(holder) = flock.busy.take() {
             interrupt(tx, &holder).await?;

@@ -116,9 +116,9 @@ pub async fn demand<'a>(
     let description = now.contents(tx, entry).await?;
     let mode =
         if now.is_disks_only() { Mode::DisksOnly } else { Mode::Qemu { network: !now.isolated } };
-    let manner = now.manner();
+    let wanted = now.wanted_vms();
     let running =
-        description.specs().filter(|vm| manner.as_ref().is_none_or(|it| it.runs(&vm.name)));
+        description.specs().filter(|vm| wanted.as_ref().is_none_or(|it| it.contains(&vm.name)));
     let vms = match vms::as_run(tx, &now, mode, Vec::from_iter(running).into_iter()).await {
         Err(error) if error.is_transient() => return Err(error),
         vms => vms,

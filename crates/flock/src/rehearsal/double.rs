@@ -51,6 +51,14 @@ impl Sketch {
         let (mode, running) = demand.map(|it| (it.mode, it.vms)).ok_or_else(no_copy)?;
         let running = BTreeSet::from_iter(running?.into_iter().map(|vm| vm.name));
         let description = flock.contents_to_boot(tx, entry).await?;
+        let mut lacking = flock.wanted_vms().unwrap_or_default();
+        lacking.retain(|name| description.specs().all(|vm| vm.name != *name));
+        if !lacking.is_empty() {
+            return Err(Error::Conflict(format!(
+                "its copy lacks VM {}, which runs at home; `copy` it again",
+                Vec::from_iter(lacking.iter().map(Name::as_str)).join(", ")
+            )));
+        }
         let running = description.specs().filter(|vm| running.contains(&vm.name));
         let vms = Vec::from_iter(running.map(|vm| as_cloned(vm, mode)));
         let age_s = protect::age_s(&flock, &entry.label, me);
@@ -101,6 +109,7 @@ impl Sketch {
                 want: Want::default(),
                 late_for: None,
                 power_off: None,
+                foreign_disk: None,
             };
             vm.spec.begin_generation();
             vm.want_boot(Author::of(&double.shown.id));
@@ -138,7 +147,7 @@ fn caveat(vms: &[VmSpec], mode: Mode) -> Option<String> {
 pub async fn dismiss(tx: &Txn, part: &mut Part) -> Result<Vec<Assignment>> {
     let Some(mut double) = part.double.take() else { return Ok(Vec::new()) };
     let vms = host::assignments(tx, &double.path()).await?;
-    vms.iter().for_each(|vm| host::unassign(tx, vm));
+    host::unassign(tx, &vms).await?;
     double.flock.remove_disks(tx).await?;
     if part.end.is_none() {
         part.findings = Findings::default();

@@ -1,6 +1,7 @@
 //! Makes a domain's XML of the operator's template, and reads that of a running domain.
 
 use anyhow::{Context, ensure};
+use host::storage::{Bypass, is_storage_class};
 use roxmltree::{Document, Node};
 
 use super::xml::{Edits, child, children, escape};
@@ -127,7 +128,40 @@ pub fn foreign_disks(xml: &str, sockets: &[String]) -> anyhow::Result<Vec<(Strin
         };
         Some((device.into(), place.into()))
     });
-    Ok(foreign.collect())
+    let devices = children(document.root_element(), "devices").flat_map(|it| it.children());
+    Ok(foreign.chain(devices.filter_map(other_storage)).collect())
+}
+
+/// A device that is no `<disk>`, and to which the guest may write data. The kinds are those that [`host::storage`] finds in a QEMU.
+fn other_storage(device: Node) -> Option<(String, String)> {
+    let is_read_only = child(device, "readonly").is_some()
+        || child(device, "target").and_then(|it| child(it, "readonly")).is_some();
+    let kind = device.attribute("model").filter(|_| device.has_tag_name("memory"));
+    let bypass = match (device.tag_name().name(), kind.or(device.attribute("type"))) {
+        _ if is_read_only => return None,
+        ("filesystem", _) => Bypass::SharedFolder,
+        ("memory", Some("nvdimm" | "virtio-pmem")) => Bypass::MappedFile,
+        ("hostdev", Some("usb")) => Bypass::UsbDevice,
+        ("hostdev", Some("pci")) if pci_class(device).is_some_and(|it| !is_storage_class(it)) => {
+            return None;
+        }
+        ("hostdev", Some("mdev")) if device.attribute("model") != Some("vfio-ccw") => return None,
+        ("hostdev", Some("pci")) => Bypass::PciDevice,
+        ("hostdev", _) => Bypass::Commands,
+        _ => return None,
+    };
+    let alias = child(device, "alias").and_then(|it| it.attribute("name"));
+    Some((alias.unwrap_or(device.tag_name().name()).into(), bypass.what().into()))
+}
+
+/// Of the host's device that a `<hostdev>` passes through.
+fn pci_class(device: Node) -> Option<u64> {
+    let hex = |text: &str| u64::from_str_radix(text.trim().strip_prefix("0x")?, 16).ok();
+    let address = child(child(device, "source")?, "address")?;
+    let [domain, bus, slot, function] =
+        ["domain", "bus", "slot", "function"].map(|it| address.attribute(it).and_then(hex));
+    let name = format!("{:04x}:{:02x}:{:02x}.{:x}", domain?, bus?, slot?, function?);
+    Some(hex(&std::fs::read_to_string(format!("/sys/bus/pci/devices/{name}/class")).ok()?)? >> 8)
 }
 
 #[cfg(test)]
@@ -223,5 +257,21 @@ mod tests {
         assert_eq!(found(&overlay).unwrap(), "/top");
         assert_eq!(found(&own.replace("own", "other")).unwrap(), "/other");
         assert!(found(&format!("{own}<transient/>")).is_some());
+    }
+
+    #[test]
+    fn storage_that_is_no_disk_is_foreign_unless_it_is_read_only() {
+        for (device, is_foreign) in [
+            ("<filesystem type='mount'/>", true),
+            ("<filesystem type='mount'><readonly/></filesystem>", false),
+            ("<memory model='nvdimm'/>", true),
+            ("<memory model='dimm'/>", false),
+            ("<hostdev type='scsi'/>", true),
+            ("<hostdev type='pci'/>", true),
+            ("<interface type='hostdev'/>", false),
+        ] {
+            let found = foreign_disks(&domain(&format!("<devices>{device}</devices>")), &[]);
+            assert_eq!(found.unwrap().len(), usize::from(is_foreign), "{device}");
+        }
     }
 }

@@ -255,6 +255,7 @@ impl Agent {
             () = vm.freezer.tend() => false,
             () = vm.test_readiness() => false,
             () = vm.record_power_off() => false,
+            () = Box::pin(vm.watch_foreign_disks()) => false,
             () = vm.announce_boot() => false,
             () = vm.follow_grants() => false,
             () = vm.plug_private_cards() => false,
@@ -262,7 +263,8 @@ impl Agent {
         };
         // A stopping agent drops its disks too, and that is no reason to kill a guest.
         if !self.host.stop.is_cancelled() {
-            let detached = Box::pin(vm.end(is_fenced)).await;
+            let (detached, ()) =
+                tokio::join!(Box::pin(vm.end(is_fenced)), Box::pin(self.host.note_end_of(&vm)));
             self.fenced.lock().extend(is_fenced.then(|| vm.assignment.id()));
             self.vms.lock().remove(&vm.assignment.id());
             vm.done.send_replace(Some(detached));

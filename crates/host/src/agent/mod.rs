@@ -104,6 +104,7 @@ pub async fn start(
         began: (UNIX_EPOCH.elapsed().unwrap_or_default(), Instant::now()),
         agent: rand::random(),
         tickets: TicketsByLaunch::default(),
+        ousting: Default::default(),
         unplugged: data_dir.join(UNPLUGGED),
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
@@ -134,6 +135,7 @@ pub async fn start(
         admitted: Notify::new(),
     });
     requests::register(router, &agent);
+    agent.host.disks.listen(router);
     private_network::register(router, &agent.host);
     speed::register(router, &agent.host);
     let (host, tending) = (agent.host.clone(), agent.clone());
@@ -223,6 +225,7 @@ struct Host {
     can_confine: OnceCell<()>,
     unplugged: PathBuf,
     tickets: TicketsByLaunch,
+    ousting: ousted::Turns,
     owner: Owner,
     transits: Transits,
     limiter: Limiter,
@@ -297,6 +300,9 @@ impl Host {
             strays: self.strays.get().cloned().unwrap_or_default(),
             consoles: self.consoles.clone(),
             stops_guests: self.config.stops_guests(),
+            starts_guests: Some(
+                self.config.start_hook.is_some() || self.config.qemu_hook.is_some(),
+            ),
             stamped_in: Some(paths::boot()),
             lacks_qemu_hook: self.config.qemu_hook.is_none(),
             checks_disks: self.config.qemu_hook.is_some() || self.config.disks_program().is_some(),

@@ -1,6 +1,7 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 mod arrival;
+mod foreign;
 mod last_roots;
 mod machine;
 mod network;
@@ -38,7 +39,7 @@ use crate::libvirt::Domain;
 use crate::paths::{LaunchDir, Mark};
 use crate::process::Process;
 use crate::qemu::{self, Guest, Phase};
-use crate::{Assignment, HostError, Mode, Want, bind_for_group};
+use crate::{Assignment, ForeignDisk, HostError, Mode, Want, bind_for_group};
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -57,6 +58,8 @@ pub struct Vm {
     is_inherited: bool,
     /// Or has tried to.
     has_attached: AtomicBool,
+    /// The last restore of the catalog that the host had heard of when it took the launch on.
+    pub epoch: u64,
     /// It was then open to someone else's hypervisor.
     was_foreign: bool,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
@@ -85,6 +88,8 @@ pub struct Vm {
     announced: Notify,
     hand_in: last_roots::HandIn,
     warning: Mutex<Option<String>>,
+    /// As the catalog has it.
+    recorded_disk: tokio::sync::Mutex<Option<ForeignDisk>>,
     /// The last guest to be tested, and how that stands.
     tested: Mutex<(Weak<Guest>, readiness::Readiness)>,
     network_fault: Mutex<Option<String>>,
@@ -146,8 +151,10 @@ impl Vm {
             shown: watch::Sender::new(None),
             is_inherited,
             has_attached: AtomicBool::new(false),
+            epoch: *host.site.catalog().latest_restore().borrow(),
             was_foreign,
             exported: Arc::default(),
+            recorded_disk: assignment.foreign_disk.clone().into(),
             assignment,
             is_steered,
             gate: Arc::new(Gate::new(tickets, true)),
@@ -299,6 +306,9 @@ impl Vm {
         if served.is_none() && (self.is_inherited || !self.has_qemu()) {
             let has_guest = || self.has_qemu() || self.gate.tickets.has_user();
             self.require_still_home(self.is_inherited && !has_guest(), has_guest).await?;
+        }
+        if served.is_none() && self.is_unbegun() {
+            self.host.make_way_for(&self.assignment).boxed().await?;
         }
         let mut disks = served.as_deref().unwrap_or_default().to_vec();
         let failed = |error| HostError::of_disk(&revised.spec.name, &error);

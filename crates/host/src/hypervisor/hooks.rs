@@ -10,6 +10,7 @@ use tokio::sync::Mutex;
 use super::{Abilities, Doubt, Hypervisor, Seen};
 use crate::hook::{self, Hook, HookError, Kind, Run};
 use crate::paths::LaunchDir;
+use crate::qemu::{last_foreign_disk, note_foreign_disk};
 use crate::tickets::Tickets;
 use crate::{Assignment, Config, ForeignDisk, Unsaved};
 
@@ -76,9 +77,22 @@ impl Hypervisor for Hooks {
         let Some(program) = &self.disks else { return Ok(()) };
         let said = self.hook(program, vm).run(Kind::Status, STATUS_TIME_MAX, &self.dir).await;
         let said = said.map_err(|error| Unsaved::Unknown(error.to_string()))?;
-        let Some(line) = said.trim().lines().next() else { return Ok(()) };
-        let (device, place) = line.split_once(' ').unwrap_or((line, "another place"));
-        Err(Unsaved::Foreign(ForeignDisk { device: device.into(), place: place.into() }))
+        if let Some(line) = said.trim().lines().next() {
+            let (device, place) = line.split_once(' ').unwrap_or((line, "another place"));
+            let disk = ForeignDisk { device: device.into(), place: place.into() };
+            note_foreign_disk(&self.dir, Some(&disk));
+            return Err(Unsaved::Foreign(disk));
+        }
+        let Some(last) = last_foreign_disk(&self.dir) else { return Ok(()) };
+        // The hook sees only a guest that is on.
+        match self.observe(vm).await {
+            Seen::Off if self.status.is_some() => return Err(Unsaved::Left(last)),
+            Seen::Unknown(doubt @ Doubt::Status(_)) => {
+                return Err(Unsaved::Unknown(doubt.to_string()));
+            }
+            _ => note_foreign_disk(&self.dir, None),
+        }
+        Ok(())
     }
 
     async fn observe(&self, vm: &Assignment) -> Seen {

@@ -6,7 +6,7 @@ mod prospect;
 mod room;
 mod rule;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -93,15 +93,31 @@ async fn follow<R: Record + Send + 'static>(
 }
 
 /// Chooses hosts for one flock's VMs. A choice counts as load until it is recorded or made again.
+#[derive(Clone, Copy)]
 pub struct Placing<'a> {
     hosts: &'a Hosts,
     flock: &'a str,
+    last_hosts: Option<&'a Placed>,
+    was_hooked: bool,
+    shunned: Option<&'a BTreeMap<Name, BTreeSet<Name>>>,
+}
+
+impl<'a> Placing<'a> {
+    /// Another hypervisor's VM needs a host whose hook starts it if its last host here has one, or with none if the flock `was_hooked`.
+    pub fn after(self, last_hosts: &'a Placed, was_hooked: bool) -> Self {
+        Self { last_hosts: Some(last_hosts), was_hooked, ..self }
+    }
+
+    /// These hosts have failed to start these VMs, and so count as unable.
+    pub fn shunning(self, shunned: &'a BTreeMap<Name, BTreeSet<Name>>) -> Self {
+        Self { shunned: Some(shunned), ..self }
+    }
 }
 
 impl Hosts {
     /// `flock` is as in [`Assignment::flock`](crate::Assignment::flock).
     pub fn placing<'a>(&'a self, flock: &'a str) -> Placing<'a> {
-        Placing { hosts: self, flock }
+        Placing { hosts: self, flock, last_hosts: None, was_hooked: false, shunned: None }
     }
 
     /// Those of these VMs that `host` has not started, if it says that it is near a limit. This node
@@ -121,6 +137,12 @@ impl Hosts {
             |it: VmStatus| it.is_unbegun && matches!(it.state, VmState::Starting | VmState::Off);
         own.retain(|vm| statuses.next().is_some_and(has_no_guest) && vm.guest.is_none());
         own
+    }
+
+    /// Whether any of these hosts has a hook that starts other hypervisors' guests.
+    pub async fn start_guests(&self, hosts: &[&Name]) -> bool {
+        let facts = self.view().await.facts.borrow().clone();
+        hosts.iter().any(|host| facts.get(host.as_str()).is_some_and(HostFacts::starts_guests))
     }
 
     async fn view(&self) -> &View {
@@ -165,8 +187,7 @@ impl Placing<'_> {
         earlier: &BTreeMap<Name, Name>,
         mode: Mode,
     ) -> Result<Result<BTreeMap<Name, Name>, String>, HostError> {
-        let Mode::Qemu { network } = mode else { return self.choose(vms, earlier).await.map(Ok) };
-        let mut refusals = BTreeMap::<Name, BTreeMap<Name, String>>::new();
+        let mut refusals = self.known_refusals(vms, mode).await;
         loop {
             let fits = |vm: &VmSpec, host: &Name| {
                 refusals.get(&vm.name).is_none_or(|by_host| !by_host.contains_key(host))
@@ -176,14 +197,16 @@ impl Placing<'_> {
             let placed = match self.decide(vms, choose).await? {
                 Ok(placed) => placed,
                 Err(hosts) => {
-                    let is_refused =
-                        |by: &BTreeMap<_, _>| hosts.iter().all(|it| by.contains_key(&it.name));
+                    let is_refused = |by: &BTreeMap<_, _>| {
+                        !hosts.is_empty() && hosts.iter().all(|it| by.contains_key(&it.name))
+                    };
                     let (vm, (host, cause)) = (refusals.iter().find(|(_, by)| is_refused(by)))
                         .and_then(|(vm, by_host)| Some((vm, by_host.first_key_value()?)))
                         .ok_or_else(|| no_room(&hosts))?;
                     return Ok(Err(format!("no host can start VM {vm}; {host} says that {cause}")));
                 }
             };
+            let Mode::Qemu { network } = mode else { return Ok(Ok(placed)) };
             let mut checks = Vec::new();
             for (host, vms) in by_host(vms, |vm| placed[&vm.name].clone()) {
                 checks.push(async move {
@@ -207,6 +230,29 @@ impl Placing<'_> {
         }
     }
 
+    /// For each VM, the hosts that need not be asked, with what they would say.
+    async fn known_refusals(
+        &self,
+        vms: &[VmSpec],
+        mode: Mode,
+    ) -> BTreeMap<Name, BTreeMap<Name, String>> {
+        let facts = self.hosts.view().await.facts.borrow().clone();
+        let hookless =
+            facts.iter().filter(|(_, host)| mode == Mode::DisksOnly && !host.starts_guests());
+        let hookless = Vec::from_iter(hookless.filter_map(|(host, _)| Name::new(host).ok()));
+        let of = |vm: &VmSpec| {
+            let last = self.last_hosts.and_then(|it| facts.get(it.get(&vm.name)?.as_str()));
+            let needs_hook = last.map_or(self.was_hooked, HostFacts::starts_guests);
+            let hookless = if needs_hook { &hookless[..] } else { &[] };
+            let failed = self.shunned.and_then(|it| it.get(&vm.name)).into_iter().flatten();
+            let causes = (failed.map(|host| (host, "it has failed to start it"))).chain(
+                hookless.iter().map(|host| (host, "it has no hook to start the guest with")),
+            );
+            (vm.name.clone(), causes.map(|(host, cause)| (host.clone(), cause.into())).collect())
+        };
+        vms.iter().map(of).collect()
+    }
+
     /// As [`choose_able`](Self::choose_able), but refuses no VM, and leaves that to its host.
     pub async fn prefer_able(
         &self,
@@ -214,10 +260,14 @@ impl Placing<'_> {
         earlier: &BTreeMap<Name, Name>,
         mode: Mode,
     ) -> Result<BTreeMap<Name, Name>, HostError> {
-        match self.choose_able(vms, earlier, mode).await? {
-            Ok(placed) => Ok(placed),
-            Err(_) => self.choose(vms, earlier).await,
+        let forgiving =
+            self.shunned.filter(|it| !it.is_empty()).map(|_| Self { shunned: None, ..*self });
+        for placing in [*self].into_iter().chain(forgiving) {
+            if let Ok(placed) = placing.choose_able(vms, earlier, mode).await? {
+                return Ok(placed);
+            }
         }
+        self.choose(vms, earlier).await
     }
 
     /// As [`choose`](Self::choose), for guests that come with their memory and so need all of it at

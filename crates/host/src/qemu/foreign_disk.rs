@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use super::qmp::Qmp;
+use super::storage::{self, Ask};
 use super::{Guest, flash};
 use crate::ForeignDisk;
 use crate::paths::LaunchDir;
@@ -23,7 +24,8 @@ impl Guest {
             return Ok(None);
         }
         let drives = self.execute("query-block", json!({})).await?;
-        let (found, last) = (find(&drives, &self.dir), last_foreign_disk(&self.dir));
+        let found = find_any(&mut Asked(self), &drives, &self.dir).await?;
+        let last = last_foreign_disk(&self.dir);
         let is_stale = found.is_none()
             && last.is_some()
             && is_closing(&drives, &self.execute("query-status", json!({})).await?);
@@ -31,23 +33,57 @@ impl Guest {
     }
 }
 
-/// Brings the [last finding](last_foreign_disk) up to date.
-pub(super) async fn note(qmp: &mut Qmp, dir: &LaunchDir) -> io::Result<()> {
+struct Asked<'a>(&'a Guest);
+
+impl Ask for Asked<'_> {
+    async fn ask(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        self.0.execute(command, arguments).await
+    }
+}
+
+/// Brings the [last finding](last_foreign_disk) up to date. A look that is not `thorough` takes one call
+/// while all is well, and finds no device that bypasses QEMU's drives.
+pub(super) async fn note(qmp: &mut Qmp, dir: &LaunchDir, is_thorough: bool) -> io::Result<()> {
     let Ok(drives) = qmp.call("query-block", json!({})).await? else { return Ok(()) };
-    let (found, file) = (find(&drives, dir), dir.foreign_disk_file());
-    if found != last_foreign_disk(dir) {
-        let noted = match found {
-            Some(disk) => std::fs::write(file, json!(disk).to_string()),
-            None => {
-                if is_closing(&drives, &qmp.execute("query-status").await?) {
-                    return Ok(());
-                }
-                std::fs::remove_file(file)
-            }
-        };
-        _ = noted.inspect_err(|error| tracing::warn!(%error, "cannot note where a guest writes"));
+    let (mut found, last) = (find(&drives, dir), last_foreign_disk(dir));
+    if is_thorough || last.is_some() {
+        // A device may have been unplugged between two calls.
+        let Ok(any) = find_any(qmp, &drives, dir).await else { return Ok(()) };
+        found = any;
+    }
+    if found != last
+        && (found.is_some() || !is_closing(&drives, &qmp.execute("query-status").await?))
+    {
+        note_foreign_disk(dir, found.as_ref());
     }
     Ok(())
+}
+
+/// Replaces the [last finding](last_foreign_disk).
+pub fn note_foreign_disk(dir: &LaunchDir, found: Option<&ForeignDisk>) {
+    let file = dir.foreign_disk_file();
+    let noted = match found {
+        _ if found == last_foreign_disk(dir).as_ref() => Ok(()),
+        Some(disk) => crate::paths::create_private(&dir.0)
+            .and_then(|()| std::fs::write(file, json!(disk).to_string())),
+        None => std::fs::remove_file(file),
+    };
+    _ = noted.inspect_err(|error| tracing::warn!(%error, "cannot note where a guest writes"));
+}
+
+async fn find_any(
+    qemu: &mut impl Ask,
+    drives: &Value,
+    dir: &LaunchDir,
+) -> io::Result<Option<ForeignDisk>> {
+    if let found @ Some(_) = find(drives, dir) {
+        return Ok(found);
+    }
+    let unseen = storage::unseen(qemu, drives.as_array().map_or(&[], Vec::as_slice)).await?;
+    Ok(unseen.first().map(|(device, bypass)| ForeignDisk {
+        device: device_name(device.name()),
+        place: bypass.what().into(),
+    }))
 }
 
 /// A QEMU that is ending closes its disks, and still answers. That an overlay is gone then proves nothing.

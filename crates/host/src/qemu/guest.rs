@@ -49,7 +49,7 @@ pub enum Phase {
     Gone(Option<String>),
 }
 
-type Command = (&'static str, Value, Option<OwnedFd>, oneshot::Sender<io::Result<Value>>);
+type Command = (String, Value, Option<OwnedFd>, oneshot::Sender<io::Result<Value>>);
 
 /// Dropping it leaves QEMU running.
 pub struct Guest {
@@ -186,22 +186,18 @@ impl Guest {
         self.execute("query-status", json!({})).await.is_ok_and(|it| it["status"] == "prelaunch")
     }
 
-    pub(super) async fn execute(
-        &self,
-        command: &'static str,
-        arguments: Value,
-    ) -> io::Result<Value> {
+    pub(super) async fn execute(&self, command: &str, arguments: Value) -> io::Result<Value> {
         self.execute_with(command, arguments, None).await
     }
 
     pub(super) async fn execute_with(
         &self,
-        command: &'static str,
+        command: &str,
         arguments: Value,
         descriptor: Option<OwnedFd>,
     ) -> io::Result<Value> {
         let (reply, answer) = oneshot::channel();
-        _ = self.commands.send((command, arguments, descriptor, reply)).await;
+        _ = self.commands.send((command.into(), arguments, descriptor, reply)).await;
         match answer.await {
             Ok(answer) => answer,
             Err(_) => Err(io::Error::other(match self.reach(|_| false).await {
@@ -244,14 +240,17 @@ async fn steer(
     phases: &watch::Sender<Phase>,
     hooked: Option<&LaunchDir>,
 ) -> io::Result<Option<String>> {
-    let mut not_before = Instant::now();
+    let (mut not_before, mut next_look) = (Instant::now(), Instant::now());
     let mut has_begun = hooked.is_some_and(|dir| dir.has(Mark::Begun));
     loop {
         // First, since libvirt ends QEMU as soon as it hears of the guest's end.
+        let is_due = Instant::now() >= next_look;
         if let Some(dir) = hooked {
-            foreign_disk::note(&mut qmp, dir).await?;
+            foreign_disk::note(&mut qmp, dir, is_due).await?;
         }
-        let next_look = Instant::now() + foreign_disk::LOOK_EVERY;
+        if is_due {
+            next_look = Instant::now() + foreign_disk::LOOK_EVERY;
+        }
         let status = qmp.execute("query-status").await?;
         let status = status["status"].as_str().unwrap_or_default();
         let wish = *wishes.borrow_and_update();
@@ -309,7 +308,7 @@ async fn steer(
                         if let Some(descriptor) = descriptor {
                             qmp.attach(descriptor).await?;
                         }
-                        _ = reply.send(qmp.call(command, arguments).await?);
+                        _ = reply.send(qmp.call(&command, arguments).await?);
                     }
                     Ok(()) = wishes.changed() => break not_before = Instant::now(),
                     () = tokio::time::sleep_until(not_before), if nudge.is_some() => break,

@@ -12,6 +12,7 @@ use tokio::net::UnixStream;
 use tokio::time::timeout;
 
 /// Never part of JSON. It resets the agent's parser, and starts the agent's answer to a sync.
+const READ_BYTES: usize = 16 << 10;
 const DELIMITER: u8 = 0xff;
 const ANSWERS_BYTES_MAX: u64 = 1 << 16;
 const STATUS: &str = "guest-fsfreeze-status";
@@ -72,15 +73,28 @@ impl GuestAgent {
         Err(error)
     }
 
-    /// The start of one of the guest's files.
-    pub async fn read_file(&mut self, path: &str, bytes_max: usize) -> io::Result<Vec<u8>> {
+    /// One of the guest's files, up to its end or until what has been read `is_enough`.
+    pub async fn read_file(
+        &mut self,
+        path: &str,
+        is_enough: impl Fn(&[u8]) -> bool,
+    ) -> io::Result<Vec<u8>> {
         let handle = self.call("guest-file-open", json!({"path": path})).await?;
-        let read =
-            self.call("guest-file-read", json!({"handle": handle, "count": bytes_max})).await;
-        self.call("guest-file-close", json!({"handle": handle})).await?;
-        BASE64_STANDARD
-            .decode(read?["buf-b64"].as_str().unwrap_or_default())
-            .map_err(io::Error::other)
+        let read = async {
+            let mut bytes = Vec::new();
+            loop {
+                self.0.get_mut().set_limit(ANSWERS_BYTES_MAX);
+                let request = json!({"handle": handle, "count": READ_BYTES});
+                let (part, before) = (self.call("guest-file-read", request).await?, bytes.len());
+                let text = part["buf-b64"].as_str().unwrap_or_default();
+                BASE64_STANDARD.decode_vec(text, &mut bytes).map_err(io::Error::other)?;
+                if bytes.len() - before < READ_BYTES || is_enough(&bytes) {
+                    return Ok(bytes);
+                }
+            }
+        };
+        let read = read.await;
+        self.call("guest-file-close", json!({"handle": handle})).await.and(read)
     }
 
     pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {

@@ -14,6 +14,7 @@ use super::features::Features;
 use super::{Guest, Outflow, Phase, Wish, cell, stutter};
 use crate::ForeignDisk;
 use crate::paths::LaunchDir;
+use crate::paths::Mark;
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
 /// the least limit does not hold an idle guest. From this release, it can be made to wait for a word
@@ -66,6 +67,9 @@ pub struct Hardware {
     /// Of its device, if it has one. Release 0.8.0 gives none under the QEMU hook.
     #[serde(default)]
     pub(crate) generation: Option<uuid::Uuid>,
+    /// The guest has passed its test of readiness, which it need not pass again.
+    #[serde(default)]
+    pub(crate) is_ready: bool,
 }
 
 impl Hardware {
@@ -75,8 +79,13 @@ impl Hardware {
         // A QEMU hook may choose its own.
         let is_hooks = self.is_hooked && self.generation.is_some();
         let generation = if is_hooks { self.generation } else { shown.generation };
-        let is_alike =
-            *self == Self { features: self.features.clone(), generation, ..shown.clone() };
+        let is_alike = *self
+            == Self {
+                features: self.features.clone(),
+                generation,
+                is_ready: self.is_ready,
+                ..shown.clone()
+            };
         let has_features = self.features == shown.features
             || (!self.kvm && self.features.includes(&shown.features));
         is_alike && has_features
@@ -84,6 +93,11 @@ impl Hardware {
 }
 
 impl Guest {
+    /// Takes in what the last host knew of the guest that is to arrive.
+    pub fn inherit(&self, shown: &Hardware) {
+        self.dir.set(Mark::Ready, shown.is_ready);
+    }
+
     pub async fn hardware(&self) -> io::Result<Hardware> {
         let get =
             |path, property| self.execute("qom-get", json!({"path": path, "property": property}));
@@ -93,6 +107,7 @@ impl Guest {
         let memory = self.query("query-memory-size-summary").await?;
         let generation = self.query("query-vm-generation-id").await.ok();
         Ok(Hardware {
+            is_ready: self.dir.has(Mark::Ready),
             generation: generation.and_then(|reply| reply["guid"].as_str()?.parse().ok()),
             machine: name(get("/machine".into(), "type").await?, "-machine"),
             cpu_model: name(get(cpu, "type").await?, "-x86_64-cpu"),

@@ -25,7 +25,7 @@ mod tap;
 mod tests;
 
 pub use command::Machine;
-pub use foreign_disk::last_foreign_disk;
+pub use foreign_disk::{last_foreign_disk, note_foreign_disk};
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
 pub use hooked::note_origin;

@@ -151,8 +151,12 @@ pub async fn unseen(qemu: &mut impl Ask, drives: &[Value]) -> io::Result<Vec<(De
 async fn may_be_storage(qemu: &mut impl Ask, device: &Device) -> io::Result<bool> {
     let buses = qemu.ask("query-pci", json!({})).await?;
     let class = buses.as_array().into_iter().flatten().find_map(|bus| class_of(device.name(), bus));
-    // Mass storage, memory, and Fibre Channel.
-    Ok(matches!(class, None | Some(0x100..=0x1ff | 0x500..=0x5ff | 0xc04)))
+    Ok(class.is_none_or(is_storage_class))
+}
+
+/// Whether a PCI device of this class and subclass is mass storage, memory, or Fibre Channel.
+pub fn is_storage_class(class: u64) -> bool {
+    matches!(class, 0x100..=0x1ff | 0x500..=0x5ff | 0xc04)
 }
 
 fn class_of(id: &str, bus: &Value) -> Option<u64> {

@@ -53,6 +53,7 @@ async fn assign(
         want: Want { power: Power::Wait, ..Want::default() },
         late_for: None,
         power_off: None,
+        foreign_disk: None,
         is_arrival: false,
     };
     let record = |tx: Txn| async move {

@@ -84,7 +84,7 @@ impl Flock {
         }
     }
 
-    /// The VMs that a move or a failover was to start here, and that nobody has launched or stopped since.
+    /// The VMs that a move, a failover or a restart was to start here, and that nobody has launched or stopped since.
     pub fn unstarted(&self) -> Vec<Name> {
         let is_owed = |vm: &Name| match &self.owed_vms {
             Some(owed) => owed.contains(vm),
@@ -96,6 +96,21 @@ impl Flock {
         };
         let vms = self.disks.iter().flat_map(|disks| &disks.vms);
         vms.map(|vm| vm.name.clone()).filter(is_owed).collect()
+    }
+
+    /// These should run, and have no guest.
+    pub fn owe_launch(&mut self, vms: &[Name]) {
+        self.owed_vms = Some(self.unstarted().into_iter().chain(vms.iter().cloned()).collect());
+    }
+
+    /// Those of [`Self::given_up`] that have been neither launched nor removed since.
+    pub fn still_given_up(&self) -> BTreeSet<Name> {
+        // The job that stops them may have the flock.
+        let disks = self.disks.as_ref().filter(|_| self.standing.live && self.busy.is_none());
+        let Some(disks) = disks else { return self.given_up.clone() };
+        let is_off =
+            |vm: &&Name| disks.vm(vm).is_ok() && disks.launched().all(|on| on.name != **vm);
+        self.given_up.iter().filter(is_off).cloned().collect()
     }
 
     /// No launch is owed to these VMs any more, or with none named to any. Returns whether one was.

@@ -91,6 +91,20 @@ fn a_host_that_is_heard_by_another_way_starts_its_silence_again() {
 }
 
 #[test]
+fn neither_a_host_at_work_nor_one_that_died_long_ago_makes_a_lone_death_a_crowd() {
+    let [dead, old, unheard] = HOSTS.map(name);
+    let (mut silences, all) = (Silences::default(), BTreeSet::from(HOSTS.map(name)));
+    silences.look(Duration::ZERO, &all, 1);
+    silences.backdate(&old, 2 * AFTER_MIN);
+    for _ in 0..AFTER_MIN.as_secs() {
+        silences.hear(&unheard);
+        silences.look(Duration::from_secs(1), &all, 1);
+    }
+    let alone = Verdict::Restart { silence: AFTER_MIN, is_alone: true };
+    assert_eq!(silences.judge(&dead, AFTER_MIN), alone);
+}
+
+#[test]
 fn a_rack_may_vanish_unasked_unless_it_has_every_host() {
     assert_eq!(crowd_max(["a", "a", "a", "b", "b", ""]), 3);
     assert_eq!(crowd_max(["", "", ""]), 1);

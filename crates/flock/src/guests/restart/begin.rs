@@ -16,9 +16,8 @@ use model::restart::{Deed, Restart, keeps_crashing_hosts};
 use tokio::time::timeout;
 
 use super::Vanished;
-use super::report::GivenUp;
 use crate::commands::unfolded;
-use crate::guests::vms;
+use crate::guests::{owed, vms};
 use crate::homes::comeback;
 use crate::records::{Flock, Halt, Job, Task};
 use crate::{Error, Flocks, Priority, Result};
@@ -99,13 +98,20 @@ async fn begin(
         name if is_suspect(vm) && keeps_crashing_hosts(&earlier, name, now) => Deed::GivenUp,
         _ => Deed::Restarted,
     };
-    let deed = lost.iter().map(deed_for).min().expect("it has lost a VM");
-    let lost = Vec::from_iter(lost.iter().filter(|vm| deed_for(vm) == deed));
+    let (due, refusal) = Box::pin(able_to_leave(flocks, tx, &flock, &lost, deed_for)).await?;
+    let Some(deed) = due.iter().map(|vm| deed_for(vm)).min() else {
+        return Err(refusal.expect("it has lost a VM"));
+    };
+    let lost = Vec::from_iter(due.into_iter().filter(|vm| deed_for(vm) == deed));
     let names = Vec::from_iter(lost.iter().map(|vm| vm.spec.name.clone()));
     let (key, lineage) = (flock.key.clone(), flock.lineage.clone());
     let job = match deed {
         Deed::Restarted => launch(flocks, tx, flock, &lost, &names).await?,
-        Deed::LeftOff | Deed::GivenUp => stop(flocks, tx, flock, &names),
+        Deed::LeftOff => stop(flocks, tx, flock, &names),
+        Deed::GivenUp => {
+            flock.given_up.extend(names.iter().cloned());
+            stop(flocks, tx, flock, &names)
+        }
     };
     let silence_of = |vm: &&Assignment| match hosts[&vm.host] {
         Cause::Silence { length, .. } => Some(length.as_secs()),
@@ -121,9 +127,6 @@ async fn begin(
         suspects: lost.iter().filter(|vm| is_suspect(vm)).map(|vm| vm.spec.name.clone()).collect(),
         silence_s: lost.iter().filter_map(silence_of).min(),
     };
-    if deed == Deed::GivenUp {
-        GivenUp::note(tx, &restart).await?;
-    }
     tx.put(&format!("{path}/{}", restart.job), &restart);
     Ok(Begun::Job(restart))
 }
@@ -147,23 +150,50 @@ async fn lost_vms(
     Ok(vms)
 }
 
-/// Fails unless the VMs can start elsewhere. They then keep their place, since their guests may still run.
+/// The lost VMs that can be taken from their hosts, and why one of the rest cannot. Those keep their place, since
+/// their guests may still run.
+async fn able_to_leave<'a>(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &Flock,
+    lost: &'a [Assignment],
+    deed_for: impl Fn(&Assignment) -> Deed,
+) -> Result<(Vec<&'a Assignment>, Option<Error>)> {
+    let mut refusal = lost.iter().find_map(|vm| vm.require_own_disks().err()).map(Error::from);
+    let whole = lost.iter().filter(|vm| vm.foreign_disk.is_none());
+    let (mut starting, mut due): (Vec<_>, Vec<_>) =
+        whole.partition(|vm| deed_for(vm) == Deed::Restarted);
+    let (disks, path) = (flock.live()?, flock.key.path());
+    let place = async |lost: &[&Assignment]| {
+        let specs = lost.iter().map(|vm| disks.vm(&vm.spec.name)).collect::<Result<Vec<_>>>()?;
+        let specs = vms::as_run(tx, flock, lost[0].mode, specs.into_iter()).await?;
+        let placing = vms::placing(flocks, &path, flock);
+        placing.choose_able(&specs, &BTreeMap::new(), lost[0].mode).await?.map_err(Error::Conflict)
+    };
+    if !starting.is_empty() && place(&starting).await.is_err() {
+        starting.sort_by_key(|vm| vm.wave);
+        for vm in std::mem::take(&mut starting) {
+            starting.push(vm);
+            if let Err(error) = place(&starting).await {
+                starting.pop();
+                refusal.get_or_insert(error);
+            }
+        }
+    }
+    due.extend(starting);
+    Ok((due, refusal))
+}
+
 async fn launch(
     flocks: &Flocks,
     tx: &Txn,
-    flock: Flock,
+    mut flock: Flock,
     lost: &[&Assignment],
     names: &[Name],
 ) -> Result<String> {
     comeback::require_sure(flocks, tx, &flock, None).await?;
-    let (disks, mode, path) = (flock.live()?, lost[0].mode, flock.key.path());
-    let specs = disks.vms.iter().filter(|vm| names.contains(&vm.name));
-    let specs = vms::as_run(tx, &flock, mode, Vec::from_iter(specs).into_iter()).await?;
-    let placed = flocks.hosts.placing(&path).choose_able(&specs, &BTreeMap::new(), mode).await?;
-    placed.map_err(Error::Conflict)?;
-    for vm in lost {
-        host::oust(tx, vm).await?;
-    }
+    owed::owe(tx, &mut flock, names).await?;
+    host::unassign(tx, &Vec::from_iter(lost.iter().copied().cloned())).await?;
     flocks.begin_launch(tx, flock, false, false, names).await
 }
 
@@ -171,6 +201,7 @@ async fn launch(
 fn stop(flocks: &Flocks, tx: &Txn, mut flock: Flock, names: &[Name]) -> String {
     let mut job = Job::new(&flocks.name, &flock, Task::StopVms(Halt::Force, names.to_vec()));
     job.seize(&mut flock);
+    flock.settle_launch(names);
     flock.save(tx);
     flocks.enqueue(tx, &job, None)
 }

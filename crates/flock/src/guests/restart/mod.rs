@@ -5,6 +5,7 @@
 mod begin;
 mod relaunch;
 pub mod report;
+mod retry;
 pub mod setting;
 mod watch;
 
@@ -26,4 +27,6 @@ impl Record for Vanished {
 
 pub(super) fn start(wiring: &Wiring) {
     wiring.spawn(watch::run);
+    wiring.spawn(retry::run);
+    wiring.spawn(report::take_up_earlier_records);
 }

@@ -8,16 +8,19 @@ use format::Name;
 use futures::future::join_all;
 use model::restart::Deed;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
-use super::Vanished;
 use super::begin::{self, Begun, Cause, Losses};
+use super::{Vanished, retry};
+use crate::guests::absence::Absences;
+use crate::guests::owed::{Debt, Overdue};
 use crate::guests::vms::RESTART_PATIENCE;
 use crate::{Flocks, Result};
 
 /// How long it waits for jobs that have a flock.
 const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_PAUSE: Duration = Duration::from_millis(200);
 const BUSY_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -36,11 +39,27 @@ pub struct RelaunchedFlock {
 }
 
 impl Flocks {
-    /// Launches the VMs of every host that is down and not in maintenance, or only those of one project.
+    /// Launches the VMs of every host that is down and not in maintenance, and those whose start has failed.
+    /// With a `project`, only its own.
     #[rpc::boxed]
     pub async fn relaunch(&self, project: Option<&Name>) -> Result<RelaunchedFlocks> {
         let (mut losses, mut flocks) = (self.losses(project).await?, BTreeMap::new());
         let (deadline, mut jobs) = (Instant::now() + BUSY_PATIENCE, Vec::new());
+        let prefix = project.map(|it| format!("{it}/")).unwrap_or_default();
+        for (path, _) in self.catalog().list::<Overdue>(&prefix).await? {
+            let Some(debt) = Debt::find(self, &path).await? else { continue };
+            let error = match retry::begin(self, &debt).await {
+                Ok(None) if debt.due.is_empty() => continue,
+                Ok(None) => Some("a job has the flock; try again".into()),
+                Ok(Some(job)) => {
+                    jobs.push((path.clone(), job));
+                    None
+                }
+                Err(error) => Some(error.to_string()),
+            };
+            let vms = debt.due.iter().filter(|_| error.is_none()).map(Name::to_string).collect();
+            flocks.insert(path.clone(), RelaunchedFlock { flock: path, vms, error });
+        }
         while !losses.is_empty() {
             for (path, begun) in begin::by_priority(self, &losses).await? {
                 let new = || RelaunchedFlock { flock: path.clone(), ..Default::default() };
@@ -88,10 +107,17 @@ impl Flocks {
         });
         let vanished = self.catalog().list::<Vanished>("").await?;
         let vanished = BTreeSet::from_iter(vanished.iter().map(|(host, _)| host.as_str()));
-        let doubted = Vec::from_iter(lost.keys().filter(|it| !vanished.contains(it.as_str())));
-        let mut members = self.catalog().members();
-        let back = members.wait_for(|now| doubted.iter().all(|host| now.is_running(host)));
-        drop(timeout(RESTART_PATIENCE, back).await);
+        let (mut absences, mut doubted) =
+            (Absences::default(), Vec::from_iter(lost.keys().cloned()));
+        doubted.retain(|host| !vanished.contains(host.as_str()));
+        while !doubted.is_empty() {
+            sleep(LOOK_PAUSE).await;
+            let members = self.members();
+            absences.look(&members, &doubted);
+            lost.retain(|host, _| !members.is_running(host));
+            doubted
+                .retain(|it| lost.contains_key(it) && !absences.has_lasted(it, RESTART_PATIENCE));
+        }
 
         let mut losses = Losses::new();
         for (host, flocks) in lost {

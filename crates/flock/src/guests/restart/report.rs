@@ -11,20 +11,19 @@ use model::restart::{RESTARTS_MAX, Restart};
 use serde::{Deserialize, Serialize};
 use site::Trouble;
 
-use super::{Vanished, watch};
+use super::Vanished;
+use crate::guests::owed;
 use crate::records::Flock;
 use crate::{Flocks, Result};
 
-const FORGET_PERIOD: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// Beyond this many the oldest go, unless they are too young.
 const RECORDS_MAX: usize = 20_000;
 
-/// VMs that were stopped since they kept losing their hosts. Keyed by the flock.
+/// How release 0.10.0 stored [`Flock::given_up`]. Keyed by the flock.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct GivenUp {
+struct GivenUp {
     lineage: String,
-    /// The last to stop any of them.
-    job: String,
     vms: BTreeSet<Name>,
 }
 
@@ -32,56 +31,25 @@ impl Record for GivenUp {
     const TABLE: &str = "vms_given_up";
 }
 
-impl GivenUp {
-    pub async fn note(tx: &Txn, restart: &Restart) -> Result<()> {
-        let Restart { flock, lineage, job, vms, .. } = restart.clone();
-        let earlier = tx.get::<Self>(&flock.path()).await?.filter(|it| it.lineage == lineage);
-        let vms = vms.into_keys().chain(earlier.into_iter().flat_map(|it| it.vms)).collect();
-        tx.put(&flock.path(), &Self { lineage, job, vms });
-        Ok(())
-    }
-
-    /// Each record, with those of its VMs that have not been launched or removed since.
-    async fn all(tx: &Txn) -> Result<Vec<(String, Self, BTreeSet<Name>)>> {
-        let all = tx.list::<Self>("").await?;
-        let paths = Vec::from_iter(all.iter().map(|(path, _)| path.clone()));
-        let with_rest = |((path, it), flock): ((String, Self), Option<Flock>)| {
-            let flock = flock.filter(|flock| flock.lineage == it.lineage);
-            let is_stopping = flock.as_ref().is_some_and(|f| f.busy.as_ref() == Some(&it.job));
-            let disks = flock.as_ref().and_then(|flock| flock.live().ok());
-            let is_off = |vm: &&Name| {
-                disks.is_some_and(|disks| {
-                    disks.vm(vm).is_ok()
-                        && (is_stopping || disks.launched().all(|on| on.name != **vm))
-                })
-            };
-            let rest = it.vms.iter().filter(is_off).cloned().collect();
-            (path, it, rest)
-        };
-        Ok(all.into_iter().zip(tx.get_many::<Flock>(&paths).await?).map(with_rest).collect())
-    }
-}
-
-/// So that a VM which is launched and later stopped is not named again. Never returns.
-pub(super) async fn forget_launched(flocks: &Flocks) {
-    let forget = |tx: Txn| async move {
-        for (path, given_up, vms) in GivenUp::all(&tx).await? {
-            if vms.is_empty() {
-                tx.delete::<GivenUp>(&path);
-            } else if vms != given_up.vms {
-                tx.put(&path, &GivenUp { vms, ..given_up });
+/// Moves each [`GivenUp`] into its flock's record, also when a restore brings one back.
+pub(super) async fn take_up_earlier_records(flocks: Flocks) {
+    let take_up = |tx: Txn| async move {
+        for (path, GivenUp { lineage, vms }) in tx.list("").await? {
+            if let Some(mut flock) =
+                tx.get::<Flock>(&path).await?.filter(|it| it.lineage == lineage)
+            {
+                flock.given_up.extend(vms);
+                flock.save(&tx);
             }
+            tx.delete::<GivenUp>(&path);
         }
         Ok(())
     };
-    let mut given_up = flocks.catalog().mirror::<GivenUp>("").await;
-    while given_up.wait_for(|all| !all.is_empty()).await.is_ok() {
-        tokio::time::sleep(FORGET_PERIOD).await;
-        if watch::is_my_turn(flocks) {
-            let _or_the_next_round = flocks.transact(forget).await;
-        }
+    let mut earlier = flocks.catalog().mirror::<GivenUp>("").await;
+    while earlier.wait_for(|all| !all.is_empty()).await.is_ok() {
+        let _or_the_next_round = flocks.transact(take_up).await;
+        tokio::time::sleep(RETRY_PAUSE).await;
     }
-    std::future::pending().await
 }
 
 /// For `status`, which has found these hosts `lost`.
@@ -90,11 +58,14 @@ pub async fn problems(
     flocks: &Flocks,
     lost: &BTreeMap<Name, BTreeSet<String>>,
 ) -> Result<Vec<Trouble>> {
-    let read = |tx: Txn| async move {
-        let (vanished, given_up) = tokio::join!(tx.list::<Vanished>(""), GivenUp::all(&tx));
-        Ok((vanished?, given_up?))
-    };
-    let ((vanished, given_up), site) = (flocks.transact(read).await?, &flocks.name);
+    let (catalog, site) = (flocks.catalog(), &flocks.name);
+    let (vanished, all, overdue, unended) = tokio::join!(
+        catalog.list::<Vanished>(""),
+        catalog.table::<Flock>(),
+        owed::problems(flocks),
+        host::unended_guests(catalog)
+    );
+    let (vanished, all) = (vanished?, all?);
     let waiting = vanished.iter().map(|(host, _)| host.as_str());
     let waiting = Vec::from_iter(waiting.filter(|it| lost.keys().any(|host| host.as_str() == *it)));
     let mut problems = Vec::from_iter((!waiting.is_empty()).then(|| {
@@ -105,14 +76,15 @@ pub async fn problems(
         );
         Trouble::new("vanished hosts", text)
     }));
-    for (path, _, vms) in given_up.iter().filter(|(_, _, vms)| !vms.is_empty()) {
+    for (path, flock) in all.iter().filter(|(_, it)| it.standing.live && !it.given_up.is_empty()) {
         let text = format!(
             "{path}: VM {} was given up and stopped, since it lost another host after \
              {RESTARTS_MAX} restarts within an hour; find out why, and then `launch` it",
-            Vec::from_iter(vms.iter().map(Name::as_str)).join(", ")
+            Vec::from_iter(flock.given_up.iter().map(Name::as_str)).join(", ")
         );
         problems.push(Trouble::of("given up", path, text));
     }
+    problems.extend(overdue?.into_iter().chain(unended?));
     Ok(problems)
 }
 

@@ -3,16 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{Mirror, NodeState, Role, Txn};
+use catalog::{Mirror, NodeState, Record, Role, Txn};
 use format::Name;
 use futures::future::{join_all, try_join_all};
+use jiff::Timestamp;
 use model::restart::{AFTER_MIN, Silences, Verdict, crowd_max};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::Vanished;
 use super::begin::{self, Begun, Cause, Losses};
 use super::setting::{self, RestartAfter};
-use super::{Vanished, report};
 use crate::flocks::heir;
 use crate::{Flocks, Result};
 
@@ -23,21 +25,22 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 type Settings = BTreeMap<String, RestartAfter>;
 
-/// Does nothing while neither the site nor a project has a setting.
+/// When a host's silence began, for a link node that starts later. Keyed by the host.
+#[derive(Clone, Serialize, Deserialize)]
+struct Silent {
+    since: Timestamp,
+}
+
+impl Record for Silent {
+    const TABLE: &str = "host_silent";
+}
+
+/// It keeps time also while neither the site nor a project has a setting, since one may come.
 pub async fn run(flocks: Flocks) {
-    let mut settings = flocks.catalog().mirror::<RestartAfter>("").await;
-    while settings.wait_for(|all| !all.is_empty()).await.is_ok() {
-        let watch =
-            Watch { flocks: &flocks, settings: settings.clone(), silences: Mutex::default() };
-        tokio::select! {
-            biased;
-            () = async { _ = settings.wait_for(|all| all.is_empty()).await } => {}
-            () = watch.keep_time() => {}
-            () = watch.keep_asking() => {}
-            () = watch.keep_acting() => {}
-            () = report::forget_launched(&flocks) => {}
-        }
-    }
+    let catalog = flocks.catalog();
+    let (settings, stored) = tokio::join!(catalog.mirror(""), catalog.mirror(""));
+    let watch = Watch { flocks: &flocks, settings, stored, silences: Mutex::default() };
+    tokio::join!(biased; watch.keep_time(), watch.keep_asking(), watch.keep_acting());
 }
 
 pub fn is_my_turn(flocks: &Flocks) -> bool {
@@ -47,6 +50,7 @@ pub fn is_my_turn(flocks: &Flocks) -> bool {
 struct Watch<'a> {
     flocks: &'a Flocks,
     settings: Mirror<RestartAfter>,
+    stored: Mirror<Silent>,
     silences: Mutex<Silences>,
 }
 
@@ -61,13 +65,23 @@ impl Watch<'_> {
                 Err(_) => sleep(PERIOD).await,
             }
         };
-        let (mut last, mut news) = (Instant::now(), catalog.members());
+        let (mut last, mut news) = (None, catalog.members());
         loop {
             news.mark_unchanged();
             if let Ok(silent) = self.silent(&mut hosts).await {
                 let (members, now) = (self.flocks.members(), Instant::now());
-                let most = crowd_max(members.with_role(Role::Host).map(|it| it.rack.as_str()));
-                self.silences.lock().look(now - std::mem::replace(&mut last, now), &silent, most);
+                // One that has been removed with its VMs is still among those that could have vanished.
+                let rack = |host| members.get(host).map_or("", |it| it.rack.as_str());
+                let (most, mut silences) =
+                    (crowd_max(hosts.iter().map(rack)), self.silences.lock());
+                let before = last.replace(now);
+                silences.look(now - before.unwrap_or(now), &silent, most);
+                for host in silent.iter().filter(|_| before.is_none()) {
+                    let since = self.stored.borrow().get(host.as_str()).map(|it| it.since);
+                    let age =
+                        since.and_then(|it| Timestamp::now().duration_since(it).try_into().ok());
+                    silences.backdate(host, age.unwrap_or_default());
+                }
             }
             // A host may be back for less than a period.
             tokio::select! {
@@ -103,7 +117,7 @@ impl Watch<'_> {
     async fn keep_asking(&self) {
         loop {
             sleep(ASK_PAUSE).await;
-            if is_my_turn(self.flocks) {
+            if is_my_turn(self.flocks) && !self.settings.borrow().is_empty() {
                 let hosts =
                     Vec::from_iter(self.silences.lock().hosts_silent_for(Duration::ZERO).cloned());
                 join_all(Vec::from_iter(hosts.iter().map(|host| self.hears(host)))).await;
@@ -151,9 +165,11 @@ impl Watch<'_> {
             self.flocks.transact(forget).await?;
         }
 
-        let mut hosts = Vec::from_iter(self.silences.lock().hosts_silent_for(AFTER_MIN).cloned());
-        hosts.retain(|host| !vanished.contains_key(host.as_str()));
+        self.store_silences().await?;
+
         let (settings, mut losses) = (self.settings.borrow().clone(), Losses::new());
+        let mut hosts = Vec::from_iter(self.silences.lock().hosts_silent_for(AFTER_MIN).cloned());
+        hosts.retain(|host| !vanished.contains_key(host.as_str()) && !settings.is_empty());
         let judged = Vec::from_iter(hosts.iter().map(|host| self.judge(host, &settings)));
         let (due, crowds): (Vec<_>, Vec<_>) = try_join_all(judged).await?.into_iter().unzip();
         self.leave_to_operator(&crowds.into_iter().flatten().collect()).await?;
@@ -182,6 +198,27 @@ impl Watch<'_> {
             }
         }
         Ok(())
+    }
+
+    /// An agent that is only restarting costs no commit.
+    async fn store_silences(&self) -> Result<()> {
+        let (stored, members) = (self.stored.borrow().clone(), self.flocks.members());
+        let (silences, now) = (self.silences.lock().clone(), Timestamp::now());
+        let new = &Vec::from_iter(silences.ages().filter(|it| !stored.contains_key(it.0.as_str())));
+        let is_over = |host: &&String| {
+            let is_back = Name::new(host).is_ok_and(|it| members.is_running(&it));
+            is_back || (silences.has_settled() && silences.ages().all(|it| it.0.as_str() != *host))
+        };
+        let over = &Vec::from_iter(stored.keys().filter(is_over));
+        if over.is_empty() && new.iter().all(|(_, age)| *age < AFTER_MIN) {
+            return Ok(());
+        }
+        let store = |tx: Txn| async move {
+            over.iter().for_each(|host| tx.delete::<Silent>(host));
+            new.iter().for_each(|(host, age)| tx.put(host, &Silent { since: now - *age }));
+            Ok(())
+        };
+        self.flocks.transact(store).await
     }
 
     /// The flocks that are due to leave the host, and any crowd that it has vanished in.

@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use host::Assignment;
 use tokio::time::{sleep, timeout};
 
-use super::{HOST_RETRY_PAUSE, by_liveness, read};
+use super::{HOST_RETRY_PAUSE, by_liveness, require_other_hosts, standing};
 use crate::Result;
 use crate::records::Job;
 use crate::runner::Runner;
@@ -31,8 +31,7 @@ pub async fn withdraw_unused(runner: &Runner, new: &[Assignment]) -> Result<()> 
         let silent = join_all(Vec::from_iter(down.iter().map(if_silent))).await;
         stranded.retain(|vm| silent.contains(&Some(&vm.host)));
         let Some(Assignment { flock, .. }) = stranded.first() else { continue };
-        let specs = Vec::from_iter(stranded.iter().map(|vm| vm.spec.clone()));
-        if hosts.placing(flock).choose(&specs, &Default::default()).await.is_ok()
+        if require_other_hosts(runner, &stranded).await.is_ok()
             && withdraw_unwritten(runner, &stranded).await?
         {
             tracing::info!(job = runner.id, "took new VMs of {flock} from a silent host");
@@ -44,21 +43,16 @@ pub async fn withdraw_unused(runner: &Runner, new: &[Assignment]) -> Result<()> 
 /// It waits for no fence. A host that wakes and writes after all has its journal taken over by the next.
 async fn withdraw_unwritten(runner: &Runner, vms: &[Assignment]) -> Result<bool> {
     let withdraw = |tx: Txn, job: Job| async move {
-        let (_, _, mut assigned) = read(&tx, &job).await?;
-        assigned.retain(|now| {
-            vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch)
-        });
+        let (_, assigned) = standing(&tx, &job, vms).await?;
         let has_written = async |vm: &Assignment| {
             let each = Vec::from_iter(vm.disks.iter().map(|id| disk::has_journal(&tx, id)));
             try_join_all(each).await.map(|each| each.contains(&true))
         };
         let written = try_join_all(Vec::from_iter(assigned.iter().map(has_written))).await?;
-        for (vm, has_written) in assigned.iter().zip(&written) {
-            if !has_written {
-                host::oust(&tx, vm).await?;
-            }
-        }
-        Ok(written.contains(&false))
+        let unused = assigned.into_iter().zip(written).filter(|(_, has_written)| !has_written);
+        let unused = Vec::from_iter(unused.map(|(vm, _)| vm));
+        host::unassign(&tx, &unused).await?;
+        Ok(!unused.is_empty())
     };
     runner.update(withdraw).await
 }

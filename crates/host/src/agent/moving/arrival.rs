@@ -48,6 +48,7 @@ impl Arrival {
         let doorway = Doorway::open(vec![socket], &transit.flock, spec, blanks, &host.stop);
         let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
+        guest.inherit(&landing.hardware);
         if !guest.hardware().await.map_err(failed)?.can_take(&landing.hardware) {
             return Err(here(receiver::mismatch(&landing.hardware).into()));
         }

@@ -12,14 +12,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Vm;
+use crate::paths::Mark;
 use crate::qemu::{Guest, GuestAgent, Phase};
 use crate::{Mode, ReadyTest};
 
 const PAUSE: Duration = Duration::from_millis(500);
 /// A freeze may have to wait this long for the channel.
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
-/// Linux lists the sockets that listen first, and this holds about a hundred.
-const TABLE_BYTES_MAX: usize = 16 << 10;
+/// This holds about 6,000 sockets.
+const TABLE_BYTES_MAX: usize = 1 << 20;
 const LISTEN: &str = "0A";
 const IPV6_LOOPBACK: &str = "00000000000000000000000001000000";
 
@@ -53,6 +54,8 @@ impl Vm {
         let (tested, found) = &*self.tested.lock();
         Some(if tested.ptr_eq(&Arc::downgrade(&guest)) {
             found.clone()
+        } else if self.dir.has(Mark::Ready) {
+            Readiness::Ready
         } else {
             Readiness::Awaited
         })
@@ -76,7 +79,7 @@ impl Vm {
     async fn test_guest(&self, guest: &Arc<Guest>, test: ReadyTest) {
         let deadline = Instant::now() + Duration::from_secs(test.timeout_s.into());
         let note = |found| *self.tested.lock() = (Arc::downgrade(guest), found);
-        loop {
+        while !self.dir.has(Mark::Ready) {
             let answer = self
                 .freezer
                 .between_freezes(async { timeout(ANSWER_TIME_MAX, self.ask(test.port)).await })
@@ -92,6 +95,7 @@ impl Vm {
             }
             sleep(PAUSE).await;
         }
+        self.dir.set(Mark::Ready, true);
         note(Readiness::Ready);
         pending().await
     }
@@ -101,17 +105,32 @@ impl Vm {
         let mut agent =
             agent.ok_or_else(|| io::Error::other("the channel to its agent is gone"))?;
         let Some(port) = port else { return Ok(()) };
-        let first = agent.read_file("/proc/net/tcp", TABLE_BYTES_MAX).await?;
-        // A guest may have no IPv6.
-        let second = agent.read_file("/proc/net/tcp6", TABLE_BYTES_MAX).await.unwrap_or_default();
-        match [first, second]
-            .iter()
-            .any(|table| listens(&String::from_utf8_lossy(table), port.get()))
-        {
-            true => Ok(()),
-            false => Err(io::Error::other(format!("nothing listens on its port {port}"))),
+        let has_port = |table: &[u8]| listens(&String::from_utf8_lossy(table), port.get());
+        let is_enough = |table: &[u8]| {
+            table.len() >= TABLE_BYTES_MAX || has_port(table) || is_past_listeners(table)
+        };
+        let first = agent.read_file("/proc/net/tcp", is_enough).await?;
+        if has_port(&first) {
+            return Ok(());
         }
+        let second = match agent.read_file("/proc/net/tcp6", is_enough).await {
+            Ok(second) if has_port(&second) => return Ok(()),
+            // A guest may have no IPv6.
+            second => second.unwrap_or_default(),
+        };
+        Err(io::Error::other(match first.len().max(second.len()) < TABLE_BYTES_MAX {
+            true => format!("nothing listens on its port {port}"),
+            false => format!("it has too many sockets to tell whether one listens on port {port}"),
+        }))
     }
+}
+
+/// Linux lists the sockets that listen first.
+fn is_past_listeners(table: &[u8]) -> bool {
+    let table = String::from_utf8_lossy(table);
+    // The last line may be cut short.
+    let whole = table.split_once('\n').and_then(|(_, rows)| rows.rsplit('\n').nth(1));
+    whole.is_some_and(|line| line.split_whitespace().nth(3) != Some(LISTEN))
 }
 
 /// Whether a table of Linux's has a socket that listens on `port`, at an address that others can reach.

@@ -10,10 +10,10 @@ use super::readiness::Readiness;
 use super::state::{LATE_POWER_OFF, Life};
 use crate::agent::freezer::Presence;
 use crate::hypervisor::{Doubt, Seen};
-use crate::qemu::{Phase, last_foreign_disk};
+use crate::qemu::Phase;
 use crate::status::MEMORY_LOST;
 use crate::wire::Report;
-use crate::{Awaited, ForeignDisk, HostError, Mode, Unsaved, VmState, Want};
+use crate::{Awaited, HostError, Unsaved, VmState, Want};
 
 const CUT_OFF: &str = "its disks were fenced under a client, which then got errors; if the guest hangs, destroy it, and `launch` it";
 
@@ -46,37 +46,6 @@ impl Vm {
         Report { outcome, ..self.report() }
     }
 
-    /// Fails unless the flock's disks get all that the guest writes. A hypervisor that stays silent
-    /// for the `patience` fails it only if its answer `is_needed`.
-    pub async fn check_disks(&self, patience: Duration, is_needed: bool) -> Result<(), HostError> {
-        if self.assignment.mode != Mode::DisksOnly {
-            return Ok(());
-        }
-        let check = async {
-            self.machine().await;
-            match self.is_steered && self.is_unbegun() {
-                // Its QEMU may be slow to come up, and has written nothing.
-                true => self.left_behind(),
-                false => self.hypervisor.check_disks(&self.revised()).await,
-            }
-        };
-        let silence = || Err(Unsaved::Unknown(format!("no answer for {patience:?}")));
-        match timeout(patience, check).await.unwrap_or_else(|_| silence()) {
-            Err(Unsaved::Unknown(_)) if !is_needed => Ok(()),
-            checked => checked.map_err(|cause| HostError::Unsaved { vm: self.name(), cause }),
-        }
-    }
-
-    /// For a guest that has ended.
-    pub(super) fn left_behind(&self) -> Result<(), Unsaved> {
-        self.last_foreign_disk().map(Unsaved::Left).map_or(Ok(()), Err)
-    }
-
-    fn last_foreign_disk(&self) -> Option<ForeignDisk> {
-        let is_hooked = self.is_steered && self.assignment.mode == Mode::DisksOnly;
-        is_hooked.then(|| last_foreign_disk(&self.dir))?
-    }
-
     /// Fails if a shut-down could bring no proof, or would leave writes behind. Returns whether there is a way to ask the guest.
     pub async fn check_shut_down(&self) -> Result<bool, HostError> {
         self.machine().await;
@@ -107,6 +76,11 @@ impl Vm {
         (machine.is_over() || may_have)
             && self.left_behind().is_ok()
             && matches!(self.observe().await, Seen::Off | Seen::Halted(_))
+    }
+
+    /// Whether only the stop hook can end what it leaves.
+    pub fn may_leave_guest(&self) -> bool {
+        !self.is_steered && !self.shown.borrow().as_ref().is_some_and(|it| it.state.is_shut)
     }
 
     pub fn is_unbegun(&self) -> bool {
@@ -183,6 +157,7 @@ impl Vm {
             awaits,
             has_lost_memory,
             is_unbegun,
+            has_begun: matches!(known.life, Life::Begun | Life::Ended),
             is_ready: readiness.as_ref().map(|it| *it == Readiness::Ready),
             is_awaited: readiness == Some(Readiness::Awaited) && !self.has_moved_in(),
             error,

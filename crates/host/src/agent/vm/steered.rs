@@ -153,6 +153,7 @@ impl Vm {
         if let Some(cause) = firmware.or(grants.lack(self.cards())) {
             return Err(self.did_not_start(cause));
         }
+        self.dir.set(Mark::Ready, false);
         let spawned = match (vm.mode, &config.qemu_hook) {
             (Mode::Qemu { network }, _) => {
                 let machine = Machine {

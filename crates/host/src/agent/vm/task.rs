@@ -25,6 +25,7 @@ impl Vm {
     /// Never returns.
     pub async fn reconcile(self: &Arc<Self>) {
         self.await_earlier().await;
+        self.recall_foreign_disk();
         self.find_guest().await;
         let vm = &self.assignment;
         let mut saved = loop {
@@ -155,6 +156,10 @@ impl Vm {
             self.require_still_home(false, has_run).await?;
         }
         self.heed_grants_before_start().await?;
+        if is_boot && !self.is_steered {
+            // The guest would find its disks as they were before the overlay.
+            self.left_behind().map_err(|cause| self.did_not_start(cause))?;
+        }
         if is_boot && self.gate.is_vacant() {
             self.begin_boot();
         }
