@@ -57,11 +57,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site that was failed over ran its flock again when it came back before its link](loss-failed-over-site-runs-flock-again-after-restart-behind-cut.md)
 - [A failover overruled a healthy site that had yet to be upgraded](loss-failover-overrules-healthy-site-on-last-release.md)
 - [A failover overruled a home that its site had been told of](loss-failover-overrules-home-that-its-site-was-told-of.md)
+- [A failover overrules a recovered site that it has just answered](loss-failover-overrules-recovered-site-that-it-has-just-answered.md)
 - [A failover overruled a returned site that it had just answered](loss-failover-overrules-returned-site-that-it-has-just-answered.md)
 - [A failover overruled a silent third site](loss-failover-overrules-silent-third-site.md)
 - [A failover overruled a site that another link node reached](loss-failover-overrules-site-that-another-link-node-reaches.md)
 - [A failover overruled a site that was copied to during a cut](loss-failover-overrules-site-that-was-copied-to-during-a-cut.md)
 - [A failover overruled a working site with two storage nodes down](loss-failover-overrules-site-with-two-storage-nodes-down.md)
+- [A failover overruled a working site that had three storage nodes off](loss-failover-overrules-working-site-with-three-drained-nodes.md)
 - [A failover passed over a site that was given up and had come back](loss-failover-passes-over-site-that-came-back-after-it-was-given-up.md)
 - [A failover took a flock from a site that had joined while the standby was down](loss-failover-takes-flock-from-site-paired-while-standby-was-down.md)
 - [A failover took a flock from a site that only the lost one was paired with](loss-failover-takes-flock-from-site-that-standby-never-paired.md)
@@ -84,6 +86,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
 - [A partner could replace a whole snapshot](loss-partner-replaces-whole-snapshot.md)
 - [A plain promote takes a flock that a lost site passed on](loss-plain-promote-takes-flock-that-lost-site-passed-on.md)
+- [A restored former home took a flock from a site that it had unpaired](loss-promotion-at-restored-former-home-leaves-unpaired-home-writing.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`prune` deleted the writes of an overruled hand-over](loss-prune-deletes-writes-of-overruled-hand-over.md)
@@ -101,10 +104,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored standby failed over without asking a partner that its backup lacked](loss-restored-standby-fails-over-without-asking-newer-partner.md)
 - [A restored standby forgot that it had passed a flock on](loss-restored-standby-forgets-that-it-passed-flock-on.md)
 - [A restored standby never heard that a flock had gone further](loss-restored-standby-never-hears-that-flock-went-further.md)
-- [A site that returns does not ask the restored site that it took a flock from](loss-returned-site-does-not-ask-restored-former-home.md) (open)
+- [A returned site booted the guest of an interrupted live move](loss-returned-site-boots-guest-of-interrupted-live-move.md)
+- [A site that returned did not ask the restored site that it took a flock from](loss-returned-site-does-not-ask-restored-former-home.md)
+- [A returned site ran a flock that a stranger had promoted](loss-returned-site-runs-flock-that-a-stranger-promoted.md)
+- [A returned site ran a flock that it had taken back](loss-returned-site-runs-flock-that-it-had-taken-back.md)
 - [A site that was down ran a promotion that nobody had heard of, unasked](loss-returned-site-runs-untold-promotion-unasked.md)
 - [A returned site served flocks that were waiting for their fence](loss-returned-site-serves-flocks-that-wait-for-their-fence.md)
+- [A returned site trusted a standby that had forgotten its failover](loss-returned-site-trusts-standby-that-forgot-its-failover.md)
+- [A site whose clock stood still counted no outage](loss-returned-site-whose-clock-stood-still-runs-flock-again.md)
 - [A returned standby overruled a site that had unpaired it](loss-returned-standby-overrules-healthy-site-that-unpaired-it.md)
+- [A site that was back within 7 s ran a flock that was being failed over](loss-site-that-restarts-at-once-behind-cut-runs-flock-being-failed-over.md)
+- [A site that went down under 0.9.0 ran a flock that had been failed over](loss-site-that-went-down-on-last-release-runs-failed-over-flock.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [A stalled failover overruled a site that had returned](loss-stalled-failover-overrules-site-that-has-returned.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
@@ -121,7 +131,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy that the standby's restore cut short was not sent again](promise-copy-cut-short-by-standbys-restore-is-not-sent-again.md)
 - [A copy that was deleted at the standby was not sent again](promise-copy-deleted-at-standby-is-not-sent-again.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
+- [An evacuation gave the quota to low priorities after a silence](promise-evacuation-gives-quota-to-low-priorities-after-a-silence.md)
 - [An evacuation along a new pairing was refused while an unrelated site was silent](promise-evacuation-is-refused-while-unrelated-site-is-silent.md)
+- [A failover went back a whole interval, though the move's source had the later state](promise-failover-at-standby-passes-over-later-state-at-the-moves-source.md)
 - [A failover waited again and again for an unrelated site](promise-failover-waits-for-unrelated-silent-site.md)
 - [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
@@ -143,8 +155,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore that lost a partner, `promote` needed `--force` even for newer flocks](promote-takes-flock-made-after-restore-that-lost-a-partner.md)
 - [A site that was down starts shared flocks only on an answer or the operator's word](site-that-was-down-asks-before-it-starts-flocks.md)
 - [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
+- [A rehearsal's check reached no guest if the clone had a VM without cards](wrong-check-cannot-reach-clone-that-has-a-vm-without-cards.md) (open)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
+- [A detached plan failed its command if it ended at once](wrong-detached-plan-fails-its-command-if-it-ends-at-once.md)
+- [`node drain --wait` failed on a host that had only a rehearsal's clone](wrong-drain-fails-for-a-rehearsals-clone.md) (open)
 - [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [A dry run named clones that fit, beside a flock that did not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
@@ -156,6 +171,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An evacuation made the emptied site the standby](wrong-evacuated-site-becomes-the-standby.md)
 - [An evacuation's dry run was ready at a site that held its flocks back](wrong-evacuation-dry-run-is-ready-at-site-that-holds-its-flocks-back.md)
 - [An evacuation's dry run was ready while a source host was down](wrong-evacuation-dry-run-is-ready-with-source-host-down.md)
+- [An evacuation carried off a flock that it had left stopped](wrong-evacuation-is-done-with-flock-that-it-left-stopped.md)
 - [An evacuation was done while its site was the only way to fill holes](wrong-evacuation-of-middle-site-is-done-while-it-relays.md)
 - [An evacuation trusted the dormant need of a silent site](wrong-evacuation-trusts-dormant-need-of-silent-site.md)
 - [A failback booted a flock that was moved by hand](wrong-failback-boots-flock-that-was-moved-by-hand.md)
@@ -164,20 +180,29 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failback left a flock whose hand-over was failed over](wrong-failback-leaves-flock-whose-hand-over-was-failed-over.md)
 - [A failback left flocks behind, and said `done`](wrong-failback-leaves-flocks-behind.md)
 - [A failback took a flock that was promoted by hand](wrong-failback-takes-flock-promoted-by-hand.md)
+- [A failover at a restored standby said nothing of newer flocks](wrong-failover-at-restored-standby-omits-newer-flocks.md)
 - [A failover back was done over a flock that ran nowhere](wrong-failover-back-is-done-over-flock-that-runs-nowhere.md)
 - [A failover back understated the lost work](wrong-failover-back-understates-work-lost.md)
+- [A failover with `--before` started a later state](wrong-failover-before-a-time-starts-later-state.md)
 - [A failover's dry run ignored a silent third site](wrong-failover-dry-run-ignores-silent-third-site.md)
+- [A failover's dry run was ready with a copy that was a month old](wrong-failover-dry-run-is-ready-with-copy-from-before-a-move.md)
 - [A failover's dry run called an ageing copy ready](wrong-failover-dry-run-is-ready-with-old-copy.md)
 - [A failover's dry run was ready without flocks that had no copy](wrong-failover-dry-run-is-ready-without-flocks.md)
 - [A failover's dry run passed an unpaired site](wrong-failover-dry-run-passes-unpaired-site.md)
 - [A failover forgot the launch that an evacuation owed](wrong-failover-forgets-launch-that-evacuation-owed.md)
+- [A failover was done over a flock whose standby was silent](wrong-failover-is-done-over-flock-whose-standby-is-silent.md)
 - [A failover passed over a flock whose standby was given up](wrong-failover-is-done-over-flock-whose-standby-was-given-up.md)
 - [A failover left out a flock that was handed to the lost site meanwhile](wrong-failover-leaves-out-flock-handed-to-lost-site-meanwhile.md)
 - [A failover let a move to the lost site go on](wrong-failover-lets-move-to-lost-site-go-on.md)
+- [A failover at the standby did not name a flock that a third site had just handed to the lost one](wrong-failover-omits-flock-that-a-third-site-had-handed-to-the-lost-one.md)
+- [A failover was done with no row for a protected flock that the lost site had been moving to a third](wrong-failover-omits-flock-whose-hand-over-to-a-third-site-never-arrived.md)
 - [A failover's outage left out its wait](wrong-failover-outage-leaves-out-its-wait.md)
+- [A failover revived a flock that its home had promoted and then deleted](wrong-failover-revives-flock-deleted-after-promotion-at-its-home.md)
 - [A failover skipped a flock for the sake of a former standby](wrong-failover-skips-flock-for-former-standby.md)
+- [A failover skipped a flock for a standby that knew nothing of it](wrong-failover-skips-flock-for-standby-that-once-deleted-its-copy.md)
 - [A failover skipped a flock that its site had just handed to the lost one](wrong-failover-skips-flock-that-it-handed-to-lost-site.md)
 - [A failover took a stale copy once the lost site was given up](wrong-failover-takes-stale-copy-once-lost-site-is-given-up.md)
+- [A failover's fence left libvirt's guests running](wrong-fence-is-done-while-libvirt-guest-runs-on.md)
 - [A flock that was deleted after a failover ran again at its old home](wrong-flock-deleted-after-failover-runs-again.md)
 - [`job ls` does not show a plan as stalled](wrong-job-list-does-not-show-plan-as-stalled.md)
 - [The loser of two promotions was not overruled](wrong-loser-of-two-promotions-is-not-overruled.md)
@@ -202,12 +227,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
 - [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
+- [A recovered standby lets the site that it failed over serve old disks](wrong-recovered-standby-lets-failed-over-site-serve-old-disks.md)
 - [A rehearsal passed for flocks that it had not tried](wrong-rehearsal-passes-for-flocks-that-it-did-not-try.md)
+- [A rehearsal passed a flock as stopped, though a failover starts its VMs](wrong-rehearsal-passes-over-vms-that-a-failover-would-start.md) (open)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
 - [A restored standby was ready by its backup's list of the lost site's flocks](wrong-restored-standby-is-ready-by-its-backups-list.md)
 - [A repeated unpairing named no stranded flock](wrong-retried-unpairing-names-no-stranded-flock.md)
 - [A returning site missed how its flocks ran at their new home](wrong-returned-site-misses-news-and-fails-over-by-old.md)
+- [A returned site undid a failover at a restored standby](wrong-returned-site-undoes-failover-at-restored-standby.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second evacuation was done with a flock down](wrong-second-evacuation-is-done-with-flock-down.md)
 - [A plan's second run was done with a flock down](wrong-second-run-is-done-with-flock-down.md)
@@ -223,9 +251,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` was `ok` beside a flock with no copy](wrong-status-is-ok-beside-flock-without-copy.md)
 - [`status` was ok while a flock had no home](wrong-status-is-ok-while-flock-has-no-home.md)
 - [After a forced unpairing, `status` was slow to name a stranded flock](wrong-status-is-slow-to-name-a-stranded-flock.md)
+- [`status` was ok while flocks waited for a restored partner](wrong-status-ok-while-flocks-wait-for-restored-partner.md)
 - [A new home that was not paired with the standby was `ok`](wrong-status-ok-while-new-home-is-not-paired-with-standby.md)
 - [A standby was `ok` while its slow partner's schedule failed](wrong-status-ok-while-slow-partners-schedule-fails.md)
 - [`status` said `ok` with a partner cut off](wrong-status-ok-with-partner-cut-off.md)
+- [Two failovers were done and both skipped a flock, one for the other and one for an old `--off`](wrong-two-failovers-skip-flock-whose-new-standby-has-not-heard.md)
 - [Two standbys each skipped a flock for the other](wrong-two-standbys-each-skip-flock-for-the-other.md)
 - [`site unpair` succeeded alone on an old agreement](wrong-unpair-succeeds-alone-on-an-old-agreement.md)
 - [`site unpair` could succeed while the other site still listed this one](wrong-unpair-succeeds-while-other-site-lists-this-one.md)
@@ -244,6 +274,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A catalog node waited for a seat while a storage node had one](hang-catalog-node-waits-while-storage-node-votes.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [A damaged inode of the catalog's file stopped its node](hang-damaged-catalog-inode-keeps-voter-down.md)
+- [A damaged template stopped collection while `status` was ok](hang-damaged-template-stops-collection-while-status-is-ok.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
@@ -283,6 +314,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
 - [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
+- [A site that was off for two years never starts](hang-site-that-was-off-for-two-years-never-starts.md) (open)
 - [A voter that was off while others joined refused them](hang-voter-that-was-away-refuses-newer-voters.md)
 - [A voter with a stalled disk kept its seat](hang-voter-with-stalled-disk-keeps-its-seat.md)
 - [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
@@ -298,10 +330,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A blind restore erased what the running site had confirmed](loss-blind-restore-erases-what-the-running-site-confirmed.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
+- [A drain after a restore leaves a newer backup's journal behind](loss-drain-after-restore-leaves-newer-backups-journal-behind.md) (open)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
 - [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
 - [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
 - [An intact log was dropped once its node's folder was lost](loss-intact-log-is-dropped-once-its-node-folder-is-lost.md)
+- [A journal's repair crossed a restore, and flushed writes were deleted](loss-journal-repair-across-restore-deletes-flushed-writes.md)
 - [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
 - [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
 - [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
@@ -330,19 +364,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore forgot nodes' racks](loss-restore-forgets-racks-of-nodes.md)
 - [A backup from before a salvage restored a damaged snapshot](loss-restore-of-backup-from-before-salvage-damages-snapshot.md)
+- [A restore on a returned voter dropped its log unsaved](loss-restore-on-returned-voter-drops-its-log-unsaved.md)
 - [A restore unlocked a snapshot that was arriving in the backup](loss-restore-unlocks-snapshot-that-was-arriving-in-backup.md)
 - [A restored site dropped writes whose blocks were on newer nodes](loss-restored-site-drops-write-whose-block-is-on-newer-nodes.md)
 - [A restored site misses a pairing that only newer nodes saw](loss-restored-site-misses-pairing-that-only-newer-nodes-saw.md)
 - [A restored site takes a flock that a lost site passed on](loss-restored-site-takes-flock-that-lost-site-passed-on.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A second `site init --backup` kept the records of the first try's older backup](loss-retried-rebuild-keeps-older-backup.md)
+- [A guest's writes in a saved log made no fork](loss-returned-voters-guest-writes-count-as-no-fork.md)
+- [A template in returned voters' log counts as no fork](loss-returned-voters-template-counts-as-no-fork.md)
+- [Returned voters that get no seat report no fork](loss-returned-voters-without-a-seat-report-no-fork.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A running voter confirmed changes to a catalog that had been deleted](loss-running-voter-confirms-changes-to-deleted-catalog.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [A source freed what a newer backup of a restored site needed](loss-source-frees-what-newer-backup-of-restored-site-needs.md)
+- [A stream after a backup cost the restored disk its journal](loss-stream-after-backup-costs-the-restored-disk-its-journal.md)
 - [A site of two called a snapshot saved before its second node had it](loss-two-node-site-confirms-snapshot-before-its-copy.md)
 - [A lone voter forgot what it owed its copy](loss-two-node-site-forgets-debt-to-its-copy.md)
 - [A site of two forgot a snapshot when one node was lost](loss-two-node-site-forgets-snapshot-when-one-node-is-lost.md)
+- [A voter confirmed changes into a catalog that was deleted](loss-voter-confirms-into-catalog-that-was-deleted.md)
 - [A voter on an old disk overruled one that could not read its file](loss-voter-on-old-disk-overrules-set-aside-catalog.md)
 - [Voters that have all lost their folders must come back from the best log](loss-voters-without-folders-need-a-backup.md)
 - [A founding with a new folder as its configuration could not be repeated](promise-founding-with-folder-as-config-cannot-be-repeated.md)
@@ -358,10 +398,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with a key newer than the backup was shut out of the rebuilt site](promise-rejoined-node-is-shut-out-of-rebuilt-site.md)
 - [A repeated recovery stopped a site that served](promise-repeated-recovery-stops-site-that-serves.md)
 - [The repeat of a removal removed a node that had joined since](promise-repeated-removal-removes-node-that-joined-since.md)
+- [A restore of an idle paired site needed `--force`](promise-restore-of-idle-paired-site-needs-force.md)
 - [A restore let in a link node that had confirmed its own removal](promise-restore-readmits-link-node-that-confirmed-its-own-removal.md)
 - [A restore let in a removed voter that had kept its seat](promise-restore-readmits-removed-voter-that-kept-its-seat.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [A restored site refused a hand-over while its own old host still wrote the flock](promise-restored-site-refuses-while-its-old-host-writes.md)
+- [The upgrade stopped backups that are made with the public key](promise-upgrade-stops-backups-made-with-the-public-key.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [A write waited for an election when the catalog's leader was paused](promise-write-waits-for-election-when-leader-is-paused.md)
 - [Writes stop with no catalog and one storage node down](promise-writes-stop-without-catalog-and-one-storage-node.md) (open)
@@ -371,6 +413,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A backup to standard output could not be restored](wrong-backup-to-standard-output-cannot-be-restored.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [Chunks showed as lost before a newer node had joined a recovered site](wrong-chunks-show-as-lost-before-newer-node-joins-recovered-site.md)
+- [A copy failed with "no job" when its destination was restored](wrong-copy-fails-with-no-such-job-when-destination-is-restored.md)
 - [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
@@ -397,6 +440,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [A restored site called a snapshot on newer nodes lost](wrong-restored-site-calls-snapshot-on-newer-nodes-lost.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
+- [A second `site init` replaced the first site's authority file](wrong-second-site-init-replaces-first-sites-authority.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
 - [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
@@ -414,11 +458,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A run of the checker ended before it had dealt each fault](flaky-checker-runs-out-of-time.md)
 - [A map's top page crossed before a case's salvage](flaky-maps-top-page-crosses-before-a-salvage.md)
 - [The pacer kept a long queue after its partner changed](flaky-pacer-keeps-a-queue-after-its-partner-changes.md)
+- [The pacer took a burst after a stall for a faster link](flaky-pacer-takes-a-burst-after-a-stall-for-a-faster-link.md)
 - [A port that the kernel picked was free for TCP alone](flaky-port-is-free-for-tcp-alone.md)
 - [A read failed although its second look had found the chunk](flaky-read-drops-the-copy-that-its-second-look-found.md)
 - [Guests' reads flood a link as it heals](flaky-reads-flood-a-link-that-heals.md)
 - [A restarted sender's first pieces crossed twice](flaky-restarted-sender-sends-pieces-twice.md)
 - [A seed of the simulation had two traces](flaky-simulation-depends-on-addresses.md)
+- [A slow basis was done without](flaky-slow-basis-is-done-without.md)
 - [Two moves missed their limit by a hair](flaky-two-moves-miss-their-limit-by-a-hair.md)
 - [With a node down, an arrival is mended one disk at a time](hang-arrival-is-mended-one-disk-at-a-time-with-a-node-down.md)
 - [An arrival was not mended while a storage node of its destination was down](hang-arrival-is-not-mended-with-a-node-down.md)
@@ -429,11 +475,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
 - [A busy schedule took every place in `--jobs` from another](hang-busy-schedule-takes-every-job-place-from-another.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
+- [Stalled copies from a site that was down kept another site's flock from its standby](hang-copies-from-a-site-that-is-down-hold-up-anothers-schedule.md) (open)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
 - [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
 - [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
 - [A flock had no home if its destination was restored to an earlier round at the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md)
+- [A hand-over waited for a round that a cut link had left](hang-hand-over-waits-for-round-that-a-cut-link-left.md)
 - [Holes from a lost third site held up an evacuation for good](hang-holes-of-lost-third-site-keep-need-for-good.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
 - [A link node that reached its catalog but not its storage stalled arriving disks](hang-link-node-cut-from-storage-stalls-arriving-reads.md)
@@ -469,9 +517,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
+- [A stopped flock with an old damaged snapshot was never copied](hang-stopped-flock-with-old-damaged-snapshot-is-never-copied.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
 - [A vain pass over large holes hid a source that had returned](hang-vain-pass-over-large-holes-hides-returned-source.md)
+- [Waves that outlasted the interval never began a copy](hang-waves-that-outlast-the-interval-never-begin-a-copy.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Writes to an arriving disk stalled at every fold with two storage nodes down](hang-writes-to-arriving-disk-stall-with-two-nodes-down.md)
 - [Writes waited for the top page of an arriving disk](hang-writes-wait-for-top-page-of-arriving-disk.md)
@@ -485,11 +535,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A given-up site's holes were kept only for the last snapshot sent](loss-given-up-sites-holes-are-kept-only-for-the-last-snapshot-sent.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [A hole over compacted blocks never filled](loss-hole-over-compacted-blocks-never-fills.md)
+- [`--keep-within` pruned a state that skipped turns stood for](loss-keep-within-prunes-state-that-idle-turns-stood-for.md)
 - [Skewed link nodes shortened `--keep-within`](loss-keep-within-shrinks-with-skewed-link-nodes.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [Rules that 0.9.0 narrowed pruned a former standby's history](loss-move-prunes-by-rules-that-last-release-narrowed.md)
 - [A move pruned a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md)
+- [`move` returned before a slow link had brought its changed pages](loss-move-returns-before-slow-link-brings-its-changed-pages.md) (open)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
@@ -510,7 +562,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site stopped answering for holes that it had passed on](loss-restored-site-stops-answering-for-holes-that-it-passed-on.md)
 - [A restored source swept what was filling holes](loss-restored-source-collects-what-salvaged-flock-is-fetching.md)
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
-- [A salvage gives up all of a flock that came from a template](loss-salvage-gives-up-all-of-a-flock-from-a-template.md) (open)
+- [Rules that 0.9.0 narrowed pruned a former standby after a move](loss-rules-that-last-release-narrowed-prune-former-standby.md)
+- [A salvage gave up the template of a flock too](loss-salvage-gives-up-all-of-a-flock-from-a-template.md)
+- [A salvage gave up unchanged blocks of a flock from a template](loss-salvage-gives-up-unchanged-blocks-of-flock-from-template.md)
+- [A salvage gave up unchanged blocks once the source lacked the basis](loss-salvage-gives-up-unchanged-blocks-once-the-source-lacks-the-basis.md)
 - [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
 - [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
 - [A salvage made holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md)
@@ -520,7 +575,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A schedule pruned the snapshot that would have filled a salvaged clone](loss-schedule-prunes-what-fills-salvaged-holes.md)
 - [A disk that was salvaged twice could keep a hole for good](loss-second-salvage-strands-a-rewritten-block.md)
+- [A shorter interval agreed to narrower rules for a lost home](loss-shorter-interval-agrees-to-narrower-rules-for-lost-home.md)
 - [A site freed what its own holes needed](loss-site-frees-what-its-own-holes-need-once-partner-is-restored.md)
+- [The source collected a round that was still crossing](loss-source-collects-round-that-is-still-crossing.md)
 - [A source dropped the only copy when it heard of a salvage](loss-source-drops-only-copy-when-it-hears-of-salvage.md)
 - [A flock whose source was lost while it arrived could not be used](loss-source-lost-while-flock-arrives.md)
 - [A source that was paired again freed what was still arriving](loss-source-paired-again-frees-what-is-still-arriving.md)
@@ -550,13 +607,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A drain takes the room that a move has reserved](promise-drain-takes-room-reserved-for-arriving-flock.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
+- [The export of a stopped, arriving flock was refused](promise-export-of-stopped-arriving-flock-is-refused.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
+- [Failed turns left records without bound](promise-failed-turns-leave-records-without-bound.md)
+- [A flock in waves never outran the link](promise-flock-in-waves-never-outruns-the-link.md)
 - [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
 - [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
 - [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
 - [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
+- [Guesses went on crossing after everything was deleted](promise-guesses-go-on-crossing-after-all-is-deleted.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md) (open)
+- [A hand-over sent pages that the destination held](promise-hand-over-sends-pages-that-the-destination-holds.md)
 - [Blocks that the destination holds in another order crossed again](promise-held-blocks-cross-again.md)
 - [A move of high priority got one link node's share](promise-high-priority-gets-one-link-nodes-share.md)
 - [Random moves and salvages among three sites must leave no hole](promise-holes-fill-after-random-moves-and-salvages.md)
@@ -578,6 +640,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
 - [A plan's priority did not reach its copies](promise-plans-priority-does-not-reach-its-copy.md)
+- [A project that once had `--protect none` never borrowed a schedule again](promise-project-set-to-none-never-borrows-a-schedule.md) (open)
 - [A queued copy was admitted by a basis that was gone](promise-queued-copy-is-admitted-by-a-basis-that-is-gone.md)
 - [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
@@ -614,6 +677,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A destination listed no damage when its source lost a chunk of a moved flock](wrong-destination-never-names-chunk-lost-during-move.md)
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
+- [Downtime left out a stop that a cut link had undone](wrong-downtime-leaves-out-stop-that-a-cut-link-undid.md)
 - [An evacuation was done while holes still needed the site](wrong-evacuation-is-done-while-holes-need-the-site.md)
 - [An evacuation was done while 0.8.0's holes needed the site](wrong-evacuation-is-done-while-older-holes-need-the-site.md)
 - [A failed move was `unknown`, and advised unpairing a source that answered](wrong-failed-move-advises-unpairing-a-source-that-answers.md)
@@ -622,6 +686,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` called a failing schedule well during each try](wrong-failing-schedule-looks-well-during-retry.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
+- [An idle flock's copy aged by hours at its first change](wrong-idle-flocks-copy-ages-by-hours-at-its-first-change.md)
+- [An idle flock's schedule stayed failing after its copy arrived](wrong-idle-flocks-schedule-stays-failing-after-its-copy-arrived.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [A job that was cancelled at its destination with the link cut could end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
@@ -629,6 +695,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
 - [A job's `link_bytes` is low after link nodes die](wrong-link-bytes-are-low-after-link-nodes-die.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
+- [One burst left an urgent flock last for good](wrong-one-burst-leaves-urgent-flock-last-for-good.md)
 - [The page disagrees with `job ls` after a failover](wrong-page-disagrees-with-job-list.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
@@ -649,6 +716,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 
 - [A guest with a network card died at its first reboot after a live move](crash-guest-that-moved-live-dies-at-its-reboot.md)
 - [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
+- [A node that wakes at its task limit aborts](crash-node-that-wakes-at-task-limit-aborts.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
 - [An agent came back before its guest had rebooted](flaky-agent-is-back-before-the-reboot.md)
 - [A host that was back for a moment still counted as silent](flaky-host-that-is-briefly-back-stays-silent.md)
@@ -721,12 +789,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A forced stop with a timeout asked no guest whose agent was restarting](loss-forced-stop-asks-no-guest-while-agent-restarts.md)
 - [A restart of libvirt cut a forced stop's timeout short](loss-forced-stop-cuts-shutdown-short-when-libvirt-restarts.md)
 - [A guest that ended under an overlay was moved without it](loss-guest-that-ended-under-libvirt-overlay-is-moved.md)
+- [Skipped turns called a copy fresh under a libvirt overlay](loss-idle-turns-call-copy-fresh-under-libvirt-overlay.md)
 - [A large write was lost with its host and one storage node](loss-large-write-dies-with-its-host-and-one-node.md)
 - [`launch` rebooted the guests of a host whose agent was restarting](loss-launch-takes-guest-from-restarting-host.md)
 - [`launch` started a second copy of a guest on a full host](loss-launch-takes-running-guest-from-full-host.md)
 - [A live move left a guest's writes in libvirt's overlay](loss-live-move-leaves-writes-in-libvirt-overlay.md)
 - [A live move swapped a guest's local disk](loss-live-move-swaps-libvirt-guests-local-disk.md)
 - [A move left a guest's writes in libvirt's overlay](loss-move-leaves-writes-in-libvirt-overlay.md)
+- [A move left writes on a vhost-user disk behind](loss-move-leaves-writes-on-vhost-user-disk.md)
 - [A host whose data folder had moved booted its guests a second time](loss-moved-data-folder-boots-second-guest.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
 - [One look decided whether an unheard host kept its guests](loss-one-look-at-unheard-host-restarts-its-vms.md)
@@ -738,6 +808,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A QEMU hook that outlived its agent ran beside its next run, and both started a QEMU](loss-qemu-hook-overlaps-its-next-run.md)
 - [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
+- [A restart left writes in an overlay behind](loss-restart-leaves-writes-in-libvirt-overlay.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [A snapshot lacked the writes in libvirt's overlay](loss-snapshot-lacks-writes-in-libvirt-overlay.md)
@@ -802,6 +873,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A snapshot with `freeze` skipped a guest whose sockets had gone](promise-freeze-snapshot-skips-guest-without-monitor.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
+- [A hooked guest that was given up ran on](promise-given-up-hooked-guest-runs-on.md)
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A guest waited for a piece that borrowed from itself](promise-guest-waits-for-piece-that-borrows-from-itself.md)
@@ -811,6 +883,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
+- [A working host lost its guests if the leader also judged restarts](promise-host-that-only-the-leader-cannot-hear-loses-its-guests.md)
 - [An idle guest of a few GiB could not move live](promise-idle-guest-of-a-few-gib-cannot-move-live.md)
 - [An idle guest of a few GiB paused, and could not be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
 - [A libvirt guest ran at both sites if its latch was deleted](promise-latch-can-be-deleted-through-monitor.md)
@@ -819,6 +892,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
+- [A `launch` for a dead host took the guests of a restarting one](promise-launch-for-dead-host-takes-guests-of-restarting-one.md)
+- [`launch` left the old hooked guest running](promise-launch-leaves-old-hooked-guest-running.md)
 - [A libvirt guest of an old machine type did not boot](promise-libvirt-guest-of-old-machine-type-does-not-boot.md)
 - [A libvirt guest on a network of Open vSwitch did not boot](promise-libvirt-guest-on-switch-network-does-not-boot.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
@@ -836,6 +911,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A new bridge must not unplug running guests](promise-new-bridge-unplugs-running-guest.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Under libvirt before 9.2, a guest stays paused after its agent restarts](promise-old-libvirts-guest-stays-paused-after-agent-restart.md) (open)
+- [One VM that could start nowhere kept its flock down](promise-one-vm-that-cannot-start-keeps-its-flock-down.md)
+- [An old domain ran on if libvirt returned after its agent](promise-ousted-domain-runs-on-if-libvirt-restarts.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
@@ -881,9 +958,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A test saw `virsh resume` succeed at a live move's destination](virsh-resumed-a-domain-whose-hand-over-had-arrived.md)
 - [An agent forgot that a guest had powered off](wrong-agent-forgets-that-guest-powered-off.md)
 - [An agent's restart booted a hooked guest that had powered off](wrong-agent-restart-boots-hooked-guest-that-powered-off.md)
+- [A restarted agent forgot that a guest was ready](wrong-agent-restart-forgets-that-guest-was-ready.md)
 - [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
+- [A cut-off host answered reads with stale data](wrong-cut-off-host-reads-stale-data-after-restart.md)
 - [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
 - [`disk add` succeeded for a guest that could not be given the disk](wrong-disk-add-succeeds-for-guest-without-monitor.md)
@@ -895,11 +974,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run was ready for a guest whose move is always refused](wrong-evacuation-dry-run-is-ready-under-overlay.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
+- [A failed restart recorded the flock as stopped](wrong-failed-restart-records-flock-as-stopped.md)
 - [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
 - [A failover booted a guest that had powered itself off](wrong-failover-boots-guest-that-powered-off.md)
 - [A failover left off a guest that had died before its agent restarted](wrong-failover-leaves-off-guest-that-died-before-agent-restarted.md)
+- [A flock that was stopped on a full site shows as running for good](wrong-flock-stopped-on-full-site-stays-running.md) (open)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
 - [A guest that had lost its monitor booted again after its power-off](wrong-guest-without-monitor-boots-after-power-off.md)
@@ -912,6 +993,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A live move called a sound host down](wrong-live-move-calls-sound-host-down.md)
 - [A live move changed the generation id of a libvirt guest that 0.8.0 had started](wrong-live-move-changes-generation-id-of-upgraded-libvirt-guest.md)
 - [A guest with two CPUs could not move to QEMU 10](wrong-live-move-to-newer-qemu-is-refused.md)
+- [A long-dead host made a lone death a crowd](wrong-long-dead-host-makes-lone-death-a-crowd.md)
 - [A move that overtook a stop's folds launched nothing](wrong-move-beside-folding-stop-launches-nothing.md)
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
@@ -921,12 +1003,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
 - [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
 - [UEFI variables in a qcow2 file were stored undecoded](wrong-qcow2-firmware-vars-are-stored-undecoded.md)
+- [A guest with many listeners never became ready](wrong-ready-test-misses-port-of-guest-with-many-listeners.md)
+- [A rehearsal passed a flock whose copy lacked its running VM](wrong-rehearsal-passes-and-calls-running-flock-stopped.md)
 - [A repeated `disk add` succeeded with its host dead](wrong-repeated-disk-add-succeeds-with-host-dead.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
+- [A restart went to a host that could not start the guest](wrong-restart-goes-to-host-without-hooks.md)
+- [One failed start left a VM down for good](wrong-restart-that-fails-leaves-vm-down-and-status-ok.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
+- [`status` forgot a VM that was given up once its flock moved](wrong-status-forgets-given-up-vm-when-its-flock-moves.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
 - [A host that woke answered reads with stale data](wrong-woken-host-answers-read-with-stale-data.md)
@@ -934,8 +1021,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 
 ## Disks
 
+- [Following aborts the QEMU of a guest with an I/O thread](crash-follow-aborts-qemu-of-guest-with-iothread.md)
 - [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
+- [A boot outran the reading of its profile](flaky-boot-outruns-the-reading-of-its-profile.md)
+- [A fold did not make up for those that gave way](flaky-fold-does-not-make-up-for-those-that-gave-way.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
+- [A bad sector in a folded part locked a journal](hang-bad-sector-in-folded-part-locks-a-journal.md)
 - [A disk that 0.8.0 filled has no room for any fold](hang-disk-that-last-release-filled-has-no-room-for-any-fold.md) (open)
 - [A drain never ended for a journal on its last resorts](hang-drain-never-ends-for-journal-on-last-resorts.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
@@ -965,6 +1056,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A clock that was set back took a real hour's place](loss-clock-behind-takes-a-real-hours-place.md)
 - [A clock that was wrong from a node's start replaced a day's snapshot](loss-clock-that-is-wrong-from-the-start-replaces-a-days-snapshot.md)
+- [A cutover drops all writes to a passed-through LUN](loss-cutover-drops-all-writes-to-passed-through-lun.md)
+- [A cutover drops writes to a disk that two VMs share](loss-cutover-drops-writes-to-disk-that-two-vms-share.md)
 - [Damage in an unused part of the flush log cost every journal](loss-damage-in-unused-flush-log-costs-every-journal.md)
 - [A damaged journal entry cost the flushed writes after it, and a damaged header a whole copy](loss-damaged-journal-entry-costs-later-flushed-writes.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
@@ -973,6 +1066,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
 - [A failed `restore --vm` deleted a snapshot that an update relied on](loss-failed-restore-vm-deletes-snapshot-that-an-update-relied-on.md)
+- [Flushes went to a journal folder that had been replaced](loss-flushes-go-to-journal-folder-that-was-replaced.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import missed writes to a backing file](loss-import-misses-writes-to-backing-file.md)
 - [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
@@ -980,6 +1074,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A journal folder without its log files dropped flushed writes](loss-journal-folder-without-its-log-files-drops-flushed-writes.md)
 - [A journal stayed in one rack after two more were added](loss-journal-stays-in-one-rack-after-racks-are-added.md)
 - [A journal stayed in two racks after the third's restart](loss-journal-stays-in-two-racks-after-a-racks-restart.md)
+- [A journal whose nodes had all gone back was served short](loss-journal-whose-nodes-all-go-back-is-served-short.md)
 - [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
 - [One damaged journal entry cost all the earlier flushed writes](loss-one-damaged-journal-entry-costs-all-earlier-flushed-writes.md)
 - [One passing read error made a node delete its flush log](loss-passing-read-error-deletes-flush-log.md)
@@ -996,16 +1091,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
 - [A fold skipped the lost chunks of a large write](loss-snapshot-skips-large-write-whose-chunks-are-gone.md)
+- [A start without the journal folder deleted the flush log](loss-start-without-journal-folder-deletes-flush-log.md)
+- [A site of two forgot flushed writes when one node was lost](loss-two-node-site-forgets-flushed-writes-when-one-node-is-lost.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
+- [A cutover reboots a guest without its hot-plugged disk](promise-cutover-reboots-guest-without-its-hot-plugged-disk.md)
 - [`disk add` advised a key that it could not take](promise-disk-add-advises-a-key-that-it-cannot-take.md)
 - [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
 - [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
 - [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
+- [A failed cutover leaves a guest off under `-no-reboot`](promise-failed-cutover-leaves-guest-off-under-no-reboot.md)
 - [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
 - [A founding that could not write its client configuration could not be repeated](promise-failed-founding-cannot-be-repeated.md)
+- [Following copies a backing file into the source's overlay](promise-follow-copies-backing-file-into-sources-overlay.md)
+- [Following copies a backing file through libvirt's filter](promise-follow-copies-backing-file-through-libvirts-filter.md)
+- [Following takes a VM without its vhost-user disk](promise-follow-takes-vm-without-its-vhost-user-disk.md)
+- [A follower that is killed at its commit leaves autostart on](promise-follower-killed-at-commit-leaves-autostart-on.md)
+- [A forced cutover leaves autostart on for a domain that is named by its UUID](promise-forced-cutover-leaves-autostart-of-domain-named-by-uuid.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [Imports took the room that a move had reserved](promise-import-takes-room-reserved-for-a-move.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
@@ -1033,6 +1137,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A clone of a copy took an overruled snapshot](wrong-clone-of-copy-takes-unsound-snapshot.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
+- [A cutover mixes in a disk that is reset at its start](wrong-cutover-mixes-in-disk-that-is-reset-at-its-start.md)
+- [A cutover mixes two overlays of a transient disk](wrong-cutover-mixes-two-overlays-of-transient-disk.md)
 - [A date without dashes counted as seconds](wrong-date-without-dashes-counts-as-seconds.md)
 - [A follower could start its guests again beside their flock](wrong-follower-restarts-guests-after-a-week.md)
 - [A site was healthy while maintenance kept its journals short](wrong-healthy-while-maintenance-keeps-journal-short.md)
@@ -1040,6 +1146,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An import from an NBD server mixed two instants](wrong-import-from-nbd-server-mixes-two-instants.md)
 - [An import misses the rewrite of a packed image](wrong-import-misses-rewrite-of-packed-image.md)
+- [An import mixes two contents if the writer puts the modification time back](wrong-import-mixes-two-contents-if-time-is-put-back.md)
 - [An import of a device in use mixed two instants](wrong-import-of-block-device-in-use-mixes-two-instants.md)
 - [An import of a mapped file mixes two instants](wrong-import-of-mapped-file-mixes-two-instants.md)
 - [`import` skipped a zip member named with `../`](wrong-import-skips-zip-member-outside-folder.md)
@@ -1087,6 +1194,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A chunk that overtook its piece was not stored](flaky-chunk-that-overtook-its-piece-is-not-stored.md)
+- [A confirmed chunk was denied beside a dead node](flaky-confirmed-chunk-is-denied-beside-a-dead-node.md)
 - [A killed receiver loses what a stalled disk has not stored](flaky-killed-receiver-loses-what-a-stalled-disk-has-not-stored.md)
 - [A new seal is denied while a node is slow](flaky-new-seal-is-denied-while-a-node-is-slow.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
@@ -1125,6 +1233,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
 - [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
 - [One failed sync stopped a store until its node restarted](hang-one-failed-sync-stops-store-until-restart.md)
+- [A passing full disk takes a storage node down until it is restarted](hang-passing-full-disk-takes-node-down-for-good.md) (open)
 - [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
@@ -1165,6 +1274,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A `gc` from before a restore must not end its protection](loss-gc-under-way-ends-restores-reprieve.md)
 - [A last copy was lost with its file under `gaps/`](loss-last-copy-goes-with-its-file-under-gaps.md)
 - [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
+- [A node deleted packs that were put back](loss-node-deletes-packs-that-are-put-back.md)
+- [A node saved snapshots in a store that had been replaced](loss-node-saves-snapshots-in-store-that-was-replaced.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
@@ -1221,6 +1332,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
 - [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
 - [`ok-to-stop` ignored a node without inodes](wrong-ok-to-stop-ignores-node-without-inodes.md)
+- [`ok-to-stop` ignored a node without its journal folder](wrong-ok-to-stop-ignores-node-without-journal-folder.md)
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [`status` never named an arriving flock whose data both sites had collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
@@ -1245,6 +1357,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 ## Tenants
 
 - [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
+- [A refused body takes a gigabyte of a link node's memory](crash-refused-body-takes-a-gigabyte-of-link-nodes-memory.md)
 - [A simulation panicked after its last check](flaky-simulation-panics-as-it-ends.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A join under a clock far behind locked the site out](hang-join-under-clock-behind-locks-site-out.md)
@@ -1288,11 +1401,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A stolen backup made a node of a working site](leak-stolen-backup-joins-working-site.md)
 - [A stolen backup collected the operator's token](leak-stolen-backup-poses-as-api.md)
 - [A stolen backup posed as a paired site](leak-stolen-backup-poses-as-paired-site.md)
+- [A template gives every project what was erased from it](leak-template-gives-every-project-what-was-erased-from-it.md)
+- [A template of the last release gives out what was erased](leak-template-of-last-release-gives-out-what-was-erased.md)
 - [A token defeated locks by making a node](leak-token-adds-node-to-site-with-locks.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [A check's verdict writes to the admin's terminal](leak-verdict-of-a-check-writes-to-admins-terminal.md)
 - [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
+- [An idle flock's fresh copy was not locked](loss-idle-flocks-fresh-copy-is-not-locked.md)
 - [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
 - [A project's shorter interval displaced an arriving flock's history](loss-projects-shorter-interval-displaces-arriving-flocks-history.md)
 - [A restored site deleted a copy that had come under a project's lock](loss-restore-deletes-copy-that-came-under-projects-lock.md)
@@ -1342,4 +1459,5 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
 - [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
+- [`lock --until 10M` locked for ten months](wrong-lock-takes-capital-m-for-months.md)
 - [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)
