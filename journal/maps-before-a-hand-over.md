@@ -50,6 +50,7 @@ I did not measure a flock of 3 TB.
 | The one reply had pages that the destination held: 686 kB for a move of one block | Always send names first, which costs every move a round trip. Or guess from the destination's snapshots, which misses a cancelled copy | Names first, unless the pages code into 32 KiB. So at most that much crosses needlessly |
 | The reply stopped at 8 MiB without a word, and had no pages if the source had lost the basis | A larger bound would let gigabytes past the cap | The reply says whether it is complete. The rest comes through the link's usual tasks, and counts as due too |
 | A flock from a template had no basis | Take any basis whose top page the destination holds. That cannot be asked inside a transaction, and a basis that is not there would skip the boot set | The flock remembers the template's maps, and the destination looks for them among its own templates |
+| 0.9.0 had joined unchanged blocks with changed ones in one chunk | Try each missing chunk against the basis's bytes in its place. I built that, and 30 unchanged blocks were still lost, as before: a name proves all of a chunk or nothing. Or have every move compare all that it changed, which would hold each one up | Only while the basis is from an earlier release, the source compares the two and names such chunks. They cross with the pages |
 
 ## Left
 

@@ -1,4 +1,3 @@
-# Expected to fail: After a restore, nodes are drained and removed with the only copies of flushed writes that a newer backup needs.
 """docs/catalog.md: "Until you run `gc`, nothing stored after the backup is deleted". Area: storage.
 
 A guest flushes a write between two backups, and the older is restored. The three nodes that have its journal are drained and removed, with no

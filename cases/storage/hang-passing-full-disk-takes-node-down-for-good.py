@@ -1,4 +1,3 @@
-# Expected to fail: A storage node whose disk is full for a moment can take its index for damaged, and then stays down until it is restarted.
 """A full disk is no fault: once there is room again, every node is up and the site is healthy. Needs root.
 
 Area: storage. An idle node saves its index after 10 s. Another program leaves each node a different number

@@ -2,16 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{CatalogError, Members, Record, Role};
+use catalog::{CatalogError, Members, Node, Record, Role, Txn};
 use format::Name;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
-use site::{AdminError, Health, Site, State, Trouble};
+use site::{AdminError, Health, Reprieve, Site, State, Trouble};
 
 use super::chain::{Chain, Segment};
 use super::nodes::Nodes;
 use super::spread::{COPIES_MIN, Spread, is_staying, share_a_rack, takers};
-use super::wire::Refusal;
+use super::wire::{HasSegments, Refusal};
 use crate::DiskId;
 use crate::record::DiskRecord;
 
@@ -184,10 +184,28 @@ pub async fn ok_to_forget(site: &Site, node: &Name) -> Result<(), AdminError> {
     let disks = site.catalog().list::<DiskRecord>("").await?;
     let is_there = |segment: &Segment| segment.nodes.contains(node);
     match disks.iter().find(|(_, record)| record.journal.segments.iter().any(is_there)) {
-        None => Ok(()),
+        None => require_none_reprieved(site, node).await,
         Some((disk, _)) => Err(AdminError::Refused(format!(
             "{node} still keeps recent writes, as to disk {disk}; drain it and wait for that to \
              finish, or use --force if it is lost for good"
+        ))),
+    }
+}
+
+/// A newer backup than the one that was restored may list segments that the catalog does not. It names
+/// their nodes, so a drain cannot move them.
+async fn require_none_reprieved(site: &Site, node: &Name) -> Result<(), AdminError> {
+    let read =
+        |tx: Txn| async move { tokio::try_join!(Reprieve::holds(&tx), tx.get::<Node>(node)) };
+    let (is_reprieved, found) = site.catalog().transact(read).await?;
+    let Some(found) = found.filter(|it| is_reprieved && it.has(Role::Storage)) else {
+        return Ok(());
+    };
+    match Nodes::new(site.clone()).call(&found.peer(), &HasSegments {}).await {
+        Ok(false) => Ok(()),
+        _ => Err(AdminError::Refused(format!(
+            "the catalog has been restored, and {node} may keep recent writes that a newer backup \
+             needs; run `gc` once you are sure that there is none, or use --force"
         ))),
     }
 }

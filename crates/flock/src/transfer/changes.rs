@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::{Name, Root};
-use link::{LinkError, Transfer, Wanted};
+use link::{Transfer, Wanted};
 use tokio_util::sync::CancellationToken;
 use tree::PageLimits;
 
-use super::cargo;
+use super::{cargo, joined};
 use crate::records::{Cargo, Flock, Reached};
 use crate::repair::mend::stuck;
-use crate::{Description, Flocks};
+use crate::{Description, Flocks, Result};
 
 /// How long a preview waits for their measure, the source may be silent, and a launch keeps its flock locked for them.
 pub const PATIENCE: Duration = Duration::from_secs(4);
@@ -76,13 +76,20 @@ pub async fn bring(
     let since =
         |(it, preview): (&Wanted, Option<Root>)| Wanted { basis: preview.or(it.basis), ..*it };
     let wanted = &Vec::from_iter(cargo.wanted.iter().zip(previewed).map(since));
-    let bring = async || match flocks.link.bring_changes(transfer, wanted).await? {
-        true => Ok(()),
-        false => Box::pin(flocks.link.bring_many_changes(transfer, &cargo.wanted)).await,
+    let bring = async || -> Result<()> {
+        if !flocks.link.bring_changes(transfer, wanted).await? {
+            Box::pin(flocks.link.bring_many_changes(transfer, &cargo.wanted)).await?;
+        }
+        if cargo.has_old_basis {
+            Box::pin(joined::bring(flocks, transfer, &cargo.wanted)).await?;
+        }
+        Ok(())
     };
     let mut tries = 0;
-    while let Err(LinkError::Unavailable(cause)) = Box::pin(bring()).await {
-        tracing::debug!(job = transfer.id, cause, "the changed pages have not come; trying again");
+    while let Err(cause) = Box::pin(bring()).await
+        && cause.is_transient()
+    {
+        tracing::debug!(job = transfer.id, %cause, "the changed pages have not come; trying again");
         tokio::time::sleep(RETRY_PAUSE).await;
         let answers = tokio::time::timeout(PATIENCE, stuck::answers(flocks, &transfer.from));
         if answers.await != Ok(true) {

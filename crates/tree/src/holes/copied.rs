@@ -2,13 +2,12 @@
 //!
 //! A fold copies each live slice of a chunk that is half overwritten into chunks of its own. Those
 //! have new names, though nobody wrote their blocks. A site that has an earlier map has the older
-//! chunk in the same place, and the name proves that the copy is right. Releases up to 0.9.0 also joined
-//! the slices of neighbours, so what is left is tried against the earlier map's bytes in its place.
+//! chunk in the same place, and the name proves that the copy is right.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
-use format::{BLOCK_BYTES, Change, Chunk, Extent, FANOUT, Fingerprint, Leaf, Page, Root};
+use format::{Change, Chunk, Extent, FANOUT, Fingerprint, Leaf, Page, Root};
 
 use super::mask::bytes_of;
 use super::{Stock, secured};
@@ -16,7 +15,7 @@ use crate::{ReadError, UpdateError};
 
 const PAGES_AT_ONCE: usize = 64;
 
-/// Stores each chunk of `map`'s leaves that the stock lacks, and that `basis` has the bytes of.
+/// Stores each chunk of `map`'s leaves that the stock lacks, and that is part of one of `basis`'s.
 pub async fn copy_again(stock: &dyn Stock, map: Root, basis: Root) -> Result<(), UpdateError> {
     let mut level = Vec::from_iter(map.top.map(|top| (0, top.page)));
     for _ in 0..map.level() {
@@ -85,40 +84,7 @@ async fn copy_into(
     let mut wanted = BTreeSet::from_iter(slices.iter().map(|(id, _)| *id));
     let cut = |(_, it): &(_, Extent)| Some(Chunk::data(it.slice(older.get(&it.chunk)?)?));
     let copies = slices.iter().filter_map(cut).filter(|copy| wanted.remove(&copy.id()));
-    let copies = Vec::from_iter(copies);
-    let made = BTreeSet::from_iter(copies.iter().map(Chunk::id));
-    stock.put(copies).await?;
-    for (span, mut leaf) in leaves {
-        leaf.extents.retain(|it| it.chunk_blocks > 1 && !made.contains(&it.chunk));
-        join_again(stock, span, &leaf.extents, basis).await?;
-    }
-    Ok(())
-}
-
-/// Stores those chunks of a span's `extents` that have just the bytes of `basis` in their place.
-async fn join_again(
-    stock: &dyn Stock,
-    span: u64,
-    extents: &[Extent],
-    basis: Root,
-) -> Result<(), UpdateError> {
-    let at = |block: usize| bytes_of(span).start + (block * BLOCK_BYTES) as u64;
-    let places = extents.iter().filter_map(|it| Some((it.chunk, place(it)?)));
-    let mut places = BTreeMap::from_iter(places.map(|(id, it)| (id, at(it.start)..at(it.end))));
-    places.retain(|_, range| range.end <= basis.size);
-    let (starts, ends) = (places.values().map(|it| it.start), places.values().map(|it| it.end));
-    let Some((start, end)) = starts.min().zip(ends.max()) else { return Ok(()) };
-    let bytes = match crate::read(stock, basis, start..end).await {
-        Err(error @ ReadError::Unavailable(_)) => return Err(error.into()),
-        // The basis has holes or damage here.
-        Err(_) => return Ok(()),
-        Ok(bytes) => bytes,
-    };
-    let if_same = |(id, range): (Fingerprint, Range<u64>)| {
-        let slice = bytes.slice((range.start - start) as usize..(range.end - start) as usize);
-        Some(Chunk::data(slice)).filter(|chunk| chunk.id() == id)
-    };
-    Ok(stock.put(places.into_iter().filter_map(if_same).collect()).await?)
+    Ok(stock.put(copies.collect()).await?)
 }
 
 /// Every extent that `basis` has in these spans, also those that a patch hides: a fold copies them too.
