@@ -35,7 +35,6 @@ pub fn start(
     wiring.spawn(lock::clock::run);
     wiring.spawn(tidy::run);
     wiring.spawn(crate::template::damage::run);
-    wiring.spawn(crate::usage::run);
     wiring.spawn_across_restores(commands::health::partners::keep_asking);
     guests::start(&wiring);
     pairing::start(&wiring);
@@ -45,5 +44,6 @@ pub fn start(
     protect::start(&wiring);
     wave::start(&wiring);
     plan::start(&wiring);
+    crate::usage::start(&wiring);
     flocks
 }

@@ -218,3 +218,9 @@ impl Method for GetUsage {
     const NAME: &str = "link.usage.v1";
     type Reply = Usage;
 }
+
+/// Has a link node store its [tallies](crate::Tally) now.
+#[derive(Serialize, Deserialize)]
+pub struct StoreTallies;
+
+rpc::method!(StoreTallies, "link.store-tallies.v1" -> ());

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::calls::{GetUsage, Poll, Precede, Relay};
+use crate::calls::{GetUsage, Poll, Precede, Relay, StoreTallies};
 use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
@@ -191,6 +191,12 @@ impl Link {
         let records = tx.list::<StatsRecord>(&format!("{transfer_id}/")).await?;
         records.iter().for_each(|(key, _)| tx.delete::<StatsRecord>(key));
         Ok(())
+    }
+
+    /// Has the [tallies](crate::Tally) in the catalog brought up to now, by the link nodes that answer.
+    #[rpc::boxed]
+    pub async fn store_tallies(&self) {
+        self.crew.call_all(&StoreTallies).await;
     }
 
     #[rpc::boxed]

@@ -41,7 +41,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use client::Link;
-pub use node::{Parcel, start};
+pub use node::{Parcel, Tally, start};
 use parking_lot::Mutex;
 pub use reader::LinkSource;
 use rpc::{Call, Method, Router};

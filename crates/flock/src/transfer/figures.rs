@@ -53,12 +53,15 @@ async fn ask(runner: &Runner) -> Stats {
     tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default()
 }
 
-pub fn count(progress: &mut Progress, stats: Stats, logical_bytes: u64) {
+pub fn count(progress: &mut Progress, stats: Stats, job: &Job<Incoming>) {
+    if std::mem::take(&mut progress.is_untallied) {
+        progress.untallied_bytes = Some(progress.stats.link_bytes + job.task.memory_bytes.unwrap_or(0));
+    }
     // A link node that restarts forgets its last few.
     if stats.link_bytes >= progress.stats.link_bytes {
         // The walk learns late of what boot sets and guests bring, so that is counted off here.
         let landed = stats.landed_bytes.saturating_sub(progress.stats.landed_bytes);
-        let left = progress.bytes_remaining.unwrap_or(logical_bytes);
+        let left = progress.bytes_remaining.unwrap_or(job.logical_bytes);
         if landed > 0 && left > 0 {
             progress.bytes_remaining = Some(left.saturating_sub(landed).max(1));
         }
@@ -72,7 +75,7 @@ pub async fn report(runner: &Runner, job: &Job<Incoming>, change: impl FnOnce(&m
     // A transfer that is cancelled has stored its data too. The slack keeps these commits few.
     turnover::note_transfer(&runner.flocks, &job.id, stats.landed_bytes, stats.landed_bytes / 8);
     let note = |progress: &mut Progress| {
-        count(progress, stats, job.logical_bytes);
+        count(progress, stats, job);
         change(progress);
     };
     runner.note(note).await;

@@ -2,9 +2,10 @@
 //!
 //! One link node reads the meter twice a minute. A reading is one transaction, which adds to the months'
 //! sums, deletes the events that it took in, and moves the time of the last reading. So whoever reads
-//! next counts nothing twice. Other work only adds events to commits that it makes anyway. See
+//! next counts nothing twice. Other work only adds events to commits that it makes anyway. [Link bytes](link_bytes) are counted apart. See
 //! journal/usage.md.
 
+mod link_bytes;
 mod report;
 mod sums;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use self::report::{ProjectUsage, UsageReport};
 pub use self::sums::Month;
 use self::sums::{Accrued, Event, Holding, LinkBytes, Sums, What};
-use crate::flocks::heir;
+use crate::flocks::{Wiring, heir};
 use crate::records::{Flock, Job, Progress, Task, random_id};
 use crate::{Flocks, Result};
 
@@ -71,18 +72,19 @@ pub fn note(tx: &Txn, flocks: &[Changed<Flock>]) {
     }
 }
 
-/// What a copy or a move has put on the link, with its guests' memory.
+/// What a copy or a move put on the link under release 0.10.0 or earlier, with its guests' memory.
 fn crossed(job: &Job, progress: &Progress) -> LinkBytes {
-    let (disks, none) = (progress.stats.link_bytes, LinkBytes::default());
+    let with_memory = |memory_bytes: Option<u64>| match progress.is_untallied {
+        true => progress.stats.link_bytes + memory_bytes.unwrap_or(0),
+        false => progress.untallied_bytes.unwrap_or(0),
+    };
     match &job.task {
         Task::Send(task) => {
             let live = task.moving.as_ref().and_then(|moving| moving.live.as_ref());
-            LinkBytes { sent: disks + live.map_or(0, |live| live.memory_bytes), ..none }
+            LinkBytes { sent: with_memory(live.map(|live| live.memory_bytes)), received: 0 }
         }
-        Task::Receive(task) => {
-            LinkBytes { received: disks + task.memory_bytes.unwrap_or(0), ..none }
-        }
-        _ => none,
+        Task::Receive(task) => LinkBytes { sent: 0, received: with_memory(task.memory_bytes) },
+        _ => LinkBytes::default(),
     }
 }
 
@@ -100,13 +102,6 @@ pub async fn keep_link_bytes(tx: &Txn, jobs: impl Iterator<Item = &Job>) -> Resu
         }
     }
     Ok(())
-}
-
-/// For copies that have no job, in the commit that records them.
-pub fn count_link(tx: &Txn, project: &Name, sent: u64, received: u64) {
-    if sent > 0 || received > 0 {
-        post(tx, project, Timestamp::now(), What::Crossed(LinkBytes { sent, received }));
-    }
 }
 
 /// A site's meter.
@@ -195,7 +190,13 @@ async fn has_unmetered(tx: &Txn) -> Result<bool> {
     Ok(found)
 }
 
-pub async fn run(flocks: Flocks) {
+pub(crate) fn start(wiring: &Wiring) {
+    link_bytes::serve(wiring.flocks, wiring.wan);
+    wiring.spawn(run);
+    wiring.spawn(link_bytes::follow);
+}
+
+async fn run(flocks: Flocks) {
     loop {
         tokio::time::sleep(PERIOD).await;
         if heir(&flocks.members(), LastReading::TABLE).is_some_and(|node| node.name == flocks.me)

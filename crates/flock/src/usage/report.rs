@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::sums::{Accrued, Sums};
-use super::{Meter, Month, Unread, crossed};
+use super::{Meter, Month, Unread, crossed, link_bytes};
 use crate::Result;
 
 /// What one project used at one site in one month.
@@ -43,6 +43,7 @@ impl Meter<'_> {
     /// For one project, or for each.
     #[rpc::boxed]
     pub async fn report(&self, month: Month, only: Option<&Name>) -> Result<UsageReport> {
+        link_bytes::refresh(self.0, month).await;
         self.report_at(month, only, Some(Timestamp::now())).await
     }
 
@@ -65,7 +66,7 @@ impl Meter<'_> {
             for (key, sums) in tx.list::<Sums>(&stored).await? {
                 all.add(&Name::new(key.rsplit('/').next().unwrap_or_default())?, month, sums);
             }
-            Ok(all)
+            link_bytes::add(&tx, month, &mut all).await.map(|()| all)
         };
         let mut after = self.0.board.jobs().await?;
         let (mut all, jobs): (Accrued, _) = loop {

@@ -30,10 +30,7 @@ impl LinkNode {
     async fn fetch_changes_for(&self, job: &Job, disks: Vec<Disk>) -> Result<bool, LinkError> {
         let pairing = &job.pairing;
         let remote = &pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok)?;
-        let count = |received, asked| {
-            self.traffic.count(Class::Demand, received, asked);
-            job.stats.lock().link_bytes += received + asked;
-        };
+        let count = |received, asked| self.count_bytes(job, Class::Demand, received, asked);
         let asked = (disks.len() * size_of::<Disk>()) as u64 + CALL_OVERHEAD_BYTES;
         let reply = remote.call(&AskChanges(disks)).await;
         let Changes { mut pieces, names, is_complete } =

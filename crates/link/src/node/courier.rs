@@ -72,12 +72,13 @@ impl Parcel {
 struct Post {
     site: Name,
     host: Name,
+    project: Name,
     is_urgent: bool,
     bytes: Bytes,
 }
 
 impl Method for Post {
-    const NAME: &str = "link.post.v1";
+    const NAME: &str = "link.post.v2";
     type Reply = Result<Bytes, LinkError>;
 }
 
@@ -98,6 +99,7 @@ impl Method for Announce {
 struct Deliver {
     from: Name,
     host: Name,
+    project: Name,
     ticket: Option<u64>,
     parcel: u64,
     position: usize,
@@ -106,22 +108,23 @@ struct Deliver {
 }
 
 impl Method for Deliver {
-    const NAME: &str = "link.wan.deliver.v2";
+    const NAME: &str = "link.wan.deliver.v3";
     type Reply = Result<Option<Bytes>, LinkError>;
 }
 
 impl Link {
-    /// Hands `bytes` to a host of `site` as a [`Parcel`], and returns its answer. After an error the
+    /// Hands a project's `bytes` to a host of `site` as a [`Parcel`], and returns its answer. After an error the
     /// host may or may not have had it.
     #[rpc::boxed]
     pub async fn post(
         &self,
         site: &Name,
         host: &Name,
+        project: &Name,
         bytes: Bytes,
         is_urgent: bool,
     ) -> Result<Bytes, LinkError> {
-        let post = Post { site: site.clone(), host: host.clone(), is_urgent, bytes };
+        let post = Post { site: site.clone(), host: host.clone(), project: project.clone(), is_urgent, bytes };
         self.crew.call_any(site, Class::Bulk, rand::random(), &post).await
     }
 }
@@ -156,7 +159,7 @@ impl Courier {
         handle(wan, &courier, |courier, call, deliver| courier.deliver(call, deliver));
     }
 
-    async fn post(&self, Post { site, host, is_urgent, bytes }: Post) -> Result<Bytes, LinkError> {
+    async fn post(&self, Post { site, host, project, is_urgent, bytes }: Post) -> Result<Bytes, LinkError> {
         let pairing = self.node.pairing(&site).await?;
         let (remote, from, parcel) = (pairing.remote()?, &self.site_name, rand::random());
         let (down, parts) =
@@ -176,8 +179,8 @@ impl Courier {
             let gate = GateId::of(&site, &remote.peer.name);
             self.gates.pass(gate, class(ticket), true, announce.bytes).await;
             self.node.traffic.count(class(ticket), 0, announce.bytes);
-            let (from, host) = (from.clone(), host.clone());
-            let deliver = Deliver { from, host, ticket, parcel, position, parts, bytes };
+            let (from, host, project) = (from.clone(), host.clone(), project.clone());
+            let deliver = Deliver { from, host, project, ticket, parcel, position, parts, bytes };
             let way = if is_urgent { Way::Prompt } else { Way::Usual };
             remote.carry(&prompt, way, announce.bytes, &deliver).await.0.map_err(down)?
         };
@@ -214,10 +217,11 @@ impl Courier {
         call: Call,
         deliver: Deliver,
     ) -> Result<Option<Bytes>, LinkError> {
-        let Deliver { from, host, ticket, parcel, position, parts, bytes } = deliver;
+        let Deliver { from, host, project, ticket, parcel, position, parts, bytes } = deliver;
         self.require_sender(&call, &from).await?;
         ticket.inspect(|ticket| self.spend(*ticket, link_bytes(&bytes)));
         self.node.traffic.count(class(ticket), link_bytes(&bytes), 0);
+        self.node.pairing(&from).await?.counter.count(&project, link_bytes(&bytes));
         match self.assemble((from.clone(), parcel), position, parts, bytes) {
             Some(bytes) => {
                 Parcel { from: Some(from), bytes }.hand_to(&self.node.site, &host).await.map(Some)

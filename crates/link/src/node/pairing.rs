@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::LinkNode;
 use super::dispatch::Dispatcher;
 use super::lane::Lane;
+use super::tally::Counter;
 use super::window::{HOLD_TIME, Window};
 use crate::calls::MakeWay;
 use crate::remote::{Remote, Remotes};
@@ -27,6 +28,7 @@ pub struct Pairing {
     pub remotes: Remotes,
     pub dispatcher: Dispatcher,
     pub window: Window,
+    pub counter: Counter,
     /// In use at the site's first link node.
     pub parts: Mutex<Parts>,
     /// The link's rate as this node last heard it, and when it asked.
@@ -120,7 +122,7 @@ impl LinkNode {
                 for site in paired.values() {
                     let pairing = pairings
                         .entry(site.name.clone())
-                        .or_insert_with(|| self.pair(site.name.clone()));
+                        .or_insert_with(|| self.pair(site));
                     pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index);
                     let cap = site.cap_bits_per_s.map(|bits| bits.max(1) as f64 / 8.0);
                     pairing.dispatcher.change(|schedule, _| schedule.credits.cap_bytes_per_s = cap);
@@ -136,9 +138,10 @@ impl LinkNode {
         }
     }
 
-    fn pair(self: &Arc<Self>, from: Name) -> Arc<Pairing> {
+    fn pair(self: &Arc<Self>, site: &PairedSite) -> Arc<Pairing> {
         let pairing = Arc::new(Pairing {
-            from,
+            from: site.name.clone(),
+            counter: Counter::new(site),
             remotes: Remotes::default(),
             dispatcher: Dispatcher::new(self.tuning),
             window: Window::default(),

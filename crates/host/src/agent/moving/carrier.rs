@@ -41,6 +41,8 @@ pub struct Carrier {
     keeper: Name,
     siblings: Arc<Siblings>,
     job: String,
+    /// `PROJECT/FLOCK`.
+    flock: String,
     pub vm: Name,
 }
 
@@ -55,8 +57,8 @@ impl Carrier {
         let Round { route: Route { site, hosts }, keeper, .. } = round;
         let to = hosts.get(&vm).unwrap_or(&host.me).clone();
         let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
-        let siblings = held.siblings.clone();
-        Self { host: host.clone(), site, to, holders, keeper, siblings, job, vm }
+        let (siblings, flock) = (held.siblings.clone(), held.transit.flock.clone());
+        Self { host: host.clone(), site, to, holders, keeper, siblings, job, flock, vm }
     }
 
     /// Waits out a cut link and the loss of link nodes.
@@ -139,7 +141,11 @@ impl Carrier {
 
     async fn post(&self, bytes: Bytes, is_urgent: bool) -> Result<Bytes, LinkError> {
         match &self.site {
-            Some(site) => self.host.link.post(site, &self.to, bytes, is_urgent).await,
+            Some(site) => {
+                let project = Name::new(self.flock.split('/').next().unwrap_or_default());
+                let project = project.map_err(|error| LinkError::Malformed(error.to_string()))?;
+                self.host.link.post(site, &self.to, &project, bytes, is_urgent).await
+            }
             None => Parcel { from: None, bytes }.hand_to(&self.host.site, &self.to).await,
         }
     }
