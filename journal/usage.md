@@ -21,9 +21,22 @@ A report works the unread time out in the same way and writes nothing. A first p
 
 ## Link bytes
 
-A job's record has its bytes already. A report adds up the jobs that are still listed, and the commit that prunes one turns its bytes into an event. So nothing is added while a job runs.
+At first a job's record had its bytes, and waves added theirs when they listed a copy. Testers found three ways for bytes to go uncounted, and under faults the two sites differed by up to 12%.
+Each kind of work had to remember to count, at both sites, however it ended.
 
-They depend on what the destination holds for other projects, and so a project's credential does not get them. For the same reason snapshots count by their own bytes, and not by what they add
+| Option | Verdict |
+|---|---|
+| Mend each path | Not built. A lost answer would still leave the two sites apart |
+| Count at both ends of the link | Not built. They differ by whatever was in flight at a fault, and the source does not know a request's project |
+| Post an event for each batch of bytes | Not built. A commit whose answer is lost would be counted twice, or not at all |
+| **Running totals at the receiving link node, which the sending site copies** | Chosen. A total only rises, so storing or telling it again is harmless, and each start of a node has its own |
+
+The totals ride in the commit that link nodes make for jobs' figures four times a second. Guests' memory had no such commit, and now makes one.
+The sender asks, and the receiver does not tell, so a restored sender catches up with nothing to remember. It asks only while it has sent something, and for each report.
+
+A job from an earlier release still counts by its own record. One that goes on after the upgrade keeps the figure that it had then, and the totals have the rest.
+
+Link bytes depend on what the destination holds for other projects, and so a project's credential does not get them. For the same reason snapshots count by their own bytes, and not by what they add
 to the store. That overstates a schedule's snapshots many times, so price it accordingly.
 
 ## Times

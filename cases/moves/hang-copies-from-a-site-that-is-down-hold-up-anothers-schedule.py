@@ -1,4 +1,3 @@
-# Expected to fail: While 32 copies from a site that is down are stalled, another site's schedule copies nothing larger than 32 MiB to their destination.
 """Area: moves. Copies that are stalled on one partner do not keep another partner's flock from its standby.
 
 North is lost with as many copies under way to west as its limit allows. In the control there is one fewer."""

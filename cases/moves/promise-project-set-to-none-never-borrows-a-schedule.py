@@ -1,4 +1,3 @@
-# Expected to fail: A project that once had `--protect none` at a site never borrows a schedule there, so flocks that are made after a failover have none.
 """Area: tenants. After an evacuation, a project with no choice at the new home protects new flocks by the old home's schedule.
 
 At west the project's schedule was set and taken back with `--protect none`, which leaves no choice. In the control it was never set."""

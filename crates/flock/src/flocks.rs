@@ -296,6 +296,7 @@ impl Flocks {
                 fence: 0,
                 queue: lane.map(|lane| (lane, Timestamp::now())),
                 priority: job.priority,
+                is_stalled: false,
             },
         );
         job.id.clone()

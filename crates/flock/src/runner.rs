@@ -22,7 +22,7 @@ use crate::guests::relief;
 use crate::guests::{evacuate, launch, stop};
 use crate::homes::promote;
 use crate::homes::recover;
-use crate::records::{Flock, Job, Kind, Outcome, Progress, Run, Step, Task};
+use crate::records::{Flock, Job, Kind, Lane, Outcome, Progress, Run, Step, Task};
 use crate::repair::sparing;
 use crate::transfer::{incoming, outgoing, sever};
 use crate::{Error, Flocks, Result};
@@ -216,9 +216,9 @@ impl Runner {
         updated
     }
 
-    async fn check_fence(&self, tx: &Txn) -> Result<()> {
+    async fn check_fence(&self, tx: &Txn) -> Result<Run> {
         match tx.get::<Run>(&self.id).await? {
-            Some(run) if run.fence == self.fence => Ok(()),
+            Some(run) if run.fence == self.fence => Ok(run),
             _ => {
                 Err(Error::Unavailable(format!("job {} has ended or has another runner", self.id)))
             }
@@ -240,8 +240,15 @@ impl Runner {
         change(&mut progress);
         self.time_stall(&progress);
         let new = &progress;
-        let store =
-            |tx: Txn| async move { self.check_fence(&tx).await.map(|()| tx.put(&self.id, new)) };
+        let store = |tx: Txn| async move {
+            let run = self.check_fence(&tx).await?;
+            let is_stalled = new.stalled.is_some() && matches!(run.queue, Some((Lane::Copies, _)));
+            if is_stalled != run.is_stalled {
+                tx.put(&self.id, &Run { is_stalled, ..run });
+            }
+            tx.put(&self.id, new);
+            Ok(())
+        };
         if progress == stored || Priority::Background.run(self.flocks.transact(store)).await.is_ok()
         {
             *noted = Some(progress);

@@ -247,7 +247,7 @@ fn doubt(flock: &mut Flock) -> Job {
 /// No node has this name, so the first link node to come up takes the job over.
 fn unassigned() -> Run {
     let runner = Name::new(format!("nobody-{}", &random_id()[..16])).expect("a valid name");
-    Run { runner, fence: 0, queue: None, priority: Default::default() }
+    Run { runner, fence: 0, queue: None, priority: Default::default(), is_stalled: false }
 }
 
 /// How far the site's nodes have reported, if it is in `epoch`.

@@ -28,7 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(3);
 
 /// What a command would make of a project's schedule.
 pub struct Proposal {
-    known: Option<ProjectChoice>,
+    known: ProjectChoice,
     next: ProjectSchedule,
     /// In words. They are not counted if the request allows any.
     pub deletes: Option<String>,
@@ -48,8 +48,8 @@ impl Proposal {
         is_trial: bool,
     ) -> Result<Self> {
         let read = |tx: Txn| async move {
-            let known = tx.get::<ProjectSchedule>(project).await?.map(|it| it.choice);
-            let choice = request.choice(known.as_ref(), &flocks.name)?;
+            let known = choice(&tx, project).await?;
+            let choice = request.choice(Some(&known), &flocks.name)?;
             require_standby(flocks, &tx, &choice).await.map(|()| (known, choice))
         };
         let (known, choice) = flocks.transact(read).await?;
@@ -77,7 +77,7 @@ impl Proposal {
 
     /// The flocks follow with the next [`spread`].
     pub async fn record(&self, flocks: &Flocks, tx: &Txn, project: &Name) -> Result<()> {
-        if tx.get::<ProjectSchedule>(project).await?.map(|it| it.choice) != self.known {
+        if choice(tx, project).await? != self.known {
             let text = format!("project {project}'s schedule changed just now; try again");
             return Err(Error::Unavailable(text));
         }
@@ -163,7 +163,13 @@ pub async fn spread(flocks: &Flocks, only: Option<&Name>) -> Result<bool> {
             Some(outcome) => is_through = is_through.and(outcome),
             None => {
                 let done = ProjectSchedule { counted: BTreeSet::new(), ..project.clone() };
-                replace(flocks, name, Some(project), Some(&done)).await?;
+                // A lifted choice is kept only while it stops a flock here from lending its schedule.
+                let lends = |(flock, plan): &(&Flock, _)| {
+                    !project.is_owed_to(flock, *plan)
+                        && ProjectSchedule::lent_by(flock, *plan).is_some()
+                };
+                let stays = done.choice != ProjectChoice::Lifted || members.iter().any(lends);
+                replace(flocks, name, Some(project), stays.then_some(&done)).await?;
             }
         }
     }

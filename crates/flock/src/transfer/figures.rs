@@ -55,7 +55,8 @@ async fn ask(runner: &Runner) -> Stats {
 
 pub fn count(progress: &mut Progress, stats: Stats, job: &Job<Incoming>) {
     if std::mem::take(&mut progress.is_untallied) {
-        progress.untallied_bytes = Some(progress.stats.link_bytes + job.task.memory_bytes.unwrap_or(0));
+        progress.untallied_bytes =
+            Some(progress.stats.link_bytes + job.task.memory_bytes.unwrap_or(0));
     }
     // A link node that restarts forgets its last few.
     if stats.link_bytes >= progress.stats.link_bytes {

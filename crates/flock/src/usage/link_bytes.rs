@@ -76,7 +76,10 @@ pub(super) async fn keep(tx: &Txn, site: &Name, tallies: &[Tally]) -> Result<()>
 /// Brings a month's records up to now, as far as this site's link nodes and its partners answer.
 pub async fn refresh(flocks: &Flocks, month: Month) {
     let months = [month];
-    _ = tokio::join!(timeout(STORE_TIMEOUT, flocks.link.store_tallies()), ask_partners(flocks, &months));
+    _ = tokio::join!(
+        timeout(STORE_TIMEOUT, flocks.link.store_tallies()),
+        ask_partners(flocks, &months)
+    );
 }
 
 pub async fn add(tx: &Txn, month: Month, all: &mut Accrued) -> Result<()> {
@@ -113,7 +116,8 @@ pub async fn follow(flocks: Flocks) {
         let sent = Some(sent[Class::Boot as usize] + sent[Class::Bulk as usize]);
         if sent != answered_at {
             let now = Timestamp::now();
-            let mut months = vec![Month::of(now - SignedDuration::from_hours(28 * 24)), Month::of(now)];
+            let mut months =
+                vec![Month::of(now - SignedDuration::from_hours(28 * 24)), Month::of(now)];
             months.dedup();
             let is_answered = Priority::Background.run(ask_partners(&flocks, &months)).await;
             answered_at = sent.filter(|_| is_answered);

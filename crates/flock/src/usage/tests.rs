@@ -59,7 +59,7 @@ async fn a_clock_that_is_days_wrong_adds_one_gap_and_stops_nothing() {
 }
 
 #[tokio::test]
-async fn a_jobs_bytes_count_once_before_and_after_it_is_pruned() {
+async fn an_earlier_releases_jobs_bytes_count_once_before_and_after_it_is_pruned() {
     let west = metered().await;
     let (flocks, id) = (&west.flocks, "east-1");
     let task = r#"{"from": "east", "disks_only": false, "round": 1, "reached": "committed"}"#;
@@ -67,9 +67,16 @@ async fn a_jobs_bytes_count_once_before_and_after_it_is_pruned() {
     let mut job = Job::new(&name("east"), &flock("shop"), Task::Receive(task));
     (job.id, job.created, job.ended) = (id.into(), start(), Some(start()));
     job.outcome = Some(Outcome::Done);
-    let mut progress = Progress::default();
-    progress.stats.link_bytes = 1000;
+    let progress = r#"{"stats": {"link_bytes": 1000, "chunks_sent": 1, "chunks_sent_again": 0}}"#;
+    let mut progress: Progress = serde_json::from_str(progress).unwrap();
     flocks.catalog().put(id, &job).await.unwrap();
+    flocks.catalog().put(id, &progress).await.unwrap();
+    assert_eq!(acme(&west, None).await.link_received_bytes, Some(1000));
+
+    // What it brings from now on is in a tally.
+    let stats = link::Stats { link_bytes: 5000, ..progress.stats };
+    let received = flocks.transact(|tx| async move { Job::load(&tx, id).await }).await.unwrap();
+    crate::transfer::figures::count(&mut progress, stats, &received);
     flocks.catalog().put(id, &progress).await.unwrap();
     assert_eq!(acme(&west, None).await.link_received_bytes, Some(1000));
 
@@ -79,4 +86,19 @@ async fn a_jobs_bytes_count_once_before_and_after_it_is_pruned() {
     assert_eq!(acme(&west, None).await.link_received_bytes, Some(1000));
     Meter(flocks).take_reading(|| start() + MINUTE).await.unwrap();
     assert_eq!(acme(&west, None).await.link_received_bytes, Some(1000));
+}
+
+#[tokio::test]
+async fn a_partners_running_totals_count_once_however_often_and_late_they_are_told() {
+    let west = metered().await;
+    for (id, bytes, total) in
+        [(1, 500, 500), (1, 700, 700), (1, 700, 700), (1, 600, 700), (2, 50, 750)]
+    {
+        let (month, from) = (Month::of(start()).to_string(), format::Fingerprint::of_data(b"west"));
+        let told = serde_json::json!([{ "id": id, "month": month, "from": from, "bytes": { "acme": bytes } }]);
+        let told: &Vec<_> = &serde_json::from_value(told).unwrap();
+        let keep = |tx: Txn| async move { link_bytes::keep(&tx, &name("east"), told).await };
+        west.flocks.transact(keep).await.unwrap();
+        assert_eq!(acme(&west, None).await.link_sent_bytes, Some(total));
+    }
 }

@@ -124,7 +124,13 @@ impl Link {
         bytes: Bytes,
         is_urgent: bool,
     ) -> Result<Bytes, LinkError> {
-        let post = Post { site: site.clone(), host: host.clone(), project: project.clone(), is_urgent, bytes };
+        let post = Post {
+            site: site.clone(),
+            host: host.clone(),
+            project: project.clone(),
+            is_urgent,
+            bytes,
+        };
         self.crew.call_any(site, Class::Bulk, rand::random(), &post).await
     }
 }
@@ -159,7 +165,10 @@ impl Courier {
         handle(wan, &courier, |courier, call, deliver| courier.deliver(call, deliver));
     }
 
-    async fn post(&self, Post { site, host, project, is_urgent, bytes }: Post) -> Result<Bytes, LinkError> {
+    async fn post(
+        &self,
+        Post { site, host, project, is_urgent, bytes }: Post,
+    ) -> Result<Bytes, LinkError> {
         let pairing = self.node.pairing(&site).await?;
         let (remote, from, parcel) = (pairing.remote()?, &self.site_name, rand::random());
         let (down, parts) =

@@ -120,9 +120,8 @@ impl LinkNode {
                     gone.dispatcher.close();
                 }
                 for site in paired.values() {
-                    let pairing = pairings
-                        .entry(site.name.clone())
-                        .or_insert_with(|| self.pair(site));
+                    let pairing =
+                        pairings.entry(site.name.clone()).or_insert_with(|| self.pair(site));
                     pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index);
                     let cap = site.cap_bits_per_s.map(|bits| bits.max(1) as f64 / 8.0);
                     pairing.dispatcher.change(|schedule, _| schedule.credits.cap_bytes_per_s = cap);

@@ -64,7 +64,8 @@ impl Counter {
         if std::mem::take(is_stored) {
             let month = Timestamp::now().strftime("%Y-%m").to_string();
             if month != tally.month {
-                *tally = Tally { id: rand::random(), month, from: tally.from, bytes: BTreeMap::new() };
+                *tally =
+                    Tally { id: rand::random(), month, from: tally.from, bytes: BTreeMap::new() };
             }
         }
         *tally.bytes.entry(project.clone()).or_default() += bytes;
