@@ -6,6 +6,6 @@
 
 **Cause.** Each stop overwrote the time of the last, and a restart kept nothing.
 
-**Fix.** A restart adds its outage to the move, whose downtime is the sum.
+**Fix.** A restart adds its outage to the move, whose downtime is the sum. A plan adds those of a flock's earlier attempts.
 
 **Test.** The case of this name.

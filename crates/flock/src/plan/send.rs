@@ -120,6 +120,9 @@ async fn begin_move(turn: &Turn, asked: &MoveRequest, seen: &Flock) -> Result<()
         let flock = Flock::find_of(&tx, &item.flock, &item.lineage).await?.filter(is_as_seen);
         let flock = flock.ok_or_else(|| Error::Unavailable("it has just changed".into()))?;
         item.was_running = flock.mode().is_some();
+        item.figures.earlier_downtime_s =
+            item.figures.with_earlier_downtime(item.figures.downtime_s);
+        item.figures.downtime_s = None;
         item.note = (asked.live && !request.live && item.was_running)
             .then(|| "its guests could not be moved live, so they boot".into());
         flocks.put_off_if_busy(&tx, &item.flock.project).await?;
@@ -226,7 +229,9 @@ async fn settle(turn: &Turn, ready_patience: Option<Duration>) -> Result<Option<
     let progress = flocks.catalog().get::<Progress>(id).await?.unwrap_or_default();
     turn.note(|Item { figures, .. }| {
         figures.snapshot = job.snapshot.clone();
-        figures.downtime_s = job.downtime_s.map(|seconds| seconds + unready.as_secs_f64());
+        let undone = move_of(&job).map(|it| it.down_before).filter(|time| !time.is_zero());
+        let seconds = job.downtime_s.or(undone.map(|time| time.as_secs_f64()));
+        figures.downtime_s = seconds.map(|seconds| seconds + unready.as_secs_f64());
         (figures.logical_bytes, figures.link_bytes) =
             (job.logical_bytes, progress.stats.link_bytes);
     });

@@ -199,6 +199,9 @@ pub struct Figures {
     pub link_bytes: u64,
     pub earlier_link_bytes: u64,
     pub downtime_s: Option<f64>,
+    /// Of earlier moves, which stopped the guests and started them again at the source.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub earlier_downtime_s: Option<f64>,
     pub work_lost_s: Option<f64>,
     /// In a failover, the age of this site's copy when the flock was listed.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -206,6 +209,12 @@ pub struct Figures {
     /// In a failover, how many VMs that copy has.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vms: Option<u32>,
+}
+
+impl Figures {
+    pub fn with_earlier_downtime(&self, seconds: Option<f64>) -> Option<f64> {
+        seconds.into_iter().chain(self.earlier_downtime_s).reduce(|a, b| a + b)
+    }
 }
 
 impl Item {
