@@ -31,7 +31,7 @@ By its own date it is the last of hour 9, and stays at least as long as a snapsh
 
 ## The cost
 
-A skipped turn rewrites the flock's record and not only the schedule's, at both sites. The number of commits is the same. The record has about 400 bytes for each snapshot.
+A skipped turn rewrites the flock's record and not only the schedule's, at both sites. That record grows with the flock's snapshots. By reading, the turn makes no more commits than before. Its time has not been measured again: `bench/turns.py` does that.
 
 ## The older cases on the path for many
 
