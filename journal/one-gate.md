@@ -38,6 +38,10 @@ A site with no partner reads the pulse without writing it, so its first pairing 
 | Every listed site, directly | Any chain of sites would need an operator after each restart |
 | **Every listed site but former partners, through the sites between** | Chosen. Former partners refuse to take a flock from a site that they have parted from |
 
+My first version waited for such a site even when plain unpairings had left no way to it, so each restart held the flocks with every site up. A tester (a model) found that within minutes.
+"No way" is now an answer, unless a site on the way has given one up or may have forgotten a pairing. In return `promote --force` is refused where it gets the same answer about the home.
+If the site between is down at that moment, the promotion goes ahead unheard, and that is in the limits. Refusing it too would stop a promotion at the far end of a chain in the very disaster that it is for.
+
 ## What no rule can prevent
 
 **A guest that ran on.** A host whose link nodes or catalog are down sees what a host behind a cut link sees. To prevent a second writer there it must stop confirming writes whenever the standby is silent for 8 s,

@@ -37,9 +37,11 @@ def trial(sites, control):
     if is_promoted or "`site pair east west`" not in str(said):
         return False, f"the promotion said: {said}"
     sites.run("site", "pair", "east", "west")
-    sites.attempt("promote", "east:stayer", "--force")  # In the control it may be confirmed by now.
-    if not until(lambda: sites.run("launch", "east:stayer", "--disks-only"), 60):
-        return False, f"the flock that stayed does not launch: {sites.run('job', 'ls', 'east')}"
+    if control:  # The node knows its pairings, so the flock is confirmed with no command.
+        need(lambda: sites.run("launch", "east:stayer", "--disks-only"), 60, "the confirmation")
+    else:
+        sites.run("promote", "east:stayer", "--force")
+        sites.run("launch", "east:stayer", "--disks-only")
     is_launched, reply = sites.attempt("launch", "east:shop", "--disks-only")
     return not is_launched, f"the launch of the flock that left said: {reply}"
 

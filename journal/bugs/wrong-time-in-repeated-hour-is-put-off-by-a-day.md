@@ -7,3 +7,5 @@
 **Fix.** Both are.
 
 **Test.** The case of this name.
+
+The fix left one case, which CI met by running at 23:41: if the repeated hour spans midnight, tomorrow's earlier instant can be past. Both of tomorrow's are now tried too, and a unit test has that case.

@@ -51,11 +51,10 @@ impl Moment {
         };
         let day = zone.to_datetime(start).date();
         // When summer time ends, the clock shows it twice.
-        let today = zone.to_ambiguous_timestamp(day.to_datetime(time));
-        match [today.compatible()?, today.later()?].into_iter().find(|time| *time > start) {
-            Some(time) => Ok(time),
-            None => zone.to_timestamp(day.tomorrow()?.to_datetime(time)),
-        }
+        let shown = |day: jiff::civil::Date| zone.to_ambiguous_timestamp(day.to_datetime(time));
+        let (today, tomorrow) = (shown(day), shown(day.tomorrow()?));
+        let first = [today.compatible()?, today.later()?, tomorrow.compatible()?];
+        first.into_iter().find(|time| *time > start).map_or_else(|| tomorrow.later(), Ok)
     }
 }
 
@@ -71,6 +70,14 @@ pub fn past(text: &str) -> Result<Timestamp, &'static str> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_repeated_hour_that_spans_midnight_gives_no_past_time() {
+        let zone = TimeZone::posix("WIN0SUM,189,10/00:31").unwrap();
+        let start = "2027-01-10T23:41Z".parse().unwrap();
+        let time = Moment::to_come("00:01").unwrap().after(start, zone).unwrap();
+        assert_eq!(time, "2027-01-11T00:01Z".parse().unwrap());
+    }
 
     #[test]
     fn a_time_of_day_is_the_next_after_the_start() {

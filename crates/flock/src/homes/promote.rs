@@ -13,7 +13,7 @@ use crate::flocks::{Once, optional_name};
 use crate::guests::vms;
 use crate::handover::{Standing, Term};
 use crate::homes::inquiry::{self, Finding, Inquiry, update_trace};
-use crate::homes::{comeback, outbid, pulse, retraction};
+use crate::homes::{comeback, outbid, pulse, relay, retraction};
 use crate::pairing::detour::Route;
 use crate::pairing::partner;
 use crate::pairing::unpair::parting;
@@ -40,7 +40,7 @@ impl Flocks {
         let once =
             Once::new("promote", key, &request, request.request_id.as_ref())?.despite_quota();
         let homeless = &match request.force {
-            true => None,
+            true => Box::pin(self.require_way_from_home(key, &once)).await.map(|()| None)?,
             false => Box::pin(self.require_homeless(key, &once)).await?,
         };
         let unfoldable = &self.fold_for_promotion(key).await?;
@@ -89,6 +89,28 @@ impl Flocks {
              hear of the promotion; `site pair {me} {site}`, or `site unpair {me} {site} --force` if it \
              is gone for good"
         )))
+    }
+
+    /// The same for a home that this site was never paired with, which asks through the sites between.
+    async fn require_way_from_home(&self, key: &Key, once: &Once) -> Result<()> {
+        let look = |tx: Txn| async move {
+            let Some(flock) = Flock::find(&tx, key).await? else { return Ok(None) };
+            let home = &flock.standing.term.home;
+            let is_stranger = pulse::rivals(&tx, &self.name).await?.contains(home)
+                && tx.get::<PairedSite>(home).await?.is_none()
+                && !deletion::is_deleted(&tx, &flock).await?
+                && once.earlier::<Restored>(&tx).await?.is_none();
+            Ok(is_stranger.then(|| home.clone()))
+        };
+        match self.transact(look).await? {
+            Some(home) if relay::is_parted(self, &home).await => Err(Error::Conflict(format!(
+                "{key} last lived at site {home}, to which no pairing leads, and which would never hear \
+                 of the promotion; `site pair {me} {home}`, or `site unpair {me} {home} --force` if it is \
+                 gone for good",
+                me = self.name
+            ))),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) async fn fold_for_promotion(&self, key: &Key) -> Result<Unfoldable> {

@@ -245,6 +245,8 @@ async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived()
         lab.plan().members().into_iter().filter(|node| node.site == Side::West).collect();
     west.iter().try_for_each(|node| lab.kill(&node.name))?;
     try_join_all(west.iter().map(|node| lab.start(&node.name))).await?;
+    let resume = async || run(lab, "site resume west --force").await;
+    lab::wait::until("the restarted site", lab::harness::PATIENCE, resume).await?;
     for uri in &uris {
         let connect = async || Ok(nbd::Client::connect(uri).await?);
         lab::wait::until("the disks", lab::harness::PATIENCE, connect).await?;

@@ -9,8 +9,9 @@ use std::collections::{BTreeSet, HashSet};
 use format::Name;
 
 use super::*;
-use crate::outage::{BEAT_PERIOD, Pulse};
+use crate::outage::{self, BEAT_PERIOD, Pulse};
 
+const SECOND: Duration = Duration::from_secs(1);
 const END: Time = Duration::from_secs(24);
 
 /// A guard to leave out, to show that the search notices.
@@ -21,8 +22,8 @@ enum Without {
     EndingTheWord,
     /// West counts the time in which it was paused itself.
     OwnGaps,
-    /// East takes a restart for a gap like any other, and measures it.
-    AskingAfterEachRestart,
+    /// It counts silence from before the word.
+    WaitingAfterTheWord,
 }
 
 /// At most so many of each.
@@ -31,6 +32,8 @@ struct Faults {
     outages: u8,
     cuts: u8,
     pauses: u8,
+    /// East's outages end its link node. Otherwise that is only paused, and measures the gap.
+    is_restart: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -45,16 +48,19 @@ enum Link {
 struct World {
     left: Faults,
     link: Link,
-    is_east_down: bool,
-    /// Its link node has started since the last beat.
-    has_restarted: bool,
+    /// For how long, up to the gap that east is sure to notice.
+    east_down: Option<Duration>,
     last_beat: Time,
+    /// Its link node has started since then.
+    has_restarted: bool,
     must_ask: bool,
     is_west_paused: bool,
     silence: Option<Silence>,
     returns: u64,
     word: Option<Word>,
     is_promoted: bool,
+    /// East has been back within that gap, between the word and the promotion, which no rule covers for a pause behind a cut.
+    was_brief: bool,
 }
 
 impl World {
@@ -62,8 +68,15 @@ impl World {
     fn choices(self, now: Time) -> Vec<Self> {
         let events: [fn(Self, Time) -> Option<Self>; 6] = [
             |mut it, _| {
-                (it.is_east_down, it.has_restarted) = (!it.is_east_down, true);
-                it.left.outages = it.left.outages.checked_sub(it.is_east_down.into())?;
+                match it.east_down.take() {
+                    Some(time) => {
+                        it.has_restarted = it.left.is_restart;
+                        it.was_brief |=
+                            it.word.is_some() && !it.is_promoted && time < outage::GAP_MAX
+                    }
+                    None => it.east_down = Some(Duration::ZERO),
+                }
+                it.left.outages = it.left.outages.checked_sub(it.east_down.is_some().into())?;
                 Some(it)
             },
             |it, _| it.toggle(Link::Cut),
@@ -75,7 +88,7 @@ impl World {
             },
             |it, now| it.silence.is_none().then(|| Self { silence: Some(Silence::new(now)), ..it }),
             |it, now| {
-                let may = it.word.is_none() && it.is_east_down && !it.is_west_paused;
+                let may = it.word.is_none() && it.east_down.is_some() && !it.is_west_paused;
                 let word = Some(Word { returns: it.returns, given: Some(now) });
                 (may && it.silence.is_some()).then_some(Self { word, ..it })
             },
@@ -93,15 +106,15 @@ impl World {
     }
 
     /// Returns whether east writes.
-    fn run_east(&mut self, now: Time, partners: &BTreeSet<Name>, without: Without) -> bool {
-        if self.is_east_down {
+    fn run_east(&mut self, now: Time, partners: &BTreeSet<Name>) -> bool {
+        if let Some(time) = &mut self.east_down {
+            *time = outage::GAP_MAX.min(*time + SECOND);
             return false;
         }
         let has_restarted = std::mem::take(&mut self.has_restarted);
         if has_restarted || now >= self.last_beat + BEAT_PERIOD {
-            let vouches = !has_restarted || without == Without::AskingAfterEachRestart;
             let mut pulse = Pulse::default();
-            pulse.beat(vouches.then(|| now - self.last_beat), partners);
+            pulse.beat((!has_restarted).then(|| now - self.last_beat), partners);
             (self.last_beat, self.must_ask) = (now, self.must_ask || !pulse.unheard.is_empty());
         }
         if self.must_ask && self.link != Link::Cut && !self.is_west_paused && !self.is_promoted {
@@ -121,11 +134,12 @@ impl World {
         }
         let word = self.word.map(|word| match without {
             Without::EndingTheWord => Word { returns: self.returns, ..word },
+            Without::WaitingAfterTheWord => Word { given: None, ..word },
             _ => word,
         });
         // An answer takes a while, so the site can have come back since the last.
         let is_down = word.is_some_and(|word| silence.is_down(word, now));
-        if !self.is_east_down && self.link == Link::Open {
+        if self.east_down.is_none() && self.link == Link::Open {
             silence.hear_able(Time::ZERO, now);
         }
         is_down
@@ -135,6 +149,7 @@ impl World {
 #[derive(Default)]
 struct Found {
     has_two_writers: bool,
+    has_two_unexcused: bool,
     /// From the word to a promotion.
     least_wait: Option<Duration>,
 }
@@ -144,20 +159,22 @@ fn search(left: Faults, without: Without) -> Found {
     let mut worlds = HashSet::from([World {
         left,
         link: Link::Open,
-        is_east_down: false,
-        has_restarted: false,
+        east_down: None,
         last_beat: Time::ZERO,
+        has_restarted: false,
         must_ask: false,
         is_west_paused: false,
         silence: None,
         returns: 0,
         word: None,
         is_promoted: false,
+        was_brief: false,
     }]);
     for now in (1..=END.as_secs()).map(Time::from_secs) {
         for mut world in std::mem::take(&mut worlds).into_iter().flat_map(|it| it.choices(now)) {
-            if world.run_east(now, partners, without) && world.is_promoted {
+            if world.run_east(now, partners) && world.is_promoted {
                 found.has_two_writers = true;
+                found.has_two_unexcused |= !world.was_brief;
                 continue;
             }
             if !world.is_promoted && world.run_west(now, without) {
@@ -173,20 +190,31 @@ fn search(left: Faults, without: Without) -> Found {
 }
 
 #[test]
-fn a_site_that_was_down_at_the_word_never_writes_beside_its_standby() {
-    let faults = Faults { outages: 1, cuts: 1, pauses: 0 };
+fn a_site_that_stays_down_for_its_failover_or_a_whole_gap_never_writes_beside_its_standby() {
+    let faults = Faults { outages: 1, cuts: 1, pauses: 0, is_restart: false };
     let found = search(faults, Without::Nothing);
-    assert!(!found.has_two_writers);
+    assert!(!found.has_two_unexcused);
+    assert!(found.has_two_writers, "the manual's limit of a brief pause behind a cut has gone");
     assert_eq!(found.least_wait, Some(PATIENCE));
-    for without in [Without::EndingTheWord, Without::AskingAfterEachRestart] {
-        assert!(search(faults, without).has_two_writers, "{without:?}");
+    for without in [Without::EndingTheWord, Without::WaitingAfterTheWord] {
+        assert!(search(faults, without).has_two_unexcused, "{without:?}");
     }
 }
 
 #[test]
-fn with_the_link_up_no_outage_is_too_brief() {
-    let faults = Faults { outages: 1, cuts: 0, pauses: 1 };
+fn no_restart_is_too_brief_even_behind_a_cut() {
+    let faults = Faults { outages: 1, cuts: 1, pauses: 0, is_restart: true };
     assert!(!search(faults, Without::Nothing).has_two_writers);
-    assert!(!search(Faults { outages: 2, pauses: 0, ..faults }, Without::Nothing).has_two_writers);
-    assert!(search(faults, Without::OwnGaps).has_two_writers);
+    assert!(search(faults, Without::EndingTheWord).has_two_writers);
+}
+
+#[test]
+fn with_the_link_up_no_outage_is_too_brief() {
+    for is_restart in [false, true] {
+        let faults = Faults { outages: 1, cuts: 0, pauses: 1, is_restart };
+        assert!(!search(faults, Without::Nothing).has_two_writers);
+        let twice = Faults { outages: 2, pauses: 0, ..faults };
+        assert!(!search(twice, Without::Nothing).has_two_writers);
+        assert!(is_restart || search(faults, Without::OwnGaps).has_two_writers);
+    }
 }
