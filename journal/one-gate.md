@@ -55,5 +55,11 @@ world in which east simply died, where it must fail over. The word "gone for goo
 - Each launch of a VM makes two calls to a link node of its own site, one before it attaches and one before it starts. A guest that moves live makes none.
 - A site whose link nodes all restart behind a cut link, or while a site on its list is away, starts no flock that has a copy until that site answers or an operator runs `site resume --force`.
   Before, a gap under 7 s was free. That includes a standby that restarts after a failover, and an upgrade while the partner runs the other release. Guests that ran on are not touched.
-- Of 263 cases that restart nodes of paired sites, three needed that command.
+- Of the 2,700 or so tests, four cases and one Rust test needed that command. One restarts the destination of a move behind a cut, where the source could as well have failed it over.
 - A site with no partner reads a few records every 2 s.
+- What the two calls add to a launch has not been timed.
+
+## The simulation
+
+`comebacks` passed the seeds 500 to 559. With one fix taken out at a time, it found two writers at seed 2 (`brief-restart`), 0 (`stopped-clock`), 3 (`stranger-unasked`) and 0 (`untold-promotion`).
+It has no guests with memory, so it cannot find the interrupted live move. It missed a promotion at a restored site that had unpaired the home in 30 seeds, for a reason that I have not found.
