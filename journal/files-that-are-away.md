@@ -19,7 +19,7 @@ The identity is the device, the inode and its time of birth. A crowded node keep
 Any failure to look counts as a failure to confirm. It does not see a file that is overwritten in place.
 
 What follows differs, since each owner has something else to save from. A journal closes the segment, and the host or the janitor makes another from the open files.
-The catalog has all in memory, and writes it again. The store has neither, so it stops until its folder is back.
+The catalog has all in memory, and writes a deleted file again. At first it did so for a moved one too, and [made a new data folder](bugs/wrong-node-makes-an-empty-data-folder-in-place-of-one-that-is-away.md). The store has neither, so it stops until its folder is back.
 
 A check is one `statx`. By itself on ext4, at a load of 130, its median was 3.8 µs beside 247 µs for the `fdatasync` before it. A small flush makes three with its append, so it costs about 5% of one sync.
 I did not time whole flushes before and after.
@@ -39,6 +39,9 @@ No chunk is dropped until a checkpoint without its pack is durable. Otherwise a 
 
 A returned pack is copied rather than renamed into the log. Its deletions are out of turn: a start without it has said that such a chunk is here, and a writer has relied on that.
 For the same reason a start that finds a hole in the numbers makes a checkpoint at once. If two packs after the checkpoint have one number, all later ones are copied.
+
+A tester then found two more ways. A short copy of a pack keeps its name, so the list has lengths too. And another store's packs can have any number, so half of a salt now follows from a key of the store's.
+A field in the pack's first record would also do, but it can be damaged, and a name cannot. A pack whose damaged bytes are mended in place is still not noticed.
 
 ## A segment that is away
 

@@ -6,6 +6,6 @@
 
 **Cause.** It wrote through its descriptor. A first fix looked only at the count of links, which misses a folder that is moved, and stopped the voter with the only copy in its memory.
 
-**Fix.** Each sync checks the file's `Anchor`. A failure has the file written again from memory, as damage does. See [the decision](../files-that-are-away.md).
+**Fix.** Each sync checks the file's `Anchor`. A deleted file is written again from memory, as a damaged one is. See [the decision](../files-that-are-away.md).
 
 **Test.** The case of this name.

@@ -32,12 +32,19 @@ fn identity(found: &Metadata) -> Identity {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("{0} was deleted, moved or replaced under the running node")]
-struct Displaced(PathBuf);
+#[error("{path} was deleted, moved or replaced under the running node")]
+struct Displaced {
+    path: PathBuf,
+    is_nameless: bool,
+}
 
-/// Whether an [`Anchor`] has found another file at its path, or none.
-pub fn is_displaced(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|cause| cause.is::<Displaced>())
+fn displaced(error: &io::Error) -> Option<&Displaced> {
+    error.get_ref()?.downcast_ref()
+}
+
+/// Whether [`Anchor::sync`] has found its file to have no name left. One that was only moved can be put back.
+pub fn is_deleted(error: &io::Error) -> bool {
+    displaced(error).is_some_and(|it| it.is_nameless)
 }
 
 impl Anchor {
@@ -55,19 +62,24 @@ impl Anchor {
         match self.path.metadata() {
             Ok(found) if identity(&found) == self.identity => Ok(()),
             Err(error) if !matches!(error.kind(), NotFound | NotADirectory) => Err(error),
-            _ => Err(io::Error::other(Displaced(self.path.clone()))),
+            _ => Err(io::Error::other(Displaced { path: self.path.clone(), is_nameless: false })),
         }
     }
 
     /// Whether the path is known to lead to another file, or to none.
     pub fn has_left(&self) -> bool {
-        self.check().is_err_and(|error| is_displaced(&error))
+        self.check().is_err_and(|error| displaced(&error).is_some())
     }
 
     /// Makes the file's bytes durable where the next start will read them.
     pub fn sync(&self, file: &File) -> io::Result<()> {
         file.sync_data()?;
-        self.check()
+        self.check().map_err(|error| match file.metadata() {
+            Ok(found) if found.nlink() == 0 => {
+                io::Error::other(Displaced { path: self.path.clone(), is_nameless: true })
+            }
+            _ => error,
+        })
     }
 }
 
@@ -85,17 +97,18 @@ mod tests {
         fs::create_dir(&dir).unwrap();
         let file = File::create(path).unwrap();
         let anchor = Anchor::new(&file, path).unwrap();
-        let is_refused = || anchor.sync(&file).is_err_and(|error| is_displaced(&error));
+        let is_refused = || anchor.has_left() && anchor.sync(&file).is_err();
+        let is_gone = || anchor.sync(&file).is_err_and(|error| is_deleted(&error));
         anchor.sync(&file).unwrap();
 
         fs::rename(&dir, &away).unwrap();
-        assert!(is_refused());
+        assert!(is_refused() && !is_gone());
         fs::create_dir(&dir).unwrap();
         fs::copy(away.join("file"), path).unwrap();
         assert!(is_refused());
         fs::rename(away.join("file"), path).unwrap();
         anchor.sync(&file).unwrap();
         fs::remove_file(path).unwrap();
-        assert!(is_refused());
+        assert!(is_refused() && is_gone());
     }
 }

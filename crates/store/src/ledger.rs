@@ -74,10 +74,10 @@ pub struct Ledger {
     /// up to 0.9.0 stored nothing.
     #[serde(skip)]
     pub gaps: BTreeSet<Gap>,
-    /// The packs that the last checkpoint accounts for. They are stored after the gaps, where releases
+    /// The packs that the last checkpoint accounts for, with their lengths. They are stored after the gaps, where releases
     /// up to 0.10.0 stored nothing.
     #[serde(skip)]
-    pub listed: Option<BTreeSet<PackName>>,
+    pub listed: Option<BTreeMap<PackName, u32>>,
     /// Index entries and log bytes written since the last checkpoint.
     #[serde(skip)]
     pub unsaved: (u64, u64),

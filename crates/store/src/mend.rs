@@ -25,7 +25,7 @@ impl Node {
             if copied.flatten().is_some() {
                 tracing::error!(pack, "a pack was deleted or replaced, and has been put back");
             } else if self.ledger.lock().live_bytes(pack) == 0 {
-                self.disown_if_away(pack)?;
+                self.disown_if_away(pack, u32::MAX)?;
             } else {
                 tracing::error!(pack, "a pack is missing, and its chunks need repair");
                 gone.insert(pack);

@@ -246,7 +246,7 @@ impl Node {
     pub fn freeze(&self, ledger: &mut Ledger) {
         ledger.tidy();
         ledger.gaps = self.gaps.all();
-        ledger.listed = Some(self.packs.names());
+        ledger.listed = Some(self.packs.lengths());
         ledger.unsaved = (0, 0);
         self.index.freeze(ledger);
     }
@@ -285,7 +285,7 @@ impl Node {
         if self.index.get(id)?.is_none_or(|slot| slot.place != place) {
             return Ok(());
         }
-        self.disown_if_away(place.pack)?;
+        self.disown_if_away(place.pack, place.offset + place.bytes)?;
         if self.write([Edit::DropAt(id, place)].into_iter())? == [false] {
             tracing::warn!(%id, pack = place.pack, offset = place.offset, "dropped a damaged copy");
             self.report_lost(id);

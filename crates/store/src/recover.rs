@@ -16,6 +16,7 @@ use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
+use crate::origin::Origin;
 use crate::pack::{Gap, Packs, Place, Position, names_in, require_packs};
 use crate::recent::Latest;
 use crate::record::{Kind, Record};
@@ -48,8 +49,10 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
     let folder_lock = claim(dir)?;
     require_packs(dir)?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
-    let found = Found::sort(&names_in(&dir.join("packs"))?, ledger.as_ref());
-    let packs = Packs::open(&dir.join("packs"), |name| found.log.contains(&name))?;
+    let names = names_in(&dir.join("packs"))?;
+    let origin = Origin::open(dir, names.last().map_or(0, |(number, _)| *number));
+    let found = Found::sort(&names, ledger.as_ref(), origin);
+    let packs = Packs::open(&dir.join("packs"), origin, |name| found.log.contains(&name))?;
     _ = fs::remove_file(packs.draft_path());
     let gaps = Gaps::open(&dir.join("gaps"), ledger.iter().flat_map(|it| &it.gaps))?;
     let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs, &gaps), Ok)?;
@@ -82,8 +85,10 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         _folder_lock: folder_lock,
     };
     node.adjust_ballast();
+    let is_any_short = node.compare_lengths()?;
+    node.owes_checkpoint.fetch_or(is_any_short, std::sync::atomic::Ordering::SeqCst);
     replay(&node)?;
-    if found.is_out_of_turn || node.packs.has_strangers() {
+    if is_any_short || found.is_out_of_turn || node.packs.has_strangers() {
         if node.packs.has_strangers() {
             node.gaps.note_skipped_records();
         }
@@ -175,6 +180,11 @@ fn replay(node: &Node) -> Result<()> {
                 // Also that of a raise whose chunk lies in a gap.
                 ledger.highest_stamp = ledger.highest_stamp.max(record.entry.stamp);
                 let slot = slots.entry(record.entry.id).or_default();
+                // A deletion has its chunk's last stamp. So this one is from a pack that has been away.
+                if record.kind == Kind::Drop && slot.is_some_and(|it| it.stamp > record.entry.stamp)
+                {
+                    continue;
+                }
                 let old = std::mem::replace(slot, Slot::after(*slot, &record, place));
                 let written = Position { pack, offset: place.offset + place.bytes };
                 node.apply(&mut ledger, &record, old, Latest { slot: *slot, written });

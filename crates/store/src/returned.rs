@@ -4,7 +4,8 @@
 //! would then look dead if it returned. So each checkpoint lists the packs that it accounts for, and no
 //! chunk is dropped for a missing pack until a checkpoint has left that out. Any other pack in the folder
 //! is a *stranger*. It may hold any chunk, as a [gap](crate::gaps) may. Its chunks are copied to the end
-//! of the log, and only then is it deleted. See journal/files-that-are-away.md.
+//! of the log, and only then is it deleted. Checkpoints have each pack's length too, so the end of one
+//! that was cut short is a gap once it is back. See journal/files-that-are-away.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -18,6 +19,7 @@ use itertools::Itertools;
 
 use crate::ledger::Ledger;
 use crate::node::Node;
+use crate::origin::Origin;
 use crate::pack::{Gap, PackName, Place, Position, path_in, scan_file};
 use crate::record::{Kind, Record};
 use crate::{Error, Result, free_gradually};
@@ -38,23 +40,31 @@ pub struct Found {
 }
 
 impl Found {
-    pub fn sort(names: &BTreeSet<PackName>, ledger: Option<&Ledger>) -> Self {
+    pub fn sort(
+        names: &BTreeSet<PackName>,
+        ledger: Option<&Ledger>,
+        origin: Option<Origin>,
+    ) -> Self {
         let listed = ledger.and_then(|ledger| ledger.listed.as_ref());
         let last = ledger.map_or(0, |ledger| ledger.replay_from.pack);
-        let twice = BTreeSet::from_iter(names.iter().map(|(number, _)| *number).duplicates());
+        let is_own = |name: &PackName| origin.is_none_or(|origin| origin.may_have_made(*name));
+        let own = names.iter().filter(|name| is_own(name));
+        let twice = BTreeSet::from_iter(own.map(|(number, _)| *number).duplicates());
         // Then there are two logs, and nothing says which of the later packs continue this one.
         let is_forked = twice.last().is_some_and(|number| *number > last);
         let is_log = |name @ (number, _): &PackName| match listed {
-            Some(listed) if listed.contains(name) => true,
+            Some(listed) if listed.contains_key(name) => true,
+            _ if !is_own(name) => false,
             _ if *number > last => !is_forked,
             Some(_) => false,
             None => !twice.contains(number),
         };
         let log = BTreeSet::from_iter(names.iter().copied().filter(is_log));
-        let missing = Vec::from_iter(listed.into_iter().flatten().filter(|it| !names.contains(it)));
+        let listed_names = || listed.into_iter().flat_map(BTreeMap::keys);
+        let missing = Vec::from_iter(listed_names().filter(|it| !names.contains(it)));
         let later = log.iter().map(|(number, _)| *number).filter(|number| *number > last);
         Self {
-            highest_listed: listed.and_then(BTreeSet::last).map_or(0, |(number, _)| *number),
+            highest_listed: listed_names().next_back().map_or(0, |(number, _)| *number),
             lacks_listed: listed.is_none() || !missing.is_empty(),
             is_out_of_turn: missing.iter().any(|(number, _)| *number >= last)
                 || later.zip(last + 1..).any(|(number, due)| number != due),
@@ -75,8 +85,8 @@ struct Reading {
 }
 
 impl Node {
-    /// Call this before dropping a chunk that did not read from this pack.
-    pub fn disown_if_away(&self, pack: u32) -> Result<()> {
+    /// Call this before dropping a chunk that did not read from this pack, before `end`.
+    pub fn disown_if_away(&self, pack: u32, end: u32) -> Result<()> {
         self.log.require_folder()?;
         let _alone = self.checkpointing.lock();
         if self.log.is_open(pack) {
@@ -88,11 +98,48 @@ impl Node {
         if self.packs.forget_if_away(pack)? {
             self.owes_checkpoint.store(true, SeqCst);
         }
-        if self.owes_checkpoint.load(SeqCst) && self.packs.bytes(pack) == 0 {
+        if let Some(bytes) = self.packs.other_length(pack).filter(|it| *it < self.packs.bytes(pack))
+        {
+            self.packs.set_length(pack, bytes);
+            self.owes_checkpoint.store(true, SeqCst);
+        }
+        if self.owes_checkpoint.load(SeqCst) && self.packs.bytes(pack) < end {
             self.checkpoint()?;
             self.owes_checkpoint.store(false, SeqCst);
         }
         Ok(())
+    }
+
+    /// Notes what a closed pack has gained as a gap.
+    pub fn notice_growth(&self, pack: u32) -> Result<()> {
+        if self.log.is_open(pack) || self.packs.other_length(pack).is_none() {
+            return Ok(());
+        }
+        // It may be one that is just being opened.
+        let _writers = self.writers.lock();
+        let start = self.packs.bytes(pack);
+        match self.packs.other_length(pack).filter(|end| *end > start && !self.log.is_open(pack)) {
+            Some(end) => {
+                self.gaps.note(Gap { pack, start, end }).map(|()| self.packs.set_length(pack, end))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The same at a start, before the replay. Returns whether any pack has lost its end instead.
+    pub fn compare_lengths(&self) -> Result<bool> {
+        let (ledger, mut is_any_short) = (self.ledger.lock(), false);
+        for (name @ (pack, _), end) in self.packs.lengths() {
+            let Some(&start) = ledger.listed.as_ref().and_then(|it| it.get(&name)) else {
+                continue;
+            };
+            let is_replayed = Position { pack, offset: start } >= ledger.replay_from;
+            if start < end && end < u32::MAX && !is_replayed {
+                self.gaps.note(Gap { pack, start, end })?;
+            }
+            is_any_short |= end < start;
+        }
+        Ok(is_any_short)
     }
 
     pub fn take_in_strangers(&self) -> Result<()> {

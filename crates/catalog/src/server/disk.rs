@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use files::{is_displaced, is_unreadable};
+use files::{is_deleted, is_unreadable};
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
@@ -120,7 +120,7 @@ impl DiskError {
     pub fn endangers_the_file(&self) -> bool {
         self.is_damage()
             || self.failed_read().is_some()
-            || matches!(self, Self::Database(redb::Error::Io(error)) if is_displaced(error))
+            || matches!(self, Self::Database(redb::Error::Io(error)) if is_deleted(error))
     }
 
     fn failed_read(&self) -> Option<&io::Error> {

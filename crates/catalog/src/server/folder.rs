@@ -99,6 +99,8 @@ fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
 
 /// Replaces the folder's catalog in one step.
 pub fn rewrite(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
+    // The data folder may only be away, and no other is made in its place.
+    fs::metadata(dir.parent().unwrap_or(dir)).map_err(|error| storage_error(dir, error))?;
     prepare(dir, DATABASE, |scratch| create(scratch, updates))
 }
 

@@ -10,7 +10,7 @@ use site::Hold;
 
 use super::destination::{Event, Stage};
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use super::{dependents, incoming, live, prepare, recheck, room};
+use super::{dependents, incoming, live, prepare, recheck, room, second_copy};
 use crate::handover::{Arrival, Ask, Standing};
 use crate::homes::promote::latest_term;
 use crate::pairing::partner;
@@ -220,6 +220,7 @@ async fn apply(
         let networks = network::lack_of_networks(flocks, tx, &taking, &flock, cargo);
         refusal = lack_of_hosts(flocks)?.or(networks.await?);
         refusal = refusal.or(prepare::lack_of_seats(flocks, &taking, &flock, cargo).await);
+        refusal = refusal.or(Box::pin(second_copy::lack(flocks)).await);
         let replaces_round = cargo.round > job.task.round && job.task.is_round_unfinished();
         if refusal.is_none() && replaces_round && dependents::exist(tx, &job).await? {
             refusal = Some(Error::Conflict(format!(
@@ -357,7 +358,7 @@ pub async fn obstacle(
             "site {site} is still ending an earlier job on {key}"
         )));
     }
-    match lack_of_hosts(flocks)? {
+    match lack_of_hosts(flocks)?.or(Box::pin(second_copy::lack(flocks)).await) {
         None => lack_of_room().await,
         refusal => Ok(refusal),
     }

@@ -12,7 +12,7 @@ use super::exchange::{Exchange, HEARD_AGE_MAX};
 use super::source::{Effect, Event};
 use super::timing::{FINISH_PATIENCE, between};
 use super::wire::Report;
-use super::{begin, live};
+use super::{begin, live, second_copy};
 use crate::guests::stop::end_if_folded;
 use crate::guests::{memory, vms};
 use crate::handover::Departure;
@@ -58,6 +58,14 @@ async fn take_step(exchange: &Exchange<'_>, job: &Sent) -> Result<()> {
         (Some(why), None) if !is_winding_up => return sever(runner, why).await,
         (Some(Severed::Unpaired), Some(_)) => return leave(runner).await,
         _ => {}
+    }
+    let may_stop_guests =
+        matches!(task.step, Step::Begin | Step::Stopping) && task.moving.is_some();
+    if may_stop_guests
+        && task.ending.is_none()
+        && let Some(refusal) = Box::pin(second_copy::lack(&runner.flocks)).await
+    {
+        return Err(refusal);
     }
     match (task.step, &task.moving) {
         (Step::Begin, moving) => begin::round(runner, &task.to, moving.as_ref())

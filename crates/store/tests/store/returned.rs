@@ -108,3 +108,39 @@ fn a_store_does_not_start_without_its_folder_of_packs() {
     fs::rename(away, packs).unwrap();
     assert_holds(&open(&dir), 0..5);
 }
+
+#[test]
+fn the_end_of_a_pack_that_was_cut_short_is_taken_in_when_it_returns() {
+    for (is_indexed, returns_at_start) in [(false, true), (true, true), (true, false)] {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(&dir);
+        store.put(&chunks(0..20), 1).unwrap();
+        if is_indexed {
+            store.expire_seals(0).unwrap();
+        }
+        drop(store);
+        let pack = &files(dir.path().join("packs"))[0];
+        let whole = fs::read(pack).unwrap();
+        fs::write(pack, &whole[..whole.len() * 9 / 10]).unwrap();
+        let store = open(&dir);
+        store.put(&chunks(20..21), 1).and_then(|()| store.expire_seals(0)).unwrap();
+        assert_eq!(store.have(&ids(19..20), 1).unwrap(), [false]);
+
+        let running = Some(store).filter(|_| !returns_at_start);
+        fs::write(pack, whole).unwrap();
+        wait_until_held(&running.unwrap_or_else(|| open(&dir)), 0..21);
+    }
+}
+
+#[test]
+fn another_stores_deletions_are_not_replayed() {
+    let (other, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    open(&other).put(&chunks(0..1), 1).unwrap();
+    let store = open(&other);
+    store.put(&chunks(1..2), 1).and_then(|()| store.discard(&ids(0..1))).unwrap();
+    drop(store);
+    open(&dir).put(&chunks(0..1), 1).unwrap();
+    let pack = files(other.path().join("packs")).remove(1);
+    fs::copy(&pack, dir.path().join("packs").join(pack.file_name().unwrap())).unwrap();
+    wait_until_held(&open(&dir), 0..2);
+}
