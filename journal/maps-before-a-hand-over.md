@@ -46,7 +46,7 @@ I did not measure a flock of 3 TB.
 
 | Fault | Options | Choice |
 |---|---|---|
-| The wait ended after 4 s, though bytes were arriving | Drop the time-out. But the launch holds the flock's lock, so a cut link would block `stop` and `salvage`. Or keep the launch from the source alone. I built that, and the case still failed: `move` follows the job at both sites | The launch is recorded after 4 s as before, with a note that pages are awaited. The job counts as launched once they have come or the source is silent, and the fetch goes on through a silence |
+| The wait ended after 4 s, though bytes were arriving | Drop the time-out. But the launch holds the flock's lock, so a cut link would block `stop` and `salvage`. Or keep the launch from the source alone. I built that, and the case still failed: `move` follows the job at both sites | The launch is recorded after 4 s as before, with a note that pages are awaited. The job counts as launched once they have come. At first a silence ended that wait too, and a tester [lost blocks by it](bugs/loss-move-returns-without-its-changed-pages-after-a-short-cut.md) |
 | The one reply had pages that the destination held: 686 kB for a move of one block | Always send names first, which costs every move a round trip. Or guess from the destination's snapshots, which misses a cancelled copy | Names first, unless the pages code into 32 KiB. So at most that much crosses needlessly |
 | The reply stopped at 8 MiB without a word, and had no pages if the source had lost the basis | A larger bound would let gigabytes past the cap | The reply says whether it is complete. The rest comes through the link's usual tasks, and counts as due too |
 | A flock from a template had no basis | Take any basis whose top page the destination holds. That cannot be asked inside a transaction, and a basis that is not there would skip the boot set | The flock remembers the template's maps, and the destination looks for them among its own templates |

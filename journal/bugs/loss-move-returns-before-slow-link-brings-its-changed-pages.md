@@ -6,7 +6,7 @@
 
 **Cause.** The wait ended after 4 s in all, and the launch was reported as usual.
 
-**Fix.** The pages are fetched until they have come, and the job counts as launched only then, or once the source is silent. See [the decision](../maps-before-a-hand-over.md#what-testers-then-broke).
+**Fix.** The pages are fetched until they have come, and the job counts as launched only then. See [the decision](../maps-before-a-hand-over.md#what-testers-then-broke).
 
 **Test.** The case of this name.
 

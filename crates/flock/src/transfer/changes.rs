@@ -1,7 +1,7 @@
 //! Having the changes to a move's maps cross early, so that a salvage gives up only blocks that changed.
 //!
 //! The destination fetches them while it starts the guests, and says that they have
-//! started only afterwards, or once the source is silent. If they are too many for that, most cross before the guests stop.
+//! started only afterwards. If they are too many for that, most cross before the guests stop.
 //! See journal/maps-before-a-hand-over.md.
 
 use std::time::Duration;
