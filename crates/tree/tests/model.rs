@@ -189,7 +189,9 @@ proptest! {
 
         let ChangedPages { pages, is_complete } = changed(u64::MAX);
         let sent = BTreeSet::from_iter(pages.iter().map(|it| it.page.id()));
-        prop_assert!(is_complete && sent.len() == pages.len() && sent.is_subset(&all));
+        let can_be_complete = !is_earlier_gone || root.top.is_none();
+        prop_assert_eq!(is_complete, can_be_complete);
+        prop_assert!(sent.len() == pages.len() && sent.is_subset(&all));
         prop_assert!(pages.iter().flat_map(|it| &it.earlier).all(|it| held.contains(&it.id())));
         prop_assert!(pages.iter().all(|it| Some(&it.page) != it.earlier.as_ref()));
         if is_earlier_gone {
@@ -201,7 +203,7 @@ proptest! {
             prop_assert!(root != earlier || sent.is_empty());
         }
         let first = changed(1);
-        prop_assert_eq!((first.pages.len(), first.is_complete), (sent.len().min(1), sent.len() <= 1));
+        prop_assert_eq!((first.pages.len(), first.is_complete), (sent.len().min(1), can_be_complete && sent.len() <= 1));
     }
 }
 
