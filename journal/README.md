@@ -270,6 +270,7 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [Templates](templates.md) | Each has a pin of its own, and a running card's MAC address has a claim |
 | [A guest's console](console.md) | A log and a named pipe, read by long polls under one audited ticket |
 | [Metering](usage.md) | Samples, corrected by events that ride in other commits. Link bytes are running totals at the receiver |
+| [Counting snapshots](counting-snapshots.md) | The meter counts a patched map's blocks once, in the background, so that folds need not |
 | [The import protocol](import-protocol.md) | The client offers each leaf and uploads only what is asked for. 2.6 times borg's speed, against a target of 3 |
 | [Import plans](import-plans.md) | The site tries an import's commit before its upload, with the commit's own code |
 | [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |

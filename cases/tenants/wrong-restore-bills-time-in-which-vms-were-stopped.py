@@ -1,4 +1,3 @@
-# Expected to fail: After a restore, `usage` counts the time since the backup for VMs that were stopped all through it.
 """A restore loses the usage since its backup, and makes none up.
 
 The flock is stopped just after the backup. In the control it is stopped just before."""

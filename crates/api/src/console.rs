@@ -35,6 +35,9 @@ pub struct ConsoleOutput {
     pub cursor: String,
     /// The flock now lives at this site. Open the console there, and read from `start`.
     pub moved_to: Option<String>,
+    /// Output before `data` is missing, or may be: the reader was too far behind, or a host has died.
+    #[serde(default)]
+    pub skipped: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -51,6 +51,7 @@ pub struct Flocks {
     /// Since when no host has been up, while that is so.
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
     pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
+    pub(crate) snapshot_sizes: Arc<crate::usage::sizes::Sizes>,
     pub(crate) deadlines: Arc<protect::lateness::Deadlines>,
     pub(crate) outages: Arc<outages::Outages>,
     pub(crate) vigils: Arc<homes::vigil::Vigils>,
@@ -159,6 +160,7 @@ impl Flocks {
             store_on_nodes: Arc::default(),
             hostless: Arc::default(),
             lease_sightings: Arc::default(),
+            snapshot_sizes: Arc::default(),
             deadlines: Arc::default(),
             outages: Arc::default(),
             vigils: Arc::default(),

@@ -4,8 +4,6 @@ mod check;
 pub mod sandbox;
 
 use std::collections::HashSet;
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,7 +13,6 @@ use flock::{JobState, JobView, Rehearsal, RehearsalRequest, RehearsedState};
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tempfile::NamedTempFile;
 
 use self::check::Check;
 use crate::args;
@@ -160,23 +157,18 @@ async fn follow(client: &Client, job: &str, check: Option<&Check>) -> anyhow::Re
     }
 }
 
-/// It replaces an earlier report only with a whole one.
-struct ReportFile<'a>(&'a Path, NamedTempFile);
+struct ReportFile<'a>(&'a Path, node::OutFile);
 
 impl<'a> ReportFile<'a> {
     fn new(path: &'a Path) -> anyhow::Result<Self> {
-        anyhow::ensure!(!path.is_dir(), "{} is a folder; name a file in it", path.display());
-        let folder = std::path::absolute(path)?.with_file_name("");
-        let mut builder = tempfile::Builder::new();
-        let draft = builder.permissions(PermissionsExt::from_mode(0o666)).tempfile_in(folder);
-        Ok(Self(path, draft.with_context(|| format!("cannot write {}", path.display()))?))
+        let file = node::OutFile::new(path, 0o666);
+        Ok(Self(path, file.with_context(|| format!("cannot write {}", path.display()))?))
     }
 
     fn save(self, report: &Rehearsal) -> anyhow::Result<()> {
-        let Self(path, mut draft) = self;
-        let text = serde_json::to_string_pretty(report)?;
-        let saved = writeln!(draft, "{text}").and_then(|()| draft.persist(path)?.sync_all());
-        saved.with_context(|| format!("cannot write {}", path.display()))
+        let text = serde_json::to_string_pretty(report)? + "\n";
+        let saved = self.1.write(text.as_bytes()).map(drop);
+        saved.with_context(|| format!("cannot write {}", self.0.display()))
     }
 }
 

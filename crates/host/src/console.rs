@@ -38,6 +38,8 @@ pub struct Output {
     pub bytes: Vec<u8>,
     /// Where they end. `None` while a guest has yet to arrive.
     pub end: Option<Place>,
+    /// Some of what came before them is no longer there.
+    pub has_skipped: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,14 +100,17 @@ impl Console<'_> {
         self.hosts.call(&vm.host, &Read { id: vm.id(), since, wait }, PATIENCE).await
     }
 
-    /// What the guest printed on a host that it has left, which may be dead.
+    /// What the guest printed on a host that it has left. If that is dead, the rest counts as skipped.
     #[rpc::boxed]
     pub async fn read_left(&self, host: &Name, since: Since) -> Output {
         let read = Read { id: self.id(""), since, wait: Duration::ZERO };
         let is_up = self.hosts.site.catalog().members().borrow().is_running(host);
         let answer =
             self.hosts.call(host, &read, if is_up { PATIENCE } else { SHORT_PATIENCE }).await;
-        answer.ok().and_then(Result::ok).unwrap_or_default()
+        answer
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(Output { has_skipped: true, ..Output::default() })
     }
 
     #[rpc::boxed]

@@ -4,7 +4,6 @@
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Read, Seek};
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use age::pq::{Identity, Recipient};
@@ -67,34 +66,22 @@ pub async fn save(
     key: Option<&PublicKey>,
     (path, keys): (&Path, &Keys),
 ) -> anyhow::Result<u64> {
-    let kind = path.metadata().ok().map(|it| it.file_type());
-    ensure!(!kind.is_some_and(|it| it.is_block_device()), "it is a disk; name a file");
     // A download that is cut off starts its file again. In memory, no secret touches a disk.
     let mut backup = File::from(memfd_create("backup", MemfdFlags::CLOEXEC)?);
     let form = key.map_or("plain=true".into(), |PublicKey(key)| format!("key={key}"));
     client.download(&format!("/v1/backup?{form}"), &backup).await?;
     backup.rewind()?;
-    if kind.is_some_and(|it| !it.is_file()) {
-        return Ok(std::io::copy(&mut backup, &mut File::options().write(true).open(path)?)?);
+    let out = crate::OutFile::new(path, 0o600)?;
+    if let Some(old) = out.replaces() {
+        if keys.cannot_tell_owner_of(old) {
+            let kept = old.with_added_extension("before-0.10");
+            ensure!(!kept.try_exists()?, "{} is in the way; move it", kept.display());
+            std::fs::rename(old, kept)?;
+        }
+        keys.require_replaceable(old, &backup)?;
+        backup.rewind()?;
     }
-    let path = match path.is_symlink() {
-        true => path.canonicalize().context("it is a link that leads to no file")?,
-        false => std::path::absolute(path)?,
-    };
-    if keys.cannot_tell_owner_of(&path) {
-        let kept = path.with_added_extension("before-0.10");
-        ensure!(!kept.try_exists()?, "{} is in the way; move it", kept.display());
-        std::fs::rename(&path, kept)?;
-    }
-    keys.require_replaceable(&path, &backup)?;
-    backup.rewind()?;
-    let folder = path.parent().unwrap_or(&path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    let bytes = std::io::copy(&mut backup, &mut file)?;
-    file.as_file().sync_all()?;
-    file.persist(&path)?;
-    File::open(folder)?.sync_all()?;
-    Ok(bytes)
+    out.write(backup)
 }
 
 /// The secret keys that a restore may try.

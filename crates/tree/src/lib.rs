@@ -4,6 +4,7 @@
 
 mod changed;
 mod compare;
+mod count;
 mod differences;
 pub mod holes;
 mod likeness;
@@ -17,6 +18,7 @@ mod write;
 
 pub use changed::{ChangedPage, ChangedPages, PageLimits, changed_pages};
 pub use compare::added_bytes;
+pub use count::data_bytes;
 pub use differences::differences;
 pub use likeness::{Likeness, likeness};
 pub use memory::Memory;

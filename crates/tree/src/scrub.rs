@@ -135,6 +135,8 @@ mod tests {
         let mut blocks = BTreeSet::from_iter(shown.chunks(BLOCK_BYTES).map(Vec::from));
         blocks.remove(&vec![0; BLOCK_BYTES]);
         assert!(reachable(store, used).await.len() > blocks.len() + SPAN_BLOCKS);
+        let bytes = (blocks.len() * BLOCK_BYTES) as u64;
+        assert_eq!(crate::data_bytes(store, used).await, Ok(bytes));
         let scrubbed = scrub(store, store, used).await.unwrap();
         assert!(crate::read_blob(store, scrubbed).await.unwrap() == shown);
         assert!(reachable(store, scrubbed).await == blocks);

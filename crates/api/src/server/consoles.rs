@@ -87,7 +87,7 @@ async fn read_console(
     let printed = console.read(cursor.map(|text| text.parse()).transpose()?).await?;
     let (cursor, moved_to) =
         (printed.cursor.to_string(), printed.moved_to.map(|it| it.to_string()));
-    Ok(ConsoleOutput { data: printed.bytes, cursor, moved_to }.into())
+    Ok(ConsoleOutput { data: printed.bytes, cursor, moved_to, skipped: printed.has_skipped }.into())
 }
 
 /// Types at the guest's console.

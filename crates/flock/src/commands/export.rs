@@ -118,7 +118,7 @@ impl Flocks {
                 later = disks.vms.split_off(disks.vms.len().min(VMS_PINNED_AT_ONCE));
             }
             let (description, entry) = flock.state(&tx, snapshot).await?;
-            let snapshot = entry.map(|entry| entry.label.name);
+            let (snapshot, id) = entry.map(|entry| (entry.label.name, entry.label.id)).unzip();
             match &snapshot {
                 Some(name) => drop(flock.whole(Some(name))?),
                 None if one_cut && flock.mode().is_some() => {
@@ -130,6 +130,10 @@ impl Flocks {
             }
             let purpose = Purpose::Export { snapshot, description: description.clone() };
             let mut lease = Lease::open(&tx, random_id(), key, purpose, Some(&description));
+            // A verification ends with its request.
+            if one_cut {
+                self.admit_export(&tx, (&flock, &lease.id), id, &description).await?;
+            }
             if !later.is_empty() {
                 lease.parts = Some(later.len().div_ceil(VMS_PINNED_AT_ONCE));
                 tx.put(&lease.id, &lease);

@@ -8,6 +8,7 @@ use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use site::{Hold, HoldRecord, Pin};
 
+use crate::project::exports;
 use crate::records::{Key, Receipt};
 use crate::{Committed, Description, Error, Flocks, Result, tally};
 
@@ -121,6 +122,9 @@ impl Lease {
     pub fn end(&self, tx: &Txn) {
         tx.delete::<Self>(&self.id);
         self.unpin(tx);
+        if let Purpose::Export { .. } = self.purpose {
+            exports::forget(tx, &self.flock, &self.id);
+        }
         if let Purpose::Import { hold, receipt, .. } = &self.purpose {
             hold.close(tx);
             // It did not act, so its request id may be used again.
@@ -137,7 +141,7 @@ impl Lease {
                     dump.delete::<HoldRecord>(&hold.id);
                     receipt.iter().for_each(|key| dump.delete::<Receipt>(key));
                 }
-                Purpose::Export { .. } => {}
+                Purpose::Export { .. } => exports::forget_in(dump, &lease.flock, &id),
             }
             dump.delete::<Self>(&id);
             lease.pin_keys().for_each(|key| dump.delete::<Pin>(&key));

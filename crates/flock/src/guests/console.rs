@@ -56,12 +56,15 @@ pub struct Printed {
     pub cursor: Cursor,
     /// The site that the flock has gone to, once all that it printed here has been read.
     pub moved_to: Option<Name>,
+    /// Output between the last cursor and `bytes` is gone, or may be.
+    pub has_skipped: bool,
 }
 
 impl Printed {
     /// The cursor stays where it `was` unless the host has given a new place.
-    fn on(host: &Name, Output { bytes, end }: Output, was: Cursor) -> Self {
-        Self { bytes, cursor: end.map_or(was, |end| Cursor::At(host.clone(), end)), moved_to: None }
+    fn on(host: &Name, Output { bytes, end, has_skipped }: Output, was: Cursor) -> Self {
+        let cursor = end.map_or(was, |end| Cursor::At(host.clone(), end));
+        Self { bytes, cursor, moved_to: None, has_skipped }
     }
 }
 
@@ -109,23 +112,32 @@ impl<'a> Console<'a> {
             }
         };
         let was = cursor.clone().unwrap_or(Cursor::Start);
-        if let Some((host, since)) = left
-            && let output = self.hosts.read_left(host, since).await
-            && !output.bytes.is_empty()
-        {
-            return Ok(Printed::on(host, output, was));
+        let mut has_left_unread = false;
+        if let Some((host, since)) = left {
+            let output = self.hosts.read_left(host, since).await;
+            if !output.bytes.is_empty() {
+                return Ok(Printed::on(host, output, was));
+            }
+            has_left_unread = output.has_skipped && cursor.is_some();
         }
-        if let Some(vm) = present {
-            return match self.hosts.read(&vm, since, wait).await {
-                Ok(output) => Ok(Printed::on(&vm.host, output.map_err(Error::Failed)?, was)),
+        let mut printed = match present {
+            Some(vm) => match self.hosts.read(&vm, since, wait).await {
+                Ok(output) => Printed::on(&vm.host, output.map_err(Error::Failed)?, was.clone()),
                 // A reader stays, for the host's return or the VM's launch elsewhere.
-                Err(_) if cursor.is_some() => self.nothing(was, None).await,
-                Err(error) => Err(self.unreachable(&vm, &error)),
-            };
-        }
-        let gone = flock.filter(|it| !it.standing.live && it.moving.is_none());
-        let home = gone.map(|it| it.standing.term.home).filter(|it| *it != self.flocks.name);
-        self.nothing(was, home).await
+                Err(_) if cursor.is_some() => self.nothing(was.clone(), None).await,
+                Err(error) => return Err(self.unreachable(&vm, &error)),
+            },
+            None => {
+                let gone = flock.filter(|it| !it.standing.live && it.moving.is_none());
+                let home =
+                    gone.map(|it| it.standing.term.home).filter(|it| *it != self.flocks.name);
+                self.nothing(was.clone(), home).await
+            }
+        };
+        // Until the reader goes on elsewhere, that host may yet answer.
+        printed.has_skipped |=
+            has_left_unread && (printed.cursor != was || printed.moved_to.is_some());
+        Ok(printed)
     }
 
     /// A repeat with the same `id` types nothing.
@@ -140,11 +152,11 @@ impl<'a> Console<'a> {
         typed.map_err(|error| self.unreachable(&vm, &error))?.map_err(Error::Conflict)
     }
 
-    async fn nothing(&self, cursor: Cursor, moved_to: Option<Name>) -> Result<Printed> {
+    async fn nothing(&self, cursor: Cursor, moved_to: Option<Name>) -> Printed {
         if moved_to.is_none() {
             tokio::time::sleep(WAIT_HOSTLESS).await;
         }
-        Ok(Printed { bytes: Vec::new(), cursor, moved_to })
+        Printed { bytes: Vec::new(), cursor, moved_to, has_skipped: false }
     }
 
     async fn assignment(&self) -> Result<Option<Assignment>> {

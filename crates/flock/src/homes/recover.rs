@@ -302,6 +302,7 @@ pub fn after_restore(
     sparing::note_backup(dump)?;
     crate::transfer::sever::in_backup(dump, me)?;
     Lease::end_all_in(dump)?;
+    crate::usage::after_restore(dump);
     crate::guests::addresses::after_restore(dump)?;
     crate::protect::inventory::after_restore(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});

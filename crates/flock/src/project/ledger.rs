@@ -19,8 +19,13 @@ use crate::records::{Flock, Job, random_id};
 
 /// Keyed by the project. Without it, the next check counts the project's records.
 #[derive(Serialize, Deserialize)]
-#[serde(transparent)]
-pub struct Total(Usage);
+pub struct Total {
+    #[serde(flatten)]
+    usage: Usage,
+    /// One of a release before 0.11.0 leaves out the VMs' files, and so is as good as none.
+    #[serde(default)]
+    has_files: bool,
+}
 
 impl Record for Total {
     const TABLE: &str = "project_total";
@@ -55,7 +60,7 @@ const POSTINGS_MAX: usize = 256;
 pub async fn pass_if_far(tx: &Txn, project: &Name, quota: Quota, gain: Usage) -> Result<bool> {
     let times = |usage: Usage, count| (0..count).fold(Usage::NONE, |sum, _| sum.plus(usage));
     if quota.excess(Usage::NONE, times(gain, 2 * SLOTS)).is_some()
-        || tx.get::<Total>(project).await?.is_none()
+        || tx.get::<Total>(project).await?.is_none_or(|total| !total.has_files)
     {
         return Ok(false);
     }
@@ -118,7 +123,7 @@ pub async fn settle(tx: &Txn, project: &Name) -> Result<Usage> {
     let (usage, postings) = read?;
     slots?.iter().for_each(|(key, _)| tx.delete::<Slot>(key));
     postings.iter().for_each(|key| tx.delete::<Posting>(key));
-    tx.put(project, &Total(usage));
+    tx.put(project, &Total { usage, has_files: true });
     Ok(usage)
 }
 
@@ -126,7 +131,7 @@ pub async fn settle(tx: &Txn, project: &Name) -> Result<Usage> {
 pub async fn read(tx: &Txn, project: &Name) -> Result<(Usage, Vec<String>)> {
     // A scan would find the postings that this transaction has folded already.
     if tx.has_written::<Total>(project)
-        && let Some(Total(total)) = tx.get(project).await?
+        && let Some(Total { usage: total, .. }) = tx.get(project).await?
     {
         return Ok((total, Vec::new()));
     }
@@ -137,7 +142,9 @@ pub async fn read(tx: &Txn, project: &Name) -> Result<(Usage, Vec<String>)> {
         ControlFlow::Continue(())
     });
     let usage = match tokio::try_join!(tx.get::<Total>(project), postings)? {
-        (Some(Total(total)), ()) => total.plus(sum.after).over(sum.before),
+        (Some(Total { usage: total, has_files: true }), ()) => {
+            total.plus(sum.after).over(sum.before)
+        }
         _ => count(tx, Some(project)).await?.remove(project).unwrap_or_default().1,
     };
     Ok((usage, keys))

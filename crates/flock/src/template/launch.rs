@@ -113,7 +113,7 @@ impl Templates<'_> {
             return Err(Error::Unavailable(format!("template {name} changed just now; try again")));
         }
         let mut description = draft.description.clone();
-        identity::renew_macs(&tx, &key.project, &mut description).await?;
+        identity::renew_macs(&tx, &self.0.name, &key.project, &mut description).await?;
         let mut flock = Flock::new(key.clone(), random_id(), Standing::founded(&self.0.name));
         flock.set_disks(&tx, &description, None).await?;
         let disks = draft.template.description.images();

@@ -86,7 +86,7 @@ pub struct TemplateView {
     pub vms: Vec<String>,
     pub cpus: u64,
     pub memory_bytes: u64,
-    /// The sum of its disks' sizes.
+    /// The sum of its disks' and files' sizes.
     pub disk_bytes: u64,
     /// A project needs a grant for each.
     pub networks: Vec<String>,

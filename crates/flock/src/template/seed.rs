@@ -16,6 +16,12 @@ const DISK_NAME: &str = "cidata";
 const DISK_BYTES: u64 = 1 << 20;
 const DISKS_AT_ONCE: usize = 16;
 const HOSTNAME_BYTES_MAX: usize = 63;
+const HOSTNAME_UUID_DIGITS: usize = 8;
+/// Those that cloud-init knows, which it compares in lower case. Its other kinds begin with one of these.
+const BEGINNINGS: [&str; 6] =
+    ["#!", "#cloud-config", "#cloud-boothook", "#include", "#part-handler", "## template: jinja"];
+/// cloud-init looks no further for a MIME version.
+const MIME_HEAD_BYTES_MAX: usize = 4096;
 
 /// The text as cloud-init needs it. It would ignore a file with a byte order mark, and no script
 /// with Windows's line ends would run.
@@ -26,15 +32,25 @@ pub fn clean(user_data: &str) -> Result<String> {
         ));
     }
     let text = user_data.trim_start_matches('\u{feff}').trim_start().replace("\r\n", "\n");
-    let is_mime = text.to_ascii_lowercase().lines().any(|line| line.starts_with("mime-version:"));
-    let kinds = ["#!", "#cloud-", "#include", "#part-handler", "## template:"];
-    if text.is_empty() || is_mime || kinds.iter().any(|kind| text.starts_with(kind)) {
+    let lower = text.to_ascii_lowercase();
+    if text.is_empty() || is_mime(&lower) || BEGINNINGS.iter().any(|it| lower.starts_with(it)) {
         return Ok(text);
     }
     Err(Error::Invalid(
         "cloud-init would ignore this user data; make its first line #cloud-config, or #!/bin/sh for a script"
             .into(),
     ))
+}
+
+/// Whether it begins with a message's head, and that has a MIME version.
+fn is_mime(lower: &str) -> bool {
+    let is_field = |line: &&str| {
+        let name = line.split_once(':').map_or(" ", |(name, _)| name);
+        line.starts_with([' ', '\t']) || line.starts_with("from ") || !name.contains([' ', '#'])
+    };
+    let mut head =
+        lower[..lower.floor_char_boundary(MIME_HEAD_BYTES_MAX)].lines().take_while(is_field);
+    head.any(|line| line.starts_with("mime-version:"))
 }
 
 fn place(vm: &Vm) -> Option<usize> {
@@ -71,13 +87,14 @@ pub async fn write_all(
     description: &mut Description,
     user_data: &str,
 ) -> Result<()> {
-    let (is_alone, mut writes) = (description.vms.len() == 1, Vec::new());
-    for vm in &mut description.vms {
+    let vms = Vec::from_iter(
+        description.specs().map(|vm| (vm.name.as_str(), vm.uuid.unwrap_or_default().to_string())),
+    );
+    let (names, mut writes) = (hostnames(flock, &vms), Vec::new());
+    for (vm, name) in description.vms.iter_mut().zip(names) {
         let Some(place) = place(vm) else { continue };
-        let name = if is_alone { flock.to_string() } else { format!("{flock}-{}", vm.spec.name) };
         // JSON is YAML too, and keeps a name such as 007 text.
-        let meta_data =
-            serde_json::json!({ "instance-id": vm.spec.uuid, "local-hostname": hostname(&name) });
+        let meta_data = serde_json::json!({ "instance-id": vm.spec.uuid, "local-hostname": name });
         let image = &mut vm.disks[place];
         writes.push(async move {
             let bytes = file_system(&meta_data.to_string(), user_data).map_err(|error| {
@@ -90,9 +107,24 @@ pub async fn write_all(
     stream::iter(writes).buffer_unordered(DISKS_AT_ONCE).boxed().try_collect().await
 }
 
+/// One for each VM, by its name and UUID. One that is too long, or the same as another, ends with a part of the UUID.
+fn hostnames(flock: &str, vms: &[(&str, String)]) -> Vec<String> {
+    let wanted =
+        |vm| if vms.len() == 1 { hostname(flock) } else { hostname(&format!("{flock}-{vm}")) };
+    let wanted = Vec::from_iter(vms.iter().map(|(vm, _)| wanted(vm)));
+    let told_apart = |(name, (_, uuid)): (&String, &(&str, String))| {
+        if name.len() <= HOSTNAME_BYTES_MAX && wanted.iter().filter(|it| *it == name).count() == 1 {
+            return name.clone();
+        }
+        let start = &name[..name.len().min(HOSTNAME_BYTES_MAX - 1 - HOSTNAME_UUID_DIGITS)];
+        format!("{start}-{}", &uuid[..HOSTNAME_UUID_DIGITS])
+    };
+    wanted.iter().zip(vms).map(told_apart).collect()
+}
+
 fn hostname(name: &str) -> String {
     let plain = name.chars().map(|it| if it.is_ascii_alphanumeric() { it } else { '-' });
-    match String::from_iter(plain.take(HOSTNAME_BYTES_MAX)).trim_matches('-') {
+    match String::from_iter(plain).trim_matches('-') {
         "" => "vm".into(),
         name => name.to_ascii_lowercase(),
     }
@@ -123,7 +155,13 @@ mod tests {
         let text = "#cloud-config\nruncmd: [ls]\n";
         assert_eq!(clean(&format!("\u{feff}\r\n{}", text.replace('\n', "\r\n"))).unwrap(), text);
         assert!(clean("Content-Type: multipart/mixed\nMIME-Version: 1.0\n").is_ok());
-        for ignored in ["runcmd: [ls]\n", "# cloud-config\n"] {
+        assert!(
+            clean("#Cloud-Config\n").is_ok() && clean("## template: jinja\n#!/bin/sh\n").is_ok()
+        );
+        let late_mime = "runcmd: [ls]\n\nMIME-Version: 1.0\n";
+        for ignored in
+            ["runcmd: [ls]\n", "# cloud-config\n", "#cloud-init\n", "## template: x\n", late_mime]
+        {
             assert!(clean(ignored).unwrap_err().to_string().contains("#cloud-config"));
         }
     }
@@ -141,5 +179,8 @@ mod tests {
     #[test]
     fn any_name_gives_a_hostname() {
         assert_eq!(["Shop.2_db", "商店"].map(hostname), ["shop-2-db", "vm"]);
+        let vms = [("a.b", 1), ("a_b", 2), ("c", 3)].map(|(vm, n)| (vm, format!("{n:08}-0000")));
+        assert_eq!(hostnames("f", &vms), ["f-a-b-00000001", "f-a-b-00000002", "f-c"]);
+        assert_eq!(hostnames(&"f".repeat(62), &vms)[2], "f".repeat(54) + "-00000003");
     }
 }

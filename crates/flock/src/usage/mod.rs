@@ -7,6 +7,7 @@
 
 mod link_bytes;
 mod report;
+pub(crate) mod sizes;
 mod sums;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use catalog::{Changed, Priority, Record, Txn};
+use catalog::{Changed, Dump, Priority, Record, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ pub use self::report::{ProjectUsage, UsageReport};
 pub use self::sums::Month;
 use self::sums::{Accrued, Event, Holding, LinkBytes, Sums, What};
 use crate::flocks::{Wiring, heir};
+use crate::project::exports;
 use crate::records::{Flock, Job, Progress, Task, random_id};
 use crate::{Flocks, Result};
 
@@ -60,12 +62,19 @@ fn post(tx: &Txn, project: &Name, at: Timestamp, what: What) {
     tx.put(&format!("{project}/{}", random_id()), &Event { project: project.clone(), at, what });
 }
 
-/// Notes when VMs and disks come and go. Snapshots are only sampled, so a schedule's turn writes nothing.
+/// The meter starts afresh, since nothing is known to have run or existed since the backup.
+pub fn after_restore(dump: &mut Dump) {
+    dump.put(LastReading::KEY, &LastReading(Timestamp::MAX));
+}
+
+/// Notes when VMs, disks and a flock's first snapshot come and go. Later snapshots are only sampled, so a schedule's
+/// turn writes nothing.
 pub fn note(tx: &Txn, flocks: &[Changed<Flock>]) {
     for Changed { before, after } in flocks {
         let [was, is] = [before, after].map(|it| it.as_ref().map(Holding::of).unwrap_or_default());
         if let Some(flock) = after.as_ref().or(before.as_ref())
-            && (Holding { snapshot_bytes: is.snapshot_bytes, ..was }) != is
+            && ((Holding { snapshot_bytes: is.snapshot_bytes, ..was }) != is
+                || (was.snapshot_bytes == 0) != (is.snapshot_bytes == 0))
         {
             post(tx, &flock.key.project, Timestamp::now(), What::Changed(was, is));
         }
@@ -116,7 +125,7 @@ struct Unread {
 
 impl Unread {
     /// Of the projects that begin with `prefix`. With no `now`, only their link bytes.
-    async fn find(tx: &Txn, prefix: &str, now: Option<Timestamp>) -> Result<Self> {
+    async fn find(flocks: &Flocks, tx: &Txn, prefix: &str, now: Option<Timestamp>) -> Result<Self> {
         let last = tx.get::<LastReading>(LastReading::KEY).await?.map(|it| it.0);
         let (mut event_keys, mut events, mut held) = (Vec::new(), Vec::new(), BTreeMap::new());
         tx.scan(prefix, |key, event: Event| {
@@ -130,9 +139,13 @@ impl Unread {
                 (Timestamp::MIN, Accrued::over([Timestamp::MIN; 2], held, events));
             return Ok(Self { accrued, until, event_keys });
         };
-        tx.scan(prefix, |_, flock: Flock| {
+        let exported = exports::open(tx, prefix).await?;
+        tx.scan(prefix, |path, flock: Flock| {
+            let kept =
+                exported.get(&path).into_iter().flat_map(|it| exports::kept_beyond(&flock, it));
+            let snapshot_bytes = kept.fold(flocks.snapshot_sizes.of(&flock), u64::saturating_add);
             let sum: &mut Holding = held.entry(flock.key.project.clone()).or_default();
-            *sum = sum.plus(Holding::of(&flock));
+            *sum = sum.plus(Holding { snapshot_bytes, ..Holding::of(&flock) });
             ControlFlow::Continue(())
         })
         .await?;
@@ -156,7 +169,7 @@ impl Meter<'_> {
         let clock = &clock;
         let read = |tx: Txn| async move {
             let Unread { accrued, until, event_keys } =
-                Unread::find(&tx, "", Some(clock())).await?;
+                Unread::find(self.0, &tx, "", Some(clock())).await?;
             let keys = accrued.0.keys().map(|(month, project)| format!("{month}/{project}"));
             let keys = Vec::from_iter(keys);
             let stored = tx.get_many::<Sums>(&keys).await?;
@@ -190,16 +203,21 @@ async fn has_unmetered(tx: &Txn) -> Result<bool> {
     Ok(found)
 }
 
+fn reads_meter(flocks: &Flocks) -> bool {
+    heir(&flocks.members(), LastReading::TABLE).is_some_and(|node| node.name == flocks.me)
+}
+
 pub(crate) fn start(wiring: &Wiring) {
     link_bytes::serve(wiring.flocks, wiring.wan);
     wiring.spawn(run);
+    wiring.spawn(sizes::run);
     wiring.spawn(link_bytes::follow);
 }
 
 async fn run(flocks: Flocks) {
     loop {
         tokio::time::sleep(PERIOD).await;
-        if heir(&flocks.members(), LastReading::TABLE).is_some_and(|node| node.name == flocks.me)
+        if reads_meter(&flocks)
             && let Err(error) =
                 Priority::Background.run(Meter(&flocks).take_reading(Timestamp::now)).await
         {

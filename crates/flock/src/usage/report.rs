@@ -43,7 +43,11 @@ impl Meter<'_> {
     /// For one project, or for each.
     #[rpc::boxed]
     pub async fn report(&self, month: Month, only: Option<&Name>) -> Result<UsageReport> {
-        link_bytes::refresh(self.0, month).await;
+        let prefix = &prefix(only);
+        tokio::join!(
+            link_bytes::refresh(self.0, month),
+            super::sizes::count_newest(self.0, prefix)
+        );
         self.report_at(month, only, Some(Timestamp::now())).await
     }
 
@@ -59,9 +63,9 @@ impl Meter<'_> {
         only: Option<&Name>,
         now: Option<Timestamp>,
     ) -> Result<UsageReport> {
-        let prefix = &only.map(|project| format!("{project}/")).unwrap_or_default();
+        let prefix = &prefix(only);
         let read = |tx: Txn| async move {
-            let mut all = Unread::find(&tx, prefix, now).await?.accrued;
+            let mut all = Unread::find(self.0, &tx, prefix, now).await?.accrued;
             let stored = format!("{month}/{}", only.map_or("", Name::as_str));
             for (key, sums) in tx.list::<Sums>(&stored).await? {
                 all.add(&Name::new(key.rsplit('/').next().unwrap_or_default())?, month, sums);
@@ -96,6 +100,10 @@ impl Meter<'_> {
         let projects = wanted.into_iter().map(row).collect();
         Ok(UsageReport { site: self.0.name.to_string(), month: month.to_string(), projects })
     }
+}
+
+fn prefix(only: Option<&Name>) -> String {
+    only.map(|project| format!("{project}/")).unwrap_or_default()
 }
 
 impl UsageReport {

@@ -56,7 +56,7 @@ pub struct Holding {
     /// Of the VMs that are launched.
     pub cpus: u64,
     pub memory_bytes: u64,
-    /// The sizes of the disks that live here.
+    /// The sizes of the disks and files that live here.
     pub disk_bytes: u64,
     /// Each snapshot's bytes that are not zero.
     pub snapshot_bytes: u64,
@@ -70,7 +70,7 @@ impl Holding {
         if let Some(disks) = &flock.disks {
             sum.cpus = disks.launched().map(|vm| u64::from(vm.cpus)).sum();
             sum.memory_bytes = disks.launched().map(|vm| vm.memory_bytes).sum();
-            sum.disk_bytes = disks.vms.iter().flat_map(|vm| &vm.disks).map(|disk| disk.size).sum();
+            sum.disk_bytes = crate::project::Usage::of_vms(&disks.vms).disk_bytes;
         }
         sum
     }
@@ -142,8 +142,7 @@ impl Sums {
             memory_gib_hours: held.memory_bytes as f64 / GIB * hours,
             disk_gib_hours: held.disk_bytes as f64 / GIB * hours,
             snapshot_gib_hours: held.snapshot_bytes as f64 / GIB * hours,
-            snapshot_bytes: held.snapshot_bytes,
-            link: LinkBytes::default(),
+            ..Self::default()
         }
     }
 }
@@ -160,6 +159,8 @@ impl Accrued {
         mut events: Vec<Event>,
     ) -> Self {
         let mut accrued = Self::default();
+        // What is worked out backwards may join a deleted snapshot with a later one, so it is no peak.
+        let mut peaks = Vec::from_iter(held.iter().map(|(name, it)| (name.clone(), now, *it)));
         let mut held = BTreeMap::from_iter(held.into_iter().map(|(name, it)| (name, (it, now))));
         events.sort_by_key(|event| std::cmp::Reverse(event.at));
         for Event { project, at, what } in events {
@@ -167,6 +168,7 @@ impl Accrued {
                 What::Crossed(bytes) => accrued.cross(&project, at, bytes),
                 What::Changed(before, after) => {
                     let at = at.clamp(since, now);
+                    peaks.extend([before, after].map(|it| (project.clone(), at, it)));
                     let (then, until) =
                         held.entry(project.clone()).or_insert((Holding::default(), now));
                     accrued.hold(&project, *then, [at, *until]);
@@ -176,6 +178,11 @@ impl Accrued {
         }
         for (project, (then, until)) in held {
             accrued.hold(&project, then, [since, until]);
+        }
+        for (project, at, Holding { snapshot_bytes, .. }) in
+            peaks.into_iter().filter(|_| since < now)
+        {
+            accrued.add(&project, Month::of(at), Sums { snapshot_bytes, ..Sums::default() });
         }
         accrued
     }

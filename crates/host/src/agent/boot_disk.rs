@@ -7,6 +7,8 @@ use crate::VmSpec;
 pub const SECTOR: u64 = 512;
 /// The rest of the sector is the partition table and the signature.
 const CODE_BYTES: usize = 440;
+/// Where FAT12 and FAT16 have a volume's name, by which cloud-init's seed is known.
+const FAT_LABEL: std::ops::Range<usize> = 43..54;
 const SIGNATURE: [u8; 2] = [0x55, 0xaa];
 const PARTITION_ENTRIES: [usize; 4] = [446, 462, 478, 494];
 const ACTIVE: u8 = 0x80;
@@ -47,6 +49,7 @@ fn is_dead_end(sector: &[u8]) -> bool {
     let has_active = PARTITION_ENTRIES.iter().any(|at| sector.get(*at) >= Some(&ACTIVE));
     (is_microsofts || sector.starts_with(&PARTED)) && !has_active
         || says("This is not a bootable disk")
+        || sector.get(FAT_LABEL).is_some_and(|label| label.eq_ignore_ascii_case(b"cidata     "))
 }
 
 #[cfg(test)]

@@ -6,7 +6,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-const BYTES_MAX: u64 = 16 << 20;
+use rustix::fs::FallocateFlags;
+
+/// All before this much of a log's end may have been dropped.
+pub const BYTES_KEPT: u64 = 16 << 20;
 const CHECK_EVERY: Duration = Duration::from_secs(30);
 
 /// The extension of a file that names the VM's first disk. The console is kept while that exists.
@@ -47,16 +50,19 @@ pub fn remove(console: &Path, disk: &str) {
 pub async fn keep_small(console: &Path) {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
-        if console.metadata().is_ok_and(|found| found.len() > BYTES_MAX)
-            && let Err(error) = rotate(console).await
-        {
-            tracing::warn!(console = %console.display(), %error, "cannot shorten a console");
+        let length = console.metadata().map_or(0, |found| found.len());
+        if length > BYTES_KEPT {
+            let path = console.to_owned();
+            let dropping = rpc::spawn_blocking(move || drop_before(&path, length - BYTES_KEPT));
+            if let Err(error) = rpc::joined(dropping).await {
+                tracing::warn!(console = %console.display(), %error, "cannot shorten a console");
+            }
         }
     }
 }
 
-/// QEMU has the file open for appending, so it is emptied in place, even if the copy fails.
-async fn rotate(console: &Path) -> io::Result<()> {
-    let copied = tokio::fs::copy(console, console.with_extension("old")).await;
-    File::create(console).and(copied).map(drop)
+/// QEMU appends all the while, so the rest stays in its place, and this part becomes a hole.
+pub fn drop_before(console: &Path, offset: u64) -> io::Result<()> {
+    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    Ok(rustix::fs::fallocate(File::options().write(true).open(console)?, hole, 0, offset)?)
 }

@@ -11,6 +11,7 @@ use rpc::Router;
 use tokio::time::{Instant, sleep};
 
 use super::Agent;
+use super::console::BYTES_KEPT;
 use crate::console::{Output, Place, Read, Since, Type, Typed};
 use crate::paths;
 use crate::qemu::{Phase, keyboard};
@@ -29,7 +30,11 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             let is_awaited = since == Since::Arrival && vm.iter().all(|vm| vm.guest().is_none());
             let output = if is_awaited { Ok(Output::default()) } else { read(&log, since) };
             let output = output.map_err(|error| format!("cannot read the console: {error}"))?;
-            if !output.bytes.is_empty() || Instant::now() >= deadline || was_here && vm.is_none() {
+            if !output.bytes.is_empty()
+                || output.has_skipped
+                || Instant::now() >= deadline
+                || was_here && vm.is_none()
+            {
                 return Ok(output);
             }
             sleep(pause).await;
@@ -73,37 +78,47 @@ impl Log {
         Ok(Some(Self { file, end: Place { file: id, offset: facts.len() } }))
     }
 
-    fn read(&self, from: Place) -> io::Result<Output> {
-        let mut bytes = vec![0; OUTPUT_BYTES_MAX.min(self.end.offset - from.offset) as usize];
-        let count = self.file.read_at(&mut bytes, from.offset)?;
-        bytes.truncate(count);
-        Ok(Output { bytes, end: Some(Place { offset: from.offset + count as u64, ..from }) })
+    /// From `offset`, or from the oldest byte that is kept.
+    fn read(&self, offset: u64) -> io::Result<Output> {
+        let mut from = offset;
+        loop {
+            let mut bytes =
+                vec![0; OUTPUT_BYTES_MAX.min(self.end.offset.saturating_sub(from)) as usize];
+            let count = self.file.read_at(&mut bytes, from)?;
+            bytes.truncate(count);
+            // Asked afterwards, since a hole reads as zeros.
+            let kept = self.file.metadata()?.len().saturating_sub(BYTES_KEPT);
+            if from >= kept {
+                let end = Some(Place { offset: from + count as u64, ..self.end });
+                return Ok(Output { bytes, end, has_skipped: from > offset });
+            }
+            from = kept + OUTPUT_BYTES_MAX;
+        }
     }
 }
 
-/// What a reader has yet to see may be in the `.old` file: a boot renames the log to that, and a long
-/// log is copied there and emptied.
+/// What a reader has yet to see may be in the `.old` file, to which a boot renames the log.
 fn read(path: &Path, since: Since) -> io::Result<Output> {
-    let log = Log::open(path)?;
+    let (log, mut has_skipped) = (Log::open(path)?, false);
     if let Since::After(place) = since {
-        let same = log.as_ref().filter(|log| log.end.file == place.file);
-        if let Some(log) = same.filter(|log| place.offset <= log.end.offset) {
-            return log.read(place);
+        let has = |log: &Log| log.end.file == place.file && place.offset <= log.end.offset;
+        if let Some(log) = log.as_ref().filter(|log| has(log)) {
+            return log.read(place.offset);
         }
-        if let Some(old) = Log::open(&path.with_extension("old"))?
-            && (same.is_some() || old.end.file == place.file)
-            && place.offset < old.end.offset
-        {
-            return old.read(place);
+        match Log::open(&path.with_extension("old"))? {
+            Some(old) if has(&old) && place.offset < old.end.offset => {
+                return old.read(place.offset);
+            }
+            old => has_skipped = !old.as_ref().is_some_and(has) && place != Place::default(),
         }
     }
     match (log, since) {
-        (Some(log), Since::Recently) => {
-            log.read(Place { offset: log.end.offset.saturating_sub(OUTPUT_BYTES_MAX), ..log.end })
+        (Some(log), Since::Recently) => log.read(log.end.offset.saturating_sub(OUTPUT_BYTES_MAX)),
+        (Some(log), _) => {
+            log.read(0).map(|it| Output { has_skipped: it.has_skipped || has_skipped, ..it })
         }
-        (Some(log), _) => log.read(Place { offset: 0, ..log.end }),
-        (None, Since::After(place)) => Ok(Output { bytes: Vec::new(), end: Some(place) }),
-        (None, _) => Ok(Output { bytes: Vec::new(), end: Some(Place::default()) }),
+        (None, Since::After(place)) => Ok(Output { end: Some(place), ..Output::default() }),
+        (None, _) => Ok(Output { end: Some(Place::default()), ..Output::default() }),
     }
 }
 
@@ -112,7 +127,7 @@ mod tests {
     use std::io::Write;
 
     use super::*;
-    use crate::agent::console::begin_afresh;
+    use crate::agent::console::{begin_afresh, drop_before};
 
     #[test]
     fn a_reader_sees_each_byte_once_through_a_boot_and_a_shortening() {
@@ -124,8 +139,9 @@ mod tests {
         };
         let mut news = || {
             let pieces = std::iter::from_fn(|| {
-                let Output { bytes, end } = read(log, since).unwrap();
+                let Output { mut bytes, end, has_skipped } = read(log, since).unwrap();
                 since = Since::After(end.unwrap());
+                bytes.splice(..0, has_skipped.then_some(b'?'));
                 Some(bytes).filter(|bytes| !bytes.is_empty())
             });
             String::from_utf8(pieces.flatten().collect()).unwrap()
@@ -139,9 +155,23 @@ mod tests {
         print(&long);
         assert!(news() == format!("two {long}"));
         assert_eq!(read(log, Since::Recently).unwrap().bytes.len() as u64, OUTPUT_BYTES_MAX);
-        print("four ");
-        std::fs::copy(log, log.with_extension("old")).and_then(|_| File::create(log)).unwrap();
+        let shorten = || drop_before(log, log.metadata().unwrap().len() - BYTES_KEPT).unwrap();
+        let most = "4".repeat(BYTES_KEPT as usize - 4);
+        print(&most);
+        shorten();
         print("five");
-        assert_eq!(news(), "four five");
+        assert!(news() == most.clone() + "five");
+
+        // A reader that is further behind, or misses a whole boot, is told.
+        print(&(most + "six six"));
+        shorten();
+        let rest = news();
+        assert!(rest.starts_with("?4") && rest.ends_with("4six six") && !rest.contains('\0'));
+        let _keeps_its_number_taken = File::open(log).unwrap();
+        for boot in ["seven", "eight"] {
+            begin_afresh(log, "disk");
+            print(boot);
+        }
+        assert_eq!(news(), "?eight");
     }
 }

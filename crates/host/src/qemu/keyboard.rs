@@ -15,7 +15,12 @@ use crate::console::Typed;
 use crate::paths::LaunchDir;
 
 /// How many writes are remembered, in case one is sent again.
-const NUMBERS_KEPT: usize = 64;
+const NUMBERS_KEPT: usize = 512;
+
+static TYPING: Mutex<()> = Mutex::new(());
+
+/// The writes that a guest has had, oldest first.
+pub type Writes = Vec<(u64, Typed)>;
 
 /// QEMU adds `.in` and `.out`.
 pub fn stem(dir: &LaunchDir) -> PathBuf {
@@ -38,7 +43,6 @@ pub fn prepare(dir: &LaunchDir) -> io::Result<()> {
 /// A file lists `number` before the bytes go, and says afterwards that they have. So a repeat types
 /// nothing even at the next agent, which is in doubt only if this one died in between.
 pub fn type_once(dir: &LaunchDir, number: u64, bytes: &[u8]) -> io::Result<Typed> {
-    static TYPING: Mutex<()> = Mutex::new(());
     let (_turn, [input, _]) = (TYPING.lock(), files(dir));
     let earlier = read_record(dir);
     if let Some((_, outcome)) = earlier.iter().find(|(it, _)| *it == number) {
@@ -58,7 +62,17 @@ pub fn type_once(dir: &LaunchDir, number: u64, bytes: &[u8]) -> io::Result<Typed
     Ok(Typed::Done)
 }
 
-fn read_record(dir: &LaunchDir) -> Vec<(u64, Typed)> {
+/// For the host that takes over the guest, which has been paused.
+pub fn hand_over(dir: &LaunchDir) -> Writes {
+    let _turn = TYPING.lock();
+    read_record(dir)
+}
+
+pub fn take_over(dir: &LaunchDir, writes: &Writes) -> io::Result<()> {
+    if writes.is_empty() { Ok(()) } else { write_record(dir, writes) }
+}
+
+fn read_record(dir: &LaunchDir) -> Writes {
     let json = std::fs::read(stem(dir).with_extension("typed")).unwrap_or_default();
     serde_json::from_slice(&json).unwrap_or_default()
 }

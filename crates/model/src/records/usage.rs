@@ -11,7 +11,7 @@ use crate::records::{Cargo, Entry, Flock, Incoming, Job, Task};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Usage {
-    /// The disks' sizes, written or not. A flock that lives elsewhere counts its largest snapshot's.
+    /// The sizes of the disks, written or not, and of the VMs' files. A flock that lives elsewhere counts its largest snapshot's.
     pub disk_bytes: u64,
     pub snapshots: u64,
     /// Of the VMs that live here, running or not.
@@ -45,9 +45,11 @@ impl Usage {
         }
     }
 
-    fn of_vms<'a>(vms: impl IntoIterator<Item = &'a VmSpec>) -> Self {
+    pub fn of_vms<'a>(vms: impl IntoIterator<Item = &'a VmSpec>) -> Self {
         let of_vm = |vm: &VmSpec| Self {
-            disk_bytes: vm.disks.iter().map(|disk| disk.size).fold(0, u64::saturating_add),
+            disk_bytes: (vm.disks.iter().map(|disk| disk.size))
+                .chain(vm.blobs().map(|file| file.size))
+                .fold(0, u64::saturating_add),
             cpus: vm.cpus.into(),
             memory_bytes: vm.memory_bytes,
             ..Self::NONE

@@ -16,7 +16,8 @@ use super::siblings::{Share, Siblings};
 use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::qemu::{Guest, Wish};
+use crate::paths::LaunchDir;
+use crate::qemu::{Guest, Wish, keyboard};
 use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
@@ -26,6 +27,7 @@ const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
 pub struct Arrival {
     host: Arc<Host>,
     job: String,
+    dir: LaunchDir,
     landing: Landing,
     guest: Arc<Guest>,
     siblings: Arc<Siblings>,
@@ -62,6 +64,7 @@ impl Arrival {
             siblings: held.siblings.clone(),
             host: host.clone(),
             job: transit.job.clone(),
+            dir: dir.clone(),
             served: Arc::new(Served::new(spec.memory_bytes)),
             feed,
             landing,
@@ -70,8 +73,11 @@ impl Arrival {
 
     /// The last batch is answered only once QEMU has the whole guest.
     pub(super) async fn receive(&self, load: Load) -> Answer {
-        let (Load { number, stage, holders, batch: coded, .. }, workers) =
+        let (Load { number, stage, holders, batch: coded, typed, .. }, workers) =
             (load, &self.host.transits.workers);
+        keyboard::take_over(&self.dir, &typed).map_err(|error| {
+            format!("at the destination, cannot note its console's input: {error}")
+        })?;
         let siblings = self.siblings.clone();
         let decode = move || {
             let batch = Batch::decode(&coded).map_err(|error| error.to_string())?;

@@ -14,6 +14,8 @@ use super::siblings::{Claim, Siblings};
 use super::{Answer, Held, Load, Stage};
 use crate::agent::Host;
 use crate::moving::{Round, Route};
+use crate::paths::LaunchDir;
+use crate::qemu::keyboard;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For a host of this site. A drain holds its flock's lock, so it must not wait out a cut.
@@ -43,6 +45,7 @@ pub struct Carrier {
     job: String,
     /// `PROJECT/FLOCK`.
     flock: String,
+    dir: LaunchDir,
     pub vm: Name,
 }
 
@@ -57,8 +60,9 @@ impl Carrier {
         let Round { route: Route { site, hosts }, keeper, .. } = round;
         let to = hosts.get(&vm).unwrap_or(&host.me).clone();
         let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
+        let dir = held.dir.clone();
         let (siblings, flock) = (held.siblings.clone(), held.transit.flock.clone());
-        Self { host: host.clone(), site, to, holders, keeper, siblings, job, flock, vm }
+        Self { host: host.clone(), site, to, holders, keeper, siblings, job, flock, dir, vm }
     }
 
     /// Waits out a cut link and the loss of link nodes.
@@ -77,14 +81,15 @@ impl Carrier {
             .await;
         let to = self.holders.iter().position(|host| *host == self.to).unwrap_or(0) as u16;
         let holders = self.claim(to, keys).await;
-        let (batch, referred) = self
+        let (is_last, batch, referred) = self
             .work(stage, move |sent| {
                 let (batch, referred) = draft.finish(to, holders, sent);
-                (batch.encode(), referred)
+                (batch.is_last(), batch.encode(), referred)
             })
             .await;
         let (job, vm, holders) = (self.job.clone(), self.vm.clone(), self.holders.clone());
-        let load = postcard::to_stdvec(&Load { job, vm, number, stage, holders, batch });
+        let typed = if is_last { keyboard::hand_over(&self.dir) } else { Vec::new() };
+        let load = postcard::to_stdvec(&Load { job, vm, number, stage, holders, batch, typed });
         let load = Bytes::from(load.map_err(|error| error.to_string())?);
         let turn = self.host.transits.posting.0.acquire_many(if is_urgent {
             0

@@ -51,6 +51,8 @@ struct Load {
     /// The hosts that references to siblings count through.
     holders: Vec<Name>,
     batch: Bytes,
+    /// With the last batch, so that a console's write that is sent again is not typed again.
+    typed: crate::qemu::keyboard::Writes,
 }
 
 /// When a batch was read.
