@@ -53,7 +53,7 @@ pub async fn run(flocks: Flocks) {
 async fn look_at(flocks: &Flocks, unsure: Vec<(&String, &Template)>) -> Result<()> {
     let (mut damaged, mut outcome) = (Damaged::default(), Ok(()));
     for (name, template) in unsure {
-        let roots = || std::future::ready(Ok(template.description.roots()));
+        let roots = || std::future::ready(Ok(template.roots()));
         let need = Need { roots, source: None, tried: &mut HashSet::new() };
         outcome = outcome.and(Box::pin(mend::supply(flocks, need)).await.map(drop));
         match Templates(flocks).load_whole(&Name::new(name)?).await {

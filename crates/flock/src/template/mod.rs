@@ -30,6 +30,9 @@ struct Template {
     /// Its chunks hold nothing but what its disks show. No flock is made from it before that.
     #[serde(default)]
     is_scrubbed: bool,
+    /// What it had before a launch scrubbed it, which earlier backups name. No flock gets these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    former_roots: Vec<format::Root>,
 }
 
 impl Record for Template {
@@ -37,6 +40,11 @@ impl Record for Template {
 }
 
 impl Template {
+    /// All that it pins.
+    fn roots(&self) -> Vec<format::Root> {
+        [self.description.roots(), self.former_roots.clone()].concat()
+    }
+
     async fn load(tx: &Txn, name: &Name) -> Result<Self> {
         tx.get(name).await?.ok_or_else(|| {
             Error::NotFound(format!("this site has no template {name}; `template ls` lists them"))
@@ -147,7 +155,7 @@ impl Templates<'_> {
         if found.whole_at >= *floor {
             return Ok(found.clone());
         }
-        if !self.0.broken(found.description.roots()).await?.is_empty() {
+        if !self.0.broken(found.roots()).await?.is_empty() {
             return Err(Error::Conflict(format!(
                 "template {name} lacks chunks that this site has lost or cannot reach; ask a site admin \
                  to see `status`, or to remove it and publish it again"

@@ -67,7 +67,14 @@ impl Templates<'_> {
             scrubbed.hold.require(&tx).await?;
             // The snapshot's soundness is known only as far as the site has been surveyed.
             let (published, whole_at) = (Timestamp::now(), Loss::read(&tx).await?.surveyed);
-            Template { published, description, whole_at, is_scrubbed: true }.save(&tx, name);
+            Template {
+                published,
+                description,
+                whole_at,
+                is_scrubbed: true,
+                former_roots: Vec::new(),
+            }
+            .save(&tx, name);
             Ok(())
         };
         self.0.transact(publish).await
@@ -102,7 +109,10 @@ impl Templates<'_> {
                 )));
             }
             hold.require(&tx).await?;
-            let scrubbed = Template { description: description.clone(), is_scrubbed: true, ..now };
+            let (kept, mut former_roots) = (description.roots(), now.description.roots());
+            former_roots.retain(|root| !kept.contains(root));
+            let description = description.clone();
+            let scrubbed = Template { description, is_scrubbed: true, former_roots, ..now };
             scrubbed.save(&tx, name);
             Ok(scrubbed)
         };
@@ -139,7 +149,7 @@ impl Templates<'_> {
 impl Template {
     fn save(&self, tx: &Txn, name: &Name) {
         tx.require_second_copy();
-        tx.put(&pin_key(name), &Pin { roots: self.description.roots(), covered_by: None });
+        tx.put(&pin_key(name), &Pin { roots: self.roots(), covered_by: None });
         tx.put(name, self);
     }
 }

@@ -9,15 +9,16 @@ use std::path::Path;
 
 use roxmltree::{Document, Node};
 
+use super::drives::Drive;
 use super::monitor::Domain;
 
 const DISK_PARTS: [(&str, &[&str]); 3] = [
     ("target", &["dev", "bus"]),
     ("source", &["file", "dev", "dir", "pool", "volume", "protocol", "name"]),
-    ("driver", &["type", "iothread"]),
+    ("driver", &["iothread"]),
 ];
 
-pub async fn require_restartable(domain: &Domain) -> io::Result<()> {
+pub async fn require_restartable(domain: &Domain, followed: &[Drive]) -> io::Result<()> {
     if !domain.info().await?.is_persistent {
         return Err(io::Error::other(
             "libvirt would forget its domain, which could then not be started again; \
@@ -26,19 +27,29 @@ pub async fn require_restartable(domain: &Domain) -> io::Result<()> {
     }
     let (running, stored) = (domain.run("dumpxml", &[]), domain.run("dumpxml", &["--inactive"]));
     let (running, stored) = tokio::try_join!(running, stored)?;
+    let files = Vec::from_iter(followed.iter().map(|drive| drive.file.as_str()));
     let parse = |text| Document::parse(text).map_err(io::Error::other);
-    obstacle(&parse(&running)?, &parse(&stored)?).map_or(Ok(()), |why| Err(io::Error::other(why)))
+    obstacle(&parse(&running)?, &parse(&stored)?, &files)
+        .map_or(Ok(()), |why| Err(io::Error::other(why)))
 }
 
-fn obstacle(running: &Document, stored: &Document) -> Option<String> {
+fn obstacle(running: &Document, stored: &Document, followed: &[&str]) -> Option<String> {
     if let Some(disk) = devices(running).find(|it| child(*it, "transient").is_some()) {
         return Some(format!(
             "libvirt would delete what it has written to its transient {}; give --force",
             describe(disk)?
         ));
     }
-    let described = |domain| BTreeSet::from_iter(devices(domain).filter_map(describe));
-    let (now, next) = (described(running), described(stored));
+    let described = |domain| {
+        let lasting = devices(domain).filter(|device| !may_come_and_go(*device, followed));
+        BTreeSet::from_iter(lasting.filter_map(describe))
+    };
+    let (mut now, mut next) = (described(running), described(stored));
+    // A stored definition may leave their place to libvirt.
+    if let (Some(running), Some(stored)) = (variables(running), variables(stored)) {
+        now.insert(running);
+        next.insert(stored);
+    }
     let differences = (now.difference(&next).map(|it| format!("without {it}")))
         .chain(next.difference(&now).map(|it| format!("with {it}")));
     let differences = Vec::from_iter(differences);
@@ -49,9 +60,37 @@ fn obstacle(running: &Document, stored: &Document) -> Option<String> {
             differences.join(", and ")
         ));
     }
-    let is_gone = |file: &&str| Path::new(file).try_exists().is_ok_and(|exists| !exists);
-    let file = needed_files(stored).find(is_gone)?;
+    let file = needed_files(stored).find(|file| is_gone(file))?;
     Some(format!("libvirt could not start it again without {file}; put that back, or give --force"))
+}
+
+/// A medium that is no disk of the flock and takes no writes, or a disk that libvirt leaves out since it is gone.
+fn may_come_and_go(device: Node, followed: &[&str]) -> bool {
+    let source = child(device, "source");
+    let file = source.and_then(file_of);
+    let is_removable = matches!(device.attribute("device"), Some("cdrom" | "floppy"));
+    let is_empty =
+        source.is_none_or(|it| DISK_PARTS[1].1.iter().all(|key| !it.has_attribute(*key)));
+    let is_dropped = source.is_some_and(is_optional) && file.is_some_and(is_gone);
+    let keeps_nothing = is_removable && (is_empty || child(device, "readonly").is_some());
+    (keeps_nothing || is_dropped) && file.is_none_or(|file| !followed.contains(&file))
+}
+
+fn file_of<'a>(source: Node<'a, 'a>) -> Option<&'a str> {
+    source.attribute("file").or(source.attribute("dev"))
+}
+
+fn is_optional(source: Node) -> bool {
+    source.attribute("startupPolicy") == Some("optional")
+}
+
+fn is_gone(file: &str) -> bool {
+    Path::new(file).try_exists().is_ok_and(|exists| !exists)
+}
+
+fn variables(domain: &Document) -> Option<String> {
+    let file = section(domain, "os").find(|it| it.has_tag_name("nvram"))?.text()?.trim();
+    (!file.is_empty()).then(|| format!("firmware variables {file}"))
 }
 
 fn child<'a>(parent: Node<'a, 'a>, name: &str) -> Option<Node<'a, 'a>> {
@@ -62,7 +101,7 @@ fn section<'a>(domain: &'a Document, name: &str) -> impl Iterator<Item = Node<'a
     child(domain.root_element(), name).into_iter().flat_map(|it| it.children())
 }
 
-/// With the firmware's variables.
+/// With the firmware and the kernel.
 fn devices<'a>(domain: &'a Document) -> impl Iterator<Item = Node<'a, 'a>> {
     section(domain, "devices").chain(section(domain, "os"))
 }
@@ -82,18 +121,13 @@ fn describe(device: Node) -> Option<String> {
             Some(format!("a controller in I/O thread {}", value("driver", "iothread")?))
         }
         "interface" => Some(format!("network card {}", value("mac", "address")?)),
-        "nvram" => Some(format!("firmware variables {}", device.text()?.trim())),
         _ => None,
     }
 }
 
 fn needed_files<'a>(domain: &'a Document) -> impl Iterator<Item = &'a str> {
     devices(domain).filter_map(|device| match device.tag_name().name() {
-        "disk" => {
-            let source = child(device, "source")?;
-            let is_needed = source.attribute("startupPolicy").is_none_or(|it| it == "mandatory");
-            source.attribute("file").or(source.attribute("dev")).filter(|_| is_needed)
-        }
+        "disk" => child(device, "source").filter(|it| !is_optional(*it)).and_then(file_of),
         "kernel" | "initrd" | "loader" => device.text(),
         _ => None,
     })
@@ -107,7 +141,7 @@ mod tests {
         let [running, stored] =
             [running, stored].map(|it| format!("<domain><devices>{it}</devices></domain>"));
         let [running, stored] = [&running, &stored].map(|it| Document::parse(it).unwrap());
-        obstacle(&running, &stored).unwrap_or_default()
+        obstacle(&running, &stored, &["/dev/full"]).unwrap_or_default()
     }
 
     #[test]
@@ -124,5 +158,17 @@ mod tests {
         let (transient, gone) = (disk("/dev/null", "<transient/>"), disk("/dev/no-such.iso", ""));
         assert!(between(&transient, &transient).contains("would delete"));
         assert!(between(&gone, &gone).contains("without /dev/no-such.iso"));
+    }
+
+    #[test]
+    fn a_medium_counts_only_if_it_is_a_disk_of_the_flock() {
+        let drive = |inside: &str| format!("<disk device='cdrom'>{inside}<readonly/></disk>");
+        let (empty, holding) = (drive(""), |file| drive(&format!("<source file='{file}'/>")));
+        assert_eq!(between(&empty, &drive("<driver type='raw'/>")), "");
+        assert_eq!(between(&holding("/dev/null"), &empty), "");
+        assert!(between(&holding("/dev/full"), &empty).contains("without disk (/dev/full"));
+        assert!(between(&empty, &holding("/dev/no-such.iso")).contains("could not start"));
+        let optional = "<disk><source file='/dev/no-such' startupPolicy='optional'/></disk>";
+        assert_eq!(between("", optional), "");
     }
 }

@@ -117,8 +117,8 @@ impl Guest {
     /// The guest does not notice.
     pub async fn prepare_shutdown(&mut self) -> io::Result<bool> {
         let Monitor::Libvirt(domain) = &self.monitor else { return Ok(false) };
-        definition::require_restartable(domain).await?;
         let tap = self.tap.as_ref().ok_or_else(lost)?;
+        definition::require_restartable(domain, &tap.drives).await?;
         self.witness = Some(Witness::start(&mut self.monitor, tap).await?);
         Ok(true)
     }
