@@ -25,6 +25,7 @@ BODIES = [
     (SNAPSHOT, listing("labels", b"[0]", 4_900_000)),
     (SNAPSHOT, listing("labels", b'{"a":0}', 2_400_000)),
     (SNAPSHOT, listing("labels", b"[0]", 890_000)),
+    ("/v1/plans", listing("steps", b"[]", 260_000)),
     (SNAPSHOT, listing("labels", b'{"a":0}', 260_000)),
     (SNAPSHOT, listing("labels", b'"ab"', 3_100_000)),
     (SNAPSHOT, b'{"%s":0}' % (b"k" * 19 * MIB)),

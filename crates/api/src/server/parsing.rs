@@ -13,7 +13,7 @@ use super::auth::Caller;
 use super::turns::SMALL_BODY_BYTES;
 use crate::{Code, Problem};
 
-/// The commit of a flock with the most disks takes about 140 MiB.
+/// The commit of a flock with the most disks counts for about 160 MiB.
 const PARSED_BYTES_MAX: usize = 192 << 20;
 
 #[derive(Default)]
@@ -61,8 +61,8 @@ fn parsed_bytes(json: &[u8]) -> usize {
             b'"' => is_in_string = !is_in_string,
             b'\\' => is_escaped = is_in_string,
             _ if is_in_string => {}
-            b'{' => bytes += 700,
-            b'[' => bytes += 160,
+            // Serde takes a list for a struct too.
+            b'{' | b'[' => bytes += 700,
             b',' => bytes += 64,
             _ => {}
         }
