@@ -60,7 +60,12 @@ fn obstacle(running: &Document, stored: &Document, followed: &[&str]) -> Option<
             differences.join(", and ")
         ));
     }
-    let file = needed_files(stored).find(|file| is_gone(file))?;
+    // Only a running domain lists the files below its images.
+    let disks = devices(running).filter(|it| it.has_tag_name("disk"));
+    let layers = disks.flat_map(|disk| disk.descendants());
+    let below = layers.filter(|it| it.has_tag_name("backingStore") || it.has_tag_name("dataStore"));
+    let below = below.filter_map(|layer| file_of(child(layer, "source")?));
+    let file = needed_files(stored).chain(below).find(|file| is_gone(file))?;
     Some(format!("libvirt could not start it again without {file}; put that back, or give --force"))
 }
 
