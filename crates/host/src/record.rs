@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Dump, Record, Txn};
+use catalog::{Catalog, CatalogError, Dump, NodeState, Record, Txn};
 use disk::DiskId;
 use format::Name;
 use futures::future::try_join_all;
@@ -317,13 +317,16 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
 }
 
 /// How many VMs each host has been given, with those that a live move is bringing or has paused.
+/// A host that is draining loses a rehearsal's clones by itself, so they do not count there.
 #[rpc::boxed]
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
     let (loads, transits) =
         tokio::try_join!(catalog.table::<Load>(), catalog.list::<crate::Transit>(""))?;
     let moving = transits.iter().map(|(_, it)| (&it.host, &it.flock, &it.spec.name));
     let (mut moving, mut counts) = (std::collections::BTreeSet::from_iter(moving), BTreeMap::new());
-    for load in loads.values() {
+    let members = catalog.members().borrow().clone();
+    let is_draining = |host| members.get(host).is_some_and(|it| it.state == NodeState::Draining);
+    for load in loads.values().filter(|it| !(is_rehearsal(&it.id.flock) && is_draining(&it.host))) {
         moving.remove(&(&load.host, &load.id.flock, &load.id.vm));
         *counts.entry(&load.host).or_default() += 1;
     }

@@ -3,6 +3,7 @@
 mod absence;
 pub mod addresses;
 pub mod console;
+mod cramped;
 pub mod evacuate;
 pub mod launch;
 pub mod memory;
@@ -17,5 +18,6 @@ use crate::flocks::Wiring;
 pub(crate) fn start(wiring: &Wiring) {
     wiring.spawn(vms::give_turns);
     wiring.spawn(addresses::claim_for_earlier_launches);
+    wiring.spawn(cramped::finish_stops);
     restart::start(wiring);
 }

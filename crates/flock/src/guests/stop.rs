@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commands::unfolded;
 use crate::flocks::{Once, names};
-use crate::guests::vms;
+use crate::guests::{cramped, vms};
 use crate::homes::recover;
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
 use crate::runner::{Runner, interrupt};
@@ -151,12 +151,14 @@ async fn halt_and_fold(runner: &Runner, halt: Halt, only: Option<&[Name]>) -> Re
             tx.put(&job.flock.path(), &Folding { job: job.id.clone() });
             job.unlock(&tx, Some(&mut flock));
             job.save(&tx);
+        } else if let Some(Error::Full(_)) = failure {
+            cramped::note(&tx, &flock);
         }
         flock.save(&tx);
         Ok(())
     };
     runner.update(record).await?;
-    failure.clone().map_or(Ok(false), Err)
+    failure.clone().map(cramped::explain).map_or(Ok(false), Err)
 }
 
 /// Finishes the folds beside any other job. If no VM has been launched since, the flock is then stopped.
@@ -185,6 +187,9 @@ async fn fold_unlocked(runner: &Runner) -> Result<()> {
         if tx.get::<Folding>(&path).await?.is_some_and(|folding| folding.job == job.id) {
             tx.delete::<Folding>(&path);
         }
+        if let (Some(flock), Outcome::Failed(Error::Full(_))) = (&flock, outcome) {
+            cramped::note(&tx, flock);
+        }
         job.finish(&tx, flock, outcome.clone());
         Ok(())
     };
@@ -210,11 +215,11 @@ pub async fn end_if_folded(tx: &Txn, flock: &mut Flock) -> Result<()> {
     Ok(())
 }
 
-fn is_off(flock: &Flock) -> bool {
+pub(super) fn is_off(flock: &Flock) -> bool {
     flock.live().is_ok_and(|disks| disks.launched().next().is_none())
 }
 
-async fn is_at_rest(tx: &Txn, flock: &Flock) -> Result<bool> {
+pub(super) async fn is_at_rest(tx: &Txn, flock: &Flock) -> Result<bool> {
     Ok(is_off(flock) && unfolded::unsettled(tx, flock).await?.is_empty())
 }
 

@@ -85,7 +85,11 @@ impl Sketch {
         flock.set_disks(tx, &self.description, None).await?;
         let disks = flock.disks.clone().expect("they were just made");
         let shown = RunningClone { id, networks: host::networks_of(&self.vms), vms: Vec::new() };
-        let own_hosts = BTreeSet::from_iter(hosts.values().cloned()).into_iter().collect();
+        // A check's frames go to the first, and only a host with a card has the clone's networks.
+        let mut own_hosts = Vec::from_iter(BTreeSet::from_iter(hosts.values().cloned()));
+        let wired = self.vms.iter().filter(|vm| !vm.nics.is_empty());
+        let wired = BTreeSet::from_iter(wired.map(|vm| &hosts[&vm.name]));
+        own_hosts.sort_by_key(|host| !wired.contains(host));
         let double = Double { flock, hosts: own_hosts, shown };
 
         let all = Vec::from_iter(&disks.vms);
