@@ -16,6 +16,8 @@ and a failover then started nothing. A move that could not put its guests back d
 A restart owes its VMs in the transaction that takes them, so a job that is cancelled, or fails in any other way, leaves them owed. A small table, `vms_overdue`, is only the index: it has the cause and the hosts that failed,
 and lets `status` and the retry skip the other flocks. Both ask the hosts before they believe it, since a hooked guest may start by itself once its hypervisor is back.
 
+Some starts have no job: after a host's reboot, or in a turn that comes after the launch has ended. So a host records each start that fails, and a link node makes that VM owed unless a job has seen to it.
+
 An operator's `launch` of a stopped flock in which nothing starts leaves no wish. The operator has the error, and a flock that boots an hour later by itself would surprise.
 
 Retries follow `--restart-after`. A site that has left it off may have another system that starts guests, so there the VM is only named.

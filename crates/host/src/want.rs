@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use catalog::{Record, Txn};
+use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::Assignment;
@@ -62,6 +63,19 @@ pub struct Waiting {}
 
 impl Record for Waiting {
     const TABLE: &str = "vms_waiting";
+}
+
+/// A host has failed to start a guest, maybe with no job there to hear of it. Keyed as its assignment is.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FailedStart {
+    pub flock: String,
+    pub vm: Name,
+    pub launch: String,
+    pub cause: String,
+}
+
+impl Record for FailedStart {
+    const TABLE: &str = "host_failed_start";
 }
 
 /// Someone's right to change the wants of one flock.

@@ -32,7 +32,7 @@ pub fn note(tx: &Txn, flock: &Flock) {
 pub fn explain(error: Error) -> Error {
     match error {
         Error::Full(_) => {
-            error.and(". The VMs have stopped, and their last writes are stored once there is room")
+            error.and("the VMs have stopped, and their last writes are stored once there is room")
         }
         other => other,
     }

@@ -19,5 +19,6 @@ pub(crate) fn start(wiring: &Wiring) {
     wiring.spawn(vms::give_turns);
     wiring.spawn(addresses::claim_for_earlier_launches);
     wiring.spawn(cramped::finish_stops);
+    wiring.spawn(owed::hear_of_failures);
     restart::start(wiring);
 }

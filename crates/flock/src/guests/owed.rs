@@ -5,16 +5,20 @@
 //! [restart](super::restart) tries again. See journal/what-should-run.md.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use catalog::{Record, Txn};
 use format::Name;
 use futures::future::try_join_all;
-use host::Assignment;
+use host::{Assignment, FailedStart};
 use serde::{Deserialize, Serialize};
 use site::Trouble;
 
-use crate::records::Flock;
+use crate::flocks::heir;
+use crate::records::{Flock, is_scheduled};
 use crate::{Flocks, Result};
+
+const REPORT_PAUSE: Duration = Duration::from_secs(1);
 
 /// Keyed by the flock. It counts only while some VM is owed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -70,6 +74,57 @@ pub async fn note_failure(
     Ok(())
 }
 
+/// Makes a VM owed whose start has failed where no job was waiting for it.
+pub async fn hear_of_failures(flocks: Flocks) {
+    let mut reports = flocks.catalog().mirror::<FailedStart>("").await;
+    while reports.wait_for(|all| !all.is_empty()).await.is_ok() {
+        tokio::time::sleep(REPORT_PAUSE).await;
+        let (reports, members) = (reports.borrow().clone(), flocks.members());
+        for (key, report) in reports.iter() {
+            if heir(&members, &report.flock).is_some_and(|node| node.name == flocks.me) {
+                let _or_the_next_round = Box::pin(hear_of(&flocks, key, report)).await;
+            }
+        }
+    }
+}
+
+async fn hear_of(flocks: &Flocks, key: &str, report: &FailedStart) -> Result<()> {
+    let FailedStart { flock: path, vm, launch, cause } = report;
+    let read = |tx: Txn| async move {
+        let (flock, mut assigned) =
+            tokio::try_join!(tx.get::<Flock>(path), host::assignments(&tx, path))?;
+        assigned.retain(|it| it.spec.name == *vm && it.launch == *launch);
+        Ok((flock.filter(|it| it.live().is_ok() && !assigned.is_empty()), assigned))
+    };
+    let (seen, tried) = &flocks.transact(read).await?;
+    if seen.as_ref().is_some_and(is_seen_to) {
+        return Ok(());
+    }
+    let has_begun = !flocks.hosts.begun(tried).await.is_empty();
+    let note = |tx: Txn| async move {
+        let (flock, now) = read(tx.clone()).await?;
+        if flock.as_ref().is_some_and(is_seen_to)
+            || now.iter().zip(tried).any(|(now, it)| now.want != it.want)
+        {
+            return Ok(());
+        }
+        if let Some(mut flock) = flock.filter(|it| !has_begun && !it.unstarted().contains(vm)) {
+            note_failure(&tx, &mut flock, std::slice::from_ref(vm), tried, cause).await?;
+            flock.save(&tx);
+        }
+        if tx.get::<FailedStart>(key).await?.is_some_and(|it| it.launch == *launch) {
+            tx.delete::<FailedStart>(key);
+        }
+        Ok(())
+    };
+    flocks.transact(note).await
+}
+
+/// Whether a job has the flock that may start or stop its VMs.
+fn is_seen_to(flock: &Flock) -> bool {
+    flock.busy.as_deref().is_some_and(|job| !is_scheduled(job))
+}
+
 /// A flock's owed VMs, as their hosts see them.
 pub struct Debt {
     pub flock: Flock,
@@ -91,9 +146,7 @@ impl Debt {
         let (Some(flock), Some(overdue), mut assigned) = flocks.transact(read).await? else {
             return Ok(None);
         };
-        let is_seen_to =
-            flock.busy.as_deref().is_some_and(|job| !crate::records::is_scheduled(job));
-        if !overdue.is_of(&flock) || (is_seen_to && overdue.cause.is_none()) {
+        if !overdue.is_of(&flock) || (is_seen_to(&flock) && overdue.cause.is_none()) {
             return Ok(None);
         }
         let (mut due, members) = (flock.unstarted(), flocks.members());

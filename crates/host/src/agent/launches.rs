@@ -256,6 +256,7 @@ impl Agent {
             () = vm.test_readiness() => false,
             () = vm.record_power_off() => false,
             () = Box::pin(vm.watch_foreign_disks()) => false,
+            () = Box::pin(vm.report_failed_starts()) => false,
             () = vm.announce_boot() => false,
             () = vm.follow_grants() => false,
             () = vm.plug_private_cards() => false,

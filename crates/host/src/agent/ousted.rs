@@ -150,6 +150,10 @@ impl Host {
 
     async fn run_stop_hook(&self, vm: &Assignment) -> Option<String> {
         let (program, dir) = (self.config.stop_hook.as_ref()?, self.launch_dir(&vm.guest_id()));
+        // The QEMU hook's guest is the agent's to end, and may lie paused for the next launch.
+        if dir.is_hooked() {
+            return None;
+        }
         let hook = Hook::for_launch(program, vm, &dir.run_dir());
         let hook = hook.with("FLOCKSHIFT_FORCED", "1").with("FLOCKSHIFT_OUSTED", "1");
         // The launch's folder may be gone, and this kind keeps nothing there.

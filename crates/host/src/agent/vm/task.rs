@@ -15,7 +15,8 @@ use crate::agent::persist;
 use crate::hook::HookError;
 use crate::hypervisor::{Doubt, Seen};
 use crate::qemu::Phase;
-use crate::{Assignment, HostError, Power};
+use crate::record::VmId;
+use crate::{Assignment, FailedStart, HostError, Power};
 
 const FILE_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// For QEMU to say that its guest runs. It goes on being told to.
@@ -98,6 +99,26 @@ impl Vm {
                 Ok(())
             };
             Box::pin(persist(|| self.host.site.catalog().transact(write))).await;
+        }
+        std::future::pending().await
+    }
+
+    /// Tells the site of each want under which the guest did not start, as after this host's reboot. Never returns.
+    pub async fn report_failed_starts(&self) {
+        let (id, mut reported) = (self.assignment.id(), None);
+        let failure = |it: &Machine| match it.outcome() {
+            Some(Err(error @ HostError::DidNotStart { .. })) => Some(error.to_string()),
+            _ => None,
+        };
+        while !crate::is_rehearsal(&id.flock)
+            && let Some(machine) =
+                self.show(|it| Some(it.want.serial) != reported && failure(it).is_some()).await
+        {
+            reported = Some(machine.want.serial);
+            let (VmId { flock, vm, launch }, key) = (id.clone(), &id.key());
+            let record =
+                &FailedStart { flock, vm, launch, cause: failure(&machine).unwrap_or_default() };
+            persist(|| async { Ok(self.host.site.catalog().put(key, record).await?) }).await;
         }
         std::future::pending().await
     }
