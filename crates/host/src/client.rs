@@ -25,8 +25,8 @@ use crate::{
 /// For calls that have a safe way to go on without the host.
 pub(crate) const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 
-/// For a host to say that a guest no longer writes elsewhere.
-const CLEARING_PATIENCE: Duration = Duration::from_secs(12);
+/// For an answer that takes a hook.
+const HOOK_PATIENCE: Duration = Duration::from_secs(12);
 
 /// What a host should load ahead of one VM's launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,13 +82,20 @@ impl Hosts {
         let mut others = vms.iter().filter(|vm| vm.mode == Mode::DisksOnly);
         let asked = Vec::from_iter(others.clone().filter(|vm| members.is_running(&vm.host)));
         let is_in_doubt = asked.iter().any(|vm| vm.foreign_disk.is_some());
-        let patience = if is_in_doubt { CLEARING_PATIENCE } else { SHORT_PATIENCE };
+        let patience = if is_in_doubt { HOOK_PATIENCE } else { SHORT_PATIENCE };
         let mut answers = self.each(&asked, wire::CheckDisks, patience).await;
         let verdict = |vm: &Assignment| match answers.remove(&vm.id()) {
             Some(Ok(answer)) => answer,
             _ => vm.require_own_disks(),
         };
         others.try_for_each(verdict)
+    }
+
+    /// Those whose hosts have proof that they have no guest and no client.
+    #[rpc::boxed]
+    pub async fn vacant(&self, vms: &[Assignment]) -> Vec<Assignment> {
+        let answers = self.each(&Vec::from_iter(vms), wire::IsVacant, HOOK_PATIENCE).await;
+        vms.iter().filter(|vm| answers[&vm.id()] == Ok(true)).cloned().collect()
     }
 
     /// Those whose hosts say that their guests have been started.

@@ -151,6 +151,10 @@ impl LaunchDir {
     }
 
     /// Names a [disk that is not the flock's](crate::ForeignDisk), if its QEMU had one when last asked.
+    pub fn assignment_file(&self) -> PathBuf {
+        self.0.join("assignment.json")
+    }
+
     pub fn foreign_disk_file(&self) -> PathBuf {
         self.0.join("foreign-disk.json")
     }

@@ -111,6 +111,10 @@ pub type CutDisk = disk::CutRoot;
 pub enum HostError {
     #[error("this site has no host that is up and active; start a node with the host role")]
     NoHosts,
+    #[error(
+        "a hook starts this flock's guests, and no host with such a hook is up and active; bring one back"
+    )]
+    NoHookedHosts,
     /// Worth trying again.
     #[error(
         "host {host} did not answer ({cause}); try again once it is back, or go on without it \

@@ -93,6 +93,12 @@ pub struct CheckDisks(pub Vec<VmId>);
 
 rpc::method!(CheckDisks, "host.check_disks.v1" -> Result<Vec<Result<(), HostError>>, HostError>);
 
+/// Answers, for each, whether it has proof that no guest is on and no client has the disks.
+#[derive(Serialize, Deserialize)]
+pub struct IsVacant(pub Vec<VmId>);
+
+rpc::method!(IsVacant, "host.is_vacant.v1" -> Result<Vec<bool>, HostError>);
+
 /// Answers, for each, whether its guest has powered off by itself, or died.
 #[derive(Serialize, Deserialize)]
 pub struct HasPoweredOff(pub Vec<VmId>);

@@ -110,6 +110,8 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.set_mode(None);
+        // A launch that it has waited for may have failed.
+        flock.settle_launch(&[]);
         // The job that confirms a restored flock does this itself, unless it could not fold the disks.
         if flock.own_disks().is_ok() {
             recover::salvage(&tx, &mut flock).await?;
@@ -146,6 +148,7 @@ async fn halt_and_fold(runner: &Runner, halt: Halt, only: Option<&[Name]>) -> Re
         let all = flock.live().into_iter().flat_map(|disks| &disks.vms).map(|vm| vm.name.clone());
         let stopped = all.filter(|vm| only.is_none_or(|only| only.contains(vm)));
         flock.set_off(stopped.chain(flock.off()).collect());
+        flock.settle_launch(only.unwrap_or_default());
         if failure.is_none() {
             job.task = Task::StopVms(halt, Vec::new());
             tx.put(&job.flock.path(), &Folding { job: job.id.clone() });
@@ -245,6 +248,7 @@ pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {
     }
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
+        flock.settle_launch(vms);
         if let Some(disks) = &mut flock.disks {
             // One may have been removed while the job waited.
             let left = vms.iter().filter(|name| disks.vm(name).is_ok());

@@ -391,7 +391,9 @@ async fn assign(runner: &Runner, change: host::Change<'_>) -> Result<Vec<Assignm
         };
         flock.hosts.extend(match transits.is_empty() {
             true => match choose(&flock.hosts).await {
-                Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
+                Err(HostError::NoHosts | HostError::NoHookedHosts)
+                    if may_return(runner, &job, &flock, &homeless) =>
+                {
                     BTreeMap::new()
                 }
                 chosen => chosen?,

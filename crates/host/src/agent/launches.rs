@@ -89,6 +89,7 @@ impl Agent {
             }
         }
         for dir in found.iter().filter(|dir| is_over(dir)) {
+            Box::pin(host.note_abandoned(dir)).await?;
             qemu::clear_away(dir, false, &host.stop);
         }
         for run_dir in strays.homes().chain([&host.run_dir]) {

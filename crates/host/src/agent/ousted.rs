@@ -17,6 +17,7 @@ use super::{Agent, Host, RETRY_PAUSE, launches_of, persist};
 use crate::hook::{Hook, Kind};
 use crate::hypervisor::{Hooks, Hypervisor, Seen};
 use crate::ousted::Ousted;
+use crate::paths::LaunchDir;
 use crate::{Assignment, HostError};
 
 const TIME_MAX: Duration = Duration::from_secs(30);
@@ -123,14 +124,36 @@ impl Host {
         if !vm.may_leave_guest() {
             let _or_the_hook_finds_no_guest = catalog.delete::<Ousted>(&Ousted::key(old)).await;
         } else if vm.epoch != *catalog.latest_restore().borrow() {
-            let note = |tx: Txn| async move {
-                if !old.stands(&tx).await? {
-                    tx.put(&Ousted::key(old), &Ousted::of(old));
-                }
-                Ok(())
-            };
-            persist(|| catalog.transact(note)).await;
+            persist(|| self.note_if_taken(old)).await;
         }
+    }
+
+    /// Leaves in the launch's folder what a later agent needs to end its guest.
+    pub(super) fn note_launch(&self, vm: &Assignment, dir: &LaunchDir) {
+        if self.config.stop_hook.is_some() && Ousted::may_outlive_launch(vm) {
+            let _or_the_folder_is_full =
+                std::fs::write(dir.assignment_file(), serde_json::json!(vm).to_string());
+        }
+    }
+
+    /// For a launch that has ended while no agent ran. A restore leaves no record of one that its backup lacks.
+    pub(super) async fn note_abandoned(&self, dir: &LaunchDir) -> Result<(), HostError> {
+        let noted = std::fs::read(dir.assignment_file()).ok();
+        let noted = noted.and_then(|it| serde_json::from_slice::<Assignment>(&it).ok());
+        match noted.filter(|vm| vm.host == self.me) {
+            Some(vm) => self.note_if_taken(&vm).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn note_if_taken(&self, old: &Assignment) -> Result<(), HostError> {
+        let note = |tx: Txn| async move {
+            if !old.stands(&tx).await? {
+                tx.put(&Ousted::key(old), &Ousted::of(old));
+            }
+            Ok(())
+        };
+        self.site.catalog().transact(note).await
     }
 
     /// Tries once, and records what came of it. Returns why the guest may still run.

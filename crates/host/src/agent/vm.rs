@@ -332,6 +332,7 @@ impl Vm {
         if self.is_steered {
             self.let_guest_in(&disks).map_err(|error| self.did_not_start(error))?;
         } else {
+            self.host.note_launch(&revised, &self.dir);
             self.gate.tickets.begin().map_err(|error| self.did_not_start(error))?;
         }
         if served.is_none() {

@@ -253,7 +253,7 @@ impl Placing<'_> {
         vms.iter().map(of).collect()
     }
 
-    /// As [`choose_able`](Self::choose_able), but refuses no VM, and leaves that to its host.
+    /// As [`choose_able`](Self::choose_able), but leaves a refusal to the host that the VM then gets.
     pub async fn prefer_able(
         &self,
         vms: &[VmSpec],
@@ -266,6 +266,12 @@ impl Placing<'_> {
             if let Ok(placed) = placing.choose_able(vms, earlier, mode).await? {
                 return Ok(placed);
             }
+        }
+        let members = self.hosts.site.catalog().members().borrow().clone();
+        let all = Vec::from_iter(members.with_role(Role::Host).map(|host| &host.name));
+        // A host without a hook would refuse nothing, and start nothing.
+        if mode == Mode::DisksOnly && self.hosts.start_guests(&all).await {
+            return Err(HostError::NoHookedHosts);
         }
         self.choose(vms, earlier).await
     }

@@ -79,6 +79,8 @@ pub async fn begin(flocks: &Flocks, debt: &Debt) -> Result<Option<String>> {
     if (begun.is_empty() && due.is_empty()) || seen.busy.is_some() || seen.moving.is_some() {
         return Ok(None);
     }
+    // A start that has failed may have left a guest. That VM is tried again where it is.
+    let vacant = &if due.is_empty() { Vec::new() } else { flocks.hosts.vacant(assigned).await };
     let path = &seen.key.path();
     let begin = |tx: Txn| async move {
         let (flock, mut leaving) =
@@ -94,7 +96,7 @@ pub async fn begin(flocks: &Flocks, debt: &Debt) -> Result<Option<String>> {
         comeback::require_sure(flocks, &tx, &flock, None).await?;
         let placing = vms::placing(flocks, path, &flock).shunning(&overdue.failed_on);
         leaving.retain(|vm| {
-            assigned.iter().any(|it| it.spec.name == vm.spec.name && it.launch == vm.launch)
+            vacant.iter().any(|it| it.spec.name == vm.spec.name && it.launch == vm.launch)
                 && overdue.failed_on.get(&vm.spec.name).is_some_and(|it| it.contains(&vm.host))
                 && vm.require_own_disks().is_ok()
         });

@@ -78,6 +78,11 @@ impl Vm {
             && matches!(self.observe().await, Seen::Off | Seen::Halted(_))
     }
 
+    /// Whether it has proof that no guest is on, and that no client has the disks.
+    pub async fn is_vacant(&self) -> bool {
+        self.machine().await.is_some() && self.doubt().await.is_none()
+    }
+
     /// Whether only the stop hook can end what it leaves.
     pub fn may_leave_guest(&self) -> bool {
         !self.is_steered && !self.shown.borrow().as_ref().is_some_and(|it| it.state.is_shut)
