@@ -42,6 +42,8 @@ A planned move detaches its disks, and so waits for nothing.
 A read takes one look at the clock and at a counter, as the check after a pause did. In the case `lost-hosts-vms-restart-by-themselves`, with a setting of 5 s, a dead host's VM was served again after 5.5 s.
 Its first write then waits for the rest of 3.1 s. A forced stop of a silent host's VM takes that much longer.
 
+At a site whose three to five voters are also its storage nodes, an outage of most voters stops reads after 3 s. [No rule can avoid that](bugs/hang-reads-stop-when-most-voters-of-a-small-site-are-down.md).
+
 Each host with a disk reads the catalog once a second. In an outage of the catalog it calls every storage node once a second: 1,000 calls a second for each node in a site of 1,000 hosts. That was not measured.
 
 ## What is left

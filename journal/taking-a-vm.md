@@ -16,7 +16,7 @@ called the plain `unassign`, and left two guests with one identity. The one path
 
 `status` leaves out a record whose host is up and has reported no failure, or every `stop` would show one for a moment.
 
-A restore knows only the launches of its backup. So an agent that sees a launch end under a later epoch writes the record itself.
+A restore knows only the launches of its backup. So an agent that sees a launch end under a later epoch writes the record itself. One that was down finds the assignment in the launch's folder.
 
 A hook may know its guest only by name. It used to be skipped if the VM had come back to the host, which left the old guest under the new launch. Now the new launch runs it first,
 and fails while the old guest may be on. A status hook that says `off` also ends the record, so a broken stop hook holds nothing up once the guest is gone.
@@ -24,7 +24,3 @@ and fails while the old guest may be on. A status hook that says `off` also ends
 ## Cost
 
 `stop --force` and `move --force` now run the stop hook, with `FLOCKSHIFT_OUSTED=1`. A launch on a host with a stop hook reads the catalog once more, and its end makes one more commit.
-
-## What is left
-
-A guest that was launched after a backup, on a host whose agent is down while that backup is restored, has no record. The packaged start hook refuses to start a second beside it on that host only.

@@ -22,6 +22,9 @@ An operator's `launch` of a stopped flock in which nothing starts leaves no wish
 
 Retries follow `--restart-after`. A site that has left it off may have another system that starts guests, so there the VM is only named.
 
+**What failed.** A tester found four faults in the first retry, all from treating it as a plain launch. It took "not known to have begun" for proof that no guest ran, and fenced a running one.
+It kept the flock's lock for as long as a hook hung. A `stop` that waited behind it did not end the wish. And a restored backup set it off.
+
 ## Silence
 
 A link node's start used to date every silent host from then, which made a long-dead host and a fresh death a crowd. The start of each silence is now stored. It decides only who vanished together,

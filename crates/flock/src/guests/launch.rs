@@ -1,5 +1,7 @@
 //! `launch`, of a flock or of a new clone.
 
+use std::time::Duration;
+
 use catalog::Txn;
 use format::Name;
 use futures::future::try_join_all;
@@ -8,6 +10,7 @@ use host::Mode;
 use crate::commands::snapshot::Awaited;
 use crate::commands::unfolded;
 use crate::flocks::{Once, names, optional_name};
+use crate::guests::owed::Overdue;
 use crate::guests::vms;
 use crate::handover::Standing;
 use crate::homes::{comeback, inquiry};
@@ -16,6 +19,9 @@ use crate::runner::Runner;
 use crate::transfer::wire::{Body, Letter};
 use crate::transfer::{incoming, open_cuts};
 use crate::{Error, Flocks, LaunchRequest, Launched, Result};
+
+/// How long the site's own try at owed VMs keeps their flock from schedules and restarts.
+const RETRY_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Flocks {
     /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
@@ -249,10 +255,15 @@ pub async fn run(runner: &Runner, disks_only: bool, network: bool, vms: &[Name])
         if flock != before {
             flock.save(&tx);
         }
-        Ok(())
+        let is_owed = !flock.unstarted().is_empty();
+        Ok(is_owed && Overdue::of(&tx, &flock).await?.trying.as_ref() == Some(&job.id))
     };
-    runner.update(choose).await?;
-    let placed = &Placed(vms::launch(runner, vms).await??);
+    let patience = if runner.update(choose).await? { RETRY_PATIENCE } else { Duration::MAX };
+    let slow = |_| {
+        Error::Failed("the VMs are slow to start, so their hosts go on without this job".into())
+    };
+    let launched = tokio::time::timeout(patience, vms::launch(runner, vms)).await.map_err(slow)?;
+    let placed = &Placed(launched??);
     let finish = |tx: Txn, mut job: Job| async move {
         tx.put(&job.id, placed);
         let mut flock = job.locked_flock(&tx).await?;

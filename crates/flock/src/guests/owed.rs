@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{Record, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use host::{Assignment, FailedStart};
@@ -28,6 +28,9 @@ pub struct Overdue {
     cause: Option<String>,
     /// For each VM, the hosts that have failed to start it since it was last tried on them all.
     pub failed_on: BTreeMap<Name, BTreeSet<Name>>,
+    /// The job by which the site is trying again by itself, until a start fails. Its hosts may outlast it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trying: Option<String>,
 }
 
 impl Record for Overdue {
@@ -47,6 +50,12 @@ impl Overdue {
     }
 }
 
+/// The VMs may have been stopped since the backup, so the site tries none by itself.
+pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    dump.list::<Overdue>()?.iter().for_each(|(path, _)| dump.delete::<Overdue>(path));
+    Ok(())
+}
+
 /// For VMs that are taken from their hosts in order to start again. The caller saves the flock.
 pub async fn owe(tx: &Txn, flock: &mut Flock, vms: &[Name]) -> Result<()> {
     tx.put(&flock.key.path(), &Overdue::of(tx, flock).await?);
@@ -62,7 +71,8 @@ pub async fn note_failure(
     tried: &[Assignment],
     cause: &str,
 ) -> Result<()> {
-    let mut overdue = Overdue { cause: Some(cause.into()), ..Overdue::of(tx, flock).await? };
+    let mut overdue =
+        Overdue { cause: Some(cause.into()), trying: None, ..Overdue::of(tx, flock).await? };
     for Assignment { spec, host, .. } in tried {
         let hosts = overdue.failed_on.entry(spec.name.clone()).or_default();
         if !hosts.insert(host.clone()) {
@@ -108,7 +118,9 @@ async fn hear_of(flocks: &Flocks, key: &str, report: &FailedStart) -> Result<()>
         {
             return Ok(());
         }
-        if let Some(mut flock) = flock.filter(|it| !has_begun && !it.unstarted().contains(vm)) {
+        let is_awaited = tx.get::<Overdue>(path).await?.is_some_and(|it| it.trying.is_some());
+        let is_news = |flock: &Flock| !has_begun && (is_awaited || !flock.unstarted().contains(vm));
+        if let Some(mut flock) = flock.filter(is_news) {
             note_failure(&tx, &mut flock, std::slice::from_ref(vm), tried, cause).await?;
             flock.save(&tx);
         }

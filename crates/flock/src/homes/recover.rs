@@ -304,6 +304,7 @@ pub fn after_restore(
     Lease::end_all_in(dump)?;
     crate::usage::after_restore(dump);
     crate::guests::addresses::after_restore(dump)?;
+    crate::guests::owed::after_restore(dump)?;
     crate::protect::inventory::after_restore(dump)?;
     dump.put(PartnersUnread::KEY, &PartnersUnread {});
     let (known, gone) = (dump.list::<PairedSite>()?, dump.list::<GoneSite>()?);

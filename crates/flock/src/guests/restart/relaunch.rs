@@ -48,7 +48,7 @@ impl Flocks {
         let prefix = project.map(|it| format!("{it}/")).unwrap_or_default();
         for (path, _) in self.catalog().list::<Overdue>(&prefix).await? {
             let Some(debt) = Debt::find(self, &path).await? else { continue };
-            let error = match retry::begin(self, &debt).await {
+            let error = match retry::begin(self, &debt, true).await {
                 Ok(None) if debt.due.is_empty() => continue,
                 Ok(None) => Some("a job has the flock; try again".into()),
                 Ok(Some(job)) => {

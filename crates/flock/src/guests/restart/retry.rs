@@ -19,14 +19,48 @@ use crate::{Flocks, Result};
 const PERIOD: Duration = Duration::from_secs(1);
 /// Each try is a job, and may run a hook.
 const PAUSES: Backoff = Backoff::new(Duration::from_secs(3), Duration::from_secs(30));
+/// A try is taken for over after this long, which is more than a start hook gets.
+const TRY_TIME_MAX: Duration = Duration::from_secs(150);
 const FLOCKS_AT_ONCE: usize = 32;
+
+/// One flock's tries.
+struct Tries {
+    began: Instant,
+    /// The pause runs from when the last was last seen to be under way.
+    busy_at: Instant,
+    pause: Duration,
+    pauses: Backoff,
+}
+
+impl Tries {
+    fn new() -> Self {
+        Self {
+            began: Instant::now(),
+            busy_at: Instant::now(),
+            pause: Duration::ZERO,
+            pauses: PAUSES,
+        }
+    }
+
+    fn is_due(&mut self, overdue: &Overdue) -> bool {
+        if overdue.trying.is_some() && self.began.elapsed() < TRY_TIME_MAX {
+            self.busy_at = Instant::now();
+            return false;
+        }
+        self.busy_at.elapsed() >= self.pause
+    }
+
+    fn note(&mut self) {
+        *self = Self { pause: self.pauses.next_pause(), pauses: self.pauses, ..Self::new() };
+    }
+}
 
 /// Tries only where restarts are turned on, and forgets what is no longer owed everywhere.
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
     let (mut overdue, settings) =
         tokio::join!(catalog.mirror::<Overdue>(""), catalog.mirror::<RestartAfter>(""));
-    let mut turns = BTreeMap::<String, (Instant, Backoff)>::new();
+    let mut turns = BTreeMap::<String, Tries>::new();
     loop {
         turns.retain(|path, _| overdue.borrow().contains_key(path));
         if overdue.wait_for(|all| !all.is_empty()).await.is_err() {
@@ -38,21 +72,21 @@ pub async fn run(flocks: Flocks) {
         }
         let (paths, settings, flocks) =
             (overdue.borrow().clone(), &settings.borrow().clone(), &flocks);
-        let see_to = async |path: &String| {
-            let may_start = setting::of_flock(settings, path).is_some();
-            (path.clone(), may_start, see_to(flocks, path, may_start).await)
-        };
-        let due = paths.keys().filter(|it| turns.get(*it).is_none_or(|it| it.0 <= Instant::now()));
-        let each = stream::iter(Vec::from_iter(due.map(see_to))).buffer_unordered(FLOCKS_AT_ONCE);
-        for (flock, may_start, tried) in each.collect::<Vec<_>>().await {
+        let mut each = Vec::new();
+        for (path, overdue) in paths.iter() {
+            let is_due = turns.entry(path.clone()).or_insert_with(Tries::new).is_due(overdue);
+            let may_start = is_due && setting::of_flock(settings, path).is_some();
+            each.push(async move { (path, see_to(flocks, path, may_start).await) });
+        }
+        for (flock, tried) in
+            stream::iter(each).buffer_unordered(FLOCKS_AT_ONCE).collect::<Vec<_>>().await
+        {
             match tried {
                 Ok(Some(job)) => tracing::warn!(flock, job, "trying again to start VMs"),
                 Err(error) => tracing::warn!(flock, %error, "cannot start the VMs that it is owed"),
-                Ok(None) if may_start => continue,
-                Ok(None) => {}
+                Ok(None) => continue,
             }
-            let (at, pauses) = turns.entry(flock).or_insert((Instant::now(), PAUSES));
-            *at = Instant::now() + pauses.next_pause();
+            turns.entry(flock.clone()).and_modify(Tries::note);
         }
     }
 }
@@ -70,11 +104,12 @@ async fn see_to(flocks: &Flocks, path: &str, may_start: bool) -> Result<Option<S
         return flocks.transact(forget).await;
     };
     debt.due.retain(|_| may_start);
-    begin(flocks, &debt).await
+    begin(flocks, &debt, false).await
 }
 
-/// Begins a launch of the VMs that are due, unless the flock has changed since.
-pub async fn begin(flocks: &Flocks, debt: &Debt) -> Result<Option<String>> {
+/// Begins a launch of the VMs that are due, unless the flock has changed since. Unless an operator
+/// `is_waiting`, that keeps the flock from other jobs only briefly.
+pub async fn begin(flocks: &Flocks, debt: &Debt, is_waiting: bool) -> Result<Option<String>> {
     let Debt { flock: seen, overdue, begun, due, assigned } = debt;
     if (begun.is_empty() && due.is_empty()) || seen.busy.is_some() || seen.moving.is_some() {
         return Ok(None);
@@ -107,7 +142,13 @@ pub async fn begin(flocks: &Flocks, debt: &Debt) -> Result<Option<String>> {
             }
         }
         let disks_only = flock.is_disks_only();
-        flocks.begin_launch(&tx, flock.clone(), disks_only, false, due).await.map(Some)
+        let job = flocks.begin_launch(&tx, flock.clone(), disks_only, false, due).await?;
+        if !is_waiting {
+            let mut overdue = Overdue::of(&tx, &flock).await?;
+            overdue.trying = Some(job.clone());
+            tx.put(path, &overdue);
+        }
+        Ok(Some(job))
     };
     flocks.transact(begin).await
 }

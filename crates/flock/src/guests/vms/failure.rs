@@ -30,8 +30,10 @@ pub async fn record(runner: &Runner, only: &[Name], error: &Error, may_stop: boo
     // A host that is silent may have a guest.
     let is_unknown =
         |name: &Name| statuses.iter().any(|it| it.name == *name && it.state == VmState::Unknown);
+    let is_meant = |vm: &Name| only.is_empty() || only.contains(vm);
+    // The flock's stop would also take those that wait for their turn.
     let meant = disks.launched().map(|vm| vm.name.clone());
-    let meant = meant.filter(|vm| (only.is_empty() || only.contains(vm)) && !is_unknown(vm));
+    let meant = meant.filter(|vm| (stops || is_meant(vm)) && !is_unknown(vm));
     let (begun, due): &(Vec<_>, Vec<_>) = &meant.partition(|vm| begun.contains(vm));
     let tried =
         all.iter().zip(statuses).filter(|(_, it)| due.contains(&it.name) && it.awaits.is_none());
@@ -39,7 +41,7 @@ pub async fn record(runner: &Runner, only: &[Name], error: &Error, may_stop: boo
     let note = |tx: Txn, job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         let (is_asked, owed) = (matches!(job.task, Task::Launch { .. }), flock.unstarted());
-        let is_wanted = |vm: &&Name| owed.contains(vm) || !(is_asked && stops);
+        let is_wanted = |vm: &&Name| owed.contains(vm) || !(is_asked && stops && is_meant(vm));
         let due = Vec::from_iter(due.iter().filter(is_wanted).cloned());
         if !due.is_empty() {
             owed::note_failure(&tx, &mut flock, &due, tried, cause).await?;
