@@ -1,4 +1,3 @@
-# Expected to fail: With `--restart-after`, tries to start one VM whose hook hangs keep its flock locked, so its other VMs' writes are not copied.
 """Area: guests. One VM that cannot start holds back only those that come after it, and not its flock's schedule.
 
 With `--control`, the site has no `--restart-after`."""

@@ -1,4 +1,3 @@
-# Expected to fail: With `--restart-after`, a guest whose start could not be confirmed is fenced as it runs, and a second one starts on another host.
 """Area: guests. A hypervisor's silence proves nothing, so a guest that may run is not taken from a host that is up.
 
 The first host's hypervisor starts the guest, and then answers no hook, as libvirt does while it restarts. The guest

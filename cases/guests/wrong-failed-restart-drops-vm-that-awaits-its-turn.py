@@ -1,4 +1,3 @@
-# Expected to fail: A restart that fails once stops a VM that was awaiting its turn on another host, which then never starts and is named nowhere.
 """Area: guests. A VM that should run is owed its start, and only an operator or its guest ends that.
 
 VM `b` comes after `a`, which is not ready yet when its host dies. With `--control`, the restart of `a` works at once."""

@@ -1,4 +1,3 @@
-# Expected to fail: After a `stop` that met a full disk, a flock with no VM shows as running for good, and a `move` is done without starting it.
 """A flock is either running or stopped, and a move starts it at the destination either way. Needs root.
 
 Area: guests. The site has room again long before the look and the move. In the control it never fills."""

@@ -1,4 +1,3 @@
-# Expected to fail: While its hooked host is down, `launch` gives a stopped VM to a host without hooks, and succeeds with no guest.
 """Area: guests. docs/hosts.md: "A VM that a hook started goes to a host with a start hook or a QEMU hook. A restart,
 or a `launch` without its host, takes no other."
 

@@ -1,4 +1,3 @@
-# Expected to fail: A move leaves a VM stopped that is owed its start beside one that runs, and `status` stops naming it.
 """Area: guests. docs/restarts.md: a VM "that did not start beside others that did" is owed its start, and "a move or
 a failover of its flock starts it at the other site".
 

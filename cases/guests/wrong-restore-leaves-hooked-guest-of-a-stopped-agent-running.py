@@ -1,4 +1,3 @@
-# Expected to fail: After a restore, a hooked guest that was launched since the backup is never ended if its agent was down, and it then runs twice.
 """Area: guests. docs/restarts.md: the stop hook ends the old guest whenever a VM is taken from a host, also by "a
 restore of the catalog", and `status` names the guest until then.
 

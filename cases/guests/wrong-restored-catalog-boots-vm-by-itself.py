@@ -1,4 +1,3 @@
-# Expected to fail: After a restore of the catalog, a VM that was owed a start in the backup boots by itself, though it has been stopped since.
 """Area: guests. docs/restarts.md: after a restore, "VMs have no hosts until you launch them".
 
 With `--control`, the backup is made after the `stop`."""

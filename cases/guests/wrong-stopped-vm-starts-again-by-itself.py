@@ -1,4 +1,3 @@
-# Expected to fail: A `stop` that is given while a VM's start is failing succeeds, and the site then starts that VM by itself.
 """Area: guests. `stop` ends the wish that a VM run, also if it has to wait for a launch that then fails.
 
 With `--control`, the launch has failed before the `stop` is given."""

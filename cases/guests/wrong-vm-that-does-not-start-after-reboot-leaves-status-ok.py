@@ -1,4 +1,3 @@
-# Expected to fail: A VM that does not start after its host's reboot is tried on no other host, and `status` says `ok`.
 """Area: guests. `status` names a VM that does not start, and with `--restart-after` it is tried on another host.
 
 With `--control`, the rebooted host's hypervisor works."""

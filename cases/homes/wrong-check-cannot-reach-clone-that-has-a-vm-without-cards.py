@@ -1,4 +1,3 @@
-# Expected to fail: A rehearsal's check reaches no guest, and so fails a sound flock, if the clone's first host has only VMs without cards.
 """Area: guests. A rehearsal's check reaches the web guest of a flock that also has a VM with no network card.
 
 The two VMs go to two hosts. Two flocks have them in opposite orders, so that in one the VM with no card is on the first

@@ -1,4 +1,3 @@
-# Expected to fail: `node drain --wait` fails on a host that has only a rehearsal's clone, and says to stop and launch a flock that no command lists.
 """Area: guests. A rehearsal gives way to a drain, which then succeeds.
 
 The standby's host keeps a clone while it is drained, five times over. In the control the rehearsal has ended."""

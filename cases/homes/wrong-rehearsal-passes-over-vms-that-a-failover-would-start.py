@@ -1,4 +1,3 @@
-# Expected to fail: After a move whose launch failed, a rehearsal passes the flock and says that a failover starts no VM, though it does.
 """Area: homes. A rehearsal tries the VMs that a failover would start.
 
 A flock moves from east to west, where its launch fails once. East's QEMU then fails at every start, so no failover to
