@@ -10,6 +10,7 @@ Found by a tester (a model). It is no regression: the stored wish does not reach
 
 **Where else to look.** The second half shows by itself too: both VMs of a stopped flock are owed, `launch --vm a`, and then a `move`. `Flock::issue` in `crates/model/src/records/manner.rs` has the same test of `mode().is_none()`, so a failover should lose that wish as well.
 
-**The fix.** An owed VM never counts as off, in the cargo or in the bulletin. A live move, which would have no guest to carry, is refused until the VM is launched or stopped.
+**The fix.** A launched VM that is owed does not count as powered off. A live move, which would have no guest to carry, is refused until the VM is launched or stopped.
+The bulletin has owed VMs whatever the mode. I tried the same in the cargo, and `wrong-move-keep-stopped-boots-vm-that-is-owed-a-launch` failed: a VM that `launch --vm` has left stopped stays so in a move.
 
 **The test.** The case of this name.

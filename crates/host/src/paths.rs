@@ -150,11 +150,12 @@ impl LaunchDir {
         self.0.join("hook.json")
     }
 
-    /// Names a [disk that is not the flock's](crate::ForeignDisk), if its QEMU had one when last asked.
+    /// On a host with a stop hook, for an agent that finds the launch abandoned.
     pub fn assignment_file(&self) -> PathBuf {
         self.0.join("assignment.json")
     }
 
+    /// Names a [disk that is not the flock's](crate::ForeignDisk), if its guest had one when last asked.
     pub fn foreign_disk_file(&self) -> PathBuf {
         self.0.join("foreign-disk.json")
     }
