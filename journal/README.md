@@ -357,6 +357,8 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [The time of a build](build-time.md) | A release build takes 0.84 of the time. A chain of front ends is left |
 | [One queue](one-queue.md) | All of CI is admitted by measured cost |
 | [Stored sites](stored-sites.md) | Cases start from data that 0.8.0 wrote |
+| [Making CI steady](steady-ci.md) | Six unsteady tests were faults of the product. The queue books measured costs, and one command crowds it on purpose |
+| [A record of three sites](three-site-record/README.md) | A tester's load with power cuts, full disks, locks and live moves, and its checker |
 | [Unsteady tests](unsteady-tests.md) | Why three tests fail on a starved machine |
 | [Random disasters](random-disasters.md) | Four sites of whole nodes under a random operator, and what the seeds found |
 | [Cases that starved each other](starved-cases.md) | CI starts no case while every core is taken |

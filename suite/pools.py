@@ -22,7 +22,7 @@ class Policy:
     busy_max: float
 
 
-POLICIES = {Lane.CROWDED: Policy(1.1, 0.3, 0.9), Lane.RESERVED: Policy(1.5, 0.6, 0.75)}
+POLICIES = {Lane.CROWDED: Policy(1.5, 0.5, 0.9), Lane.RESERVED: Policy(2, 0.8, 0.75)}
 
 
 def booking(job: Job, cost: Cost) -> float:

@@ -18,11 +18,11 @@ class Pools(unittest.TestCase):
             self.assertTrue(crowded.cores and reserved.cores)
 
     def test_jobs_book_their_cores_with_slack(self) -> None:
-        self.assertEqual(fill(Pool(Lane.RESERVED, list(range(12))), Lane.RESERVED, 2), 4)
-        self.assertEqual(fill(Pool(Lane.CROWDED, list(range(12))), Lane.CROWDED, 2), 5)
+        self.assertEqual(fill(Pool(Lane.RESERVED, list(range(12))), Lane.RESERVED, 2), 3)
+        self.assertEqual(fill(Pool(Lane.CROWDED, list(range(12))), Lane.CROWDED, 2), 4)
 
     def test_a_busy_pool_is_filled_only_half(self) -> None:
-        self.assertEqual(fill(Pool(Lane.RESERVED, list(range(12)), busy=1), Lane.RESERVED, 2), 2)
+        self.assertEqual(fill(Pool(Lane.RESERVED, list(range(16)), busy=1), Lane.RESERVED, 2), 2)
 
     def test_a_job_larger_than_the_pool_runs_alone(self) -> None:
         self.assertEqual(fill(Pool(Lane.RESERVED, [0], busy=1), Lane.RESERVED, 8), 1)
