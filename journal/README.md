@@ -359,6 +359,7 @@ The rest are by topic. [Every bug](bugs/README.md) has an entry of its own.
 | [Stored sites](stored-sites.md) | Cases start from data that 0.8.0 wrote |
 | [Making CI steady](steady-ci.md) | Six unsteady tests were faults of the product. The queue books measured costs, and one command crowds it on purpose |
 | [A record of three sites](three-site-record/README.md) | A tester's load with power cuts, full disks, locks and live moves, and its checker |
+| [Tests that the fixes of 0.11.0 changed](changed-tests-0.11.0.md) | A second model found two weaker, and both were mended |
 | [Unsteady tests](unsteady-tests.md) | Why three tests fail on a starved machine |
 | [Random disasters](random-disasters.md) | Four sites of whole nodes under a random operator, and what the seeds found |
 | [Cases that starved each other](starved-cases.md) | CI starts no case while every core is taken |

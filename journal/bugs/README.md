@@ -44,6 +44,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Protection did not resume when a standby's locks ended](hang-protection-never-resumes-when-standbys-locks-end.md)
 - [A rebuilt site was overruled by an earlier restore](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
+- [A restarted site waits for a site that no pairing leads to](hang-restarted-site-waits-for-site-that-no-pairing-leads-to.md)
 - [A restored flock with no snapshot could not be promoted](hang-restored-clone-cannot-be-promoted.md)
 - [A restored clone was locked if its site was full at the restore](hang-restored-clone-is-locked-if-its-site-was-full.md)
 - [A restored home waited for a partner that another partner could reach](hang-restored-flock-waits-for-site-that-another-reaches.md)
@@ -86,6 +87,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
 - [A partner could replace a whole snapshot](loss-partner-replaces-whole-snapshot.md)
 - [A plain promote takes a flock that a lost site passed on](loss-plain-promote-takes-flock-that-lost-site-passed-on.md)
+- [A promotion at a parted stranger left the home writing](loss-promotion-at-parted-stranger-leaves-home-writing.md)
 - [A restored former home took a flock from a site that it had unpaired](loss-promotion-at-restored-former-home-leaves-unpaired-home-writing.md)
 - [A promotion left a home writing that was not paired with the promoted site](loss-promotion-leaves-unpaired-home-writing.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
@@ -155,11 +157,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore that lost a partner, `promote` needed `--force` even for newer flocks](promote-takes-flock-made-after-restore-that-lost-a-partner.md)
 - [A site that was down starts shared flocks only on an answer or the operator's word](site-that-was-down-asks-before-it-starts-flocks.md)
 - [The audit log says that a failover promoted a flock that it skipped](wrong-audit-says-that-failover-promoted-flock-that-it-skipped.md)
-- [A rehearsal's check reached no guest if the clone had a VM without cards](wrong-check-cannot-reach-clone-that-has-a-vm-without-cards.md) (open)
+- [A check reached no guest if its clone had a VM without cards](wrong-check-cannot-reach-clone-that-has-a-vm-without-cards.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [A copy missed the news of a time without a pairing](wrong-copy-misses-news-without-a-pairing.md)
 - [A detached plan failed its command if it ended at once](wrong-detached-plan-fails-its-command-if-it-ends-at-once.md)
-- [`node drain --wait` failed on a host that had only a rehearsal's clone](wrong-drain-fails-for-a-rehearsals-clone.md) (open)
+- [`node drain --wait` failed for a rehearsal's clone](wrong-drain-fails-for-a-rehearsals-clone.md)
 - [A dry run counted clones' shared data once for each in their turnover](wrong-dry-run-counts-clones-turnover-once-each.md)
 - [A dry run missed recent writes](wrong-dry-run-misses-recent-writes.md)
 - [A dry run named clones that fit, beside a flock that did not](wrong-dry-run-names-clones-beside-flock-that-does-not-fit.md)
@@ -229,7 +231,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [A recovered standby lets the site that it failed over serve old disks](wrong-recovered-standby-lets-failed-over-site-serve-old-disks.md)
 - [A rehearsal passed for flocks that it had not tried](wrong-rehearsal-passes-for-flocks-that-it-did-not-try.md)
-- [A rehearsal passed a flock as stopped, though a failover starts its VMs](wrong-rehearsal-passes-over-vms-that-a-failover-would-start.md) (open)
+- [A rehearsal passed over VMs that a failover starts](wrong-rehearsal-passes-over-vms-that-a-failover-would-start.md)
+- [A rehearsal's report replaces a pipe or a link](wrong-rehearsal-report-replaces-pipe-or-link.md)
 - [`restore --before` chose a fenced home's snapshot](wrong-restore-before-takes-fenced-homes-snapshot.md)
 - [A restored copy never found its home once the old one was emptied](wrong-restored-copy-never-finds-home-once-old-home-is-emptied.md)
 - [A restored standby was ready by its backup's list of the lost site's flocks](wrong-restored-standby-is-ready-by-its-backups-list.md)
@@ -330,7 +333,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A blind restore erased what the running site had confirmed](loss-blind-restore-erases-what-the-running-site-confirmed.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [Lost voters that returned and could reach nobody confirmed changes](loss-cut-off-catalog-node-confirms-after-restore.md)
-- [A drain after a restore leaves a newer backup's journal behind](loss-drain-after-restore-leaves-newer-backups-journal-behind.md) (open)
+- [A drain after a restore left a newer backup's journal behind](loss-drain-after-restore-leaves-newer-backups-journal-behind.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
 - [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
 - [A host with an old roster confirmed flushes after a restore](loss-host-with-old-roster-confirms-after-restore.md)
@@ -417,6 +420,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The drain of the last voter with the catalog role failed](wrong-drain-of-last-catalog-role-voter-fails.md)
 - [A drain succeeded when its node was removed by force](wrong-drain-succeeds-when-its-node-is-removed-by-force.md)
 - [A lost node ousted its replacement](wrong-lost-node-newer-than-backup-ousts-its-replacement.md)
+- [A node made an empty data folder in place of one that was away](wrong-node-makes-an-empty-data-folder-in-place-of-one-that-is-away.md)
 - [`ok-to-stop` counted a voter with a stalled disk](wrong-ok-to-stop-counts-voter-with-stalled-disk.md)
 - [`ok-to-stop` ignored a node that refused journals](wrong-ok-to-stop-ignores-node-that-refuses-journals.md)
 - [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
@@ -475,7 +479,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A busy guest starved `salvage`](hang-busy-guest-starves-salvage.md)
 - [A busy schedule took every place in `--jobs` from another](hang-busy-schedule-takes-every-job-place-from-another.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
-- [Stalled copies from a site that was down kept another site's flock from its standby](hang-copies-from-a-site-that-is-down-hold-up-anothers-schedule.md) (open)
+- [Copies from a site that was down held up another's schedule](hang-copies-from-a-site-that-is-down-hold-up-anothers-schedule.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [A guest that did not shut down held up other moves](hang-deaf-guest-holds-up-other-moves.md)
 - [A flock ran nowhere if hosts filled during its move](hang-flock-runs-nowhere-if-hosts-fill-during-its-move.md)
@@ -489,10 +493,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node that restarted while the catalog was down stalled arriving disks](hang-link-node-restarted-in-catalog-outage-stalls-arriving-reads.md)
 - [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
+- [A move from a site of two with one node down left the guests stopped](hang-move-from-site-of-two-with-one-down-leaves-the-guests-stopped.md)
 - [A move never ends if its restored destination has forgotten taking the flock](hang-move-never-ends-if-restored-destination-forgot-taking-it.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A stalled move kept the copy that was deleted for it](hang-move-to-full-site-keeps-the-copy-that-was-deleted-for-it.md)
+- [A move to a site of two with one node down stranded the flock](hang-move-to-site-of-two-with-one-down-strands-the-flock.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
 - [A move must neither wait for a profile nor drop it](hang-move-waits-for-profile-on-given-up-node.md)
@@ -541,7 +547,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [Rules that 0.9.0 narrowed pruned a former standby's history](loss-move-prunes-by-rules-that-last-release-narrowed.md)
 - [A move pruned a former standby's history unasked](loss-move-prunes-former-standbys-history-unasked.md)
-- [`move` returned before a slow link had brought its changed pages](loss-move-returns-before-slow-link-brings-its-changed-pages.md) (open)
+- [`move` returned before a slow link had brought its changed pages](loss-move-returns-before-slow-link-brings-its-changed-pages.md)
+- [`move` returned without its changed pages after a short cut](loss-move-returns-without-its-changed-pages-after-a-short-cut.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
@@ -564,8 +571,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored source vouches for a late hand-over](loss-restored-source-vouches-for-late-hand-over.md)
 - [Rules that 0.9.0 narrowed pruned a former standby after a move](loss-rules-that-last-release-narrowed-prune-former-standby.md)
 - [A salvage gave up the template of a flock too](loss-salvage-gives-up-all-of-a-flock-from-a-template.md)
+- [A salvage gave up unchanged blocks beyond 8 MiB of changed map](loss-salvage-gives-up-unchanged-blocks-beyond-8-mib-of-map.md)
+- [A salvage gave up the unchanged blocks of a clone's clone](loss-salvage-gives-up-unchanged-blocks-of-a-clones-clone.md)
 - [A salvage gave up unchanged blocks of a flock from a template](loss-salvage-gives-up-unchanged-blocks-of-flock-from-template.md)
+- [A salvage gives up unchanged blocks once the destination has deleted the basis](loss-salvage-gives-up-unchanged-blocks-once-the-destination-deletes-the-basis.md) (open)
 - [A salvage gave up unchanged blocks once the source lacked the basis](loss-salvage-gives-up-unchanged-blocks-once-the-source-lacks-the-basis.md)
+- [A salvage made holes of blocks that 0.9.0 had joined](loss-salvage-makes-holes-of-blocks-that-last-release-joined.md)
 - [A salvage made holes of blocks under leaves that never came](loss-salvage-makes-holes-of-blocks-under-missing-leaves.md)
 - [A salvage made holes of blocks under a patch that never came](loss-salvage-makes-holes-of-blocks-under-missing-patch.md)
 - [A salvage made holes of unchanged blocks between writes](loss-salvage-makes-holes-of-unchanged-blocks-between-writes.md)
@@ -640,7 +651,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [A partner that was down never followed a site to its new machine](promise-partner-that-was-down-never-follows-moved-site.md)
 - [A plan's priority did not reach its copies](promise-plans-priority-does-not-reach-its-copy.md)
-- [A project that once had `--protect none` never borrowed a schedule again](promise-project-set-to-none-never-borrows-a-schedule.md) (open)
+- [A project that had been set to `none` never borrowed a schedule](promise-project-set-to-none-never-borrows-a-schedule.md)
 - [A queued copy was admitted by a basis that was gone](promise-queued-copy-is-admitted-by-a-basis-that-is-gone.md)
 - [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
@@ -660,11 +671,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
 - [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
 - [A small copy waited a minute behind what a faster link had asked for](promise-small-copy-waits-behind-window-of-faster-link.md)
+- [Small urgent copies left the link idle](promise-small-urgent-copies-leave-the-link-idle.md)
 - [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
 - [An open copy kept deleted snapshots](promise-stalled-copy-keeps-deleted-snapshots.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
 - [A transfer starved beside a flow that keeps the queue full](promise-transfer-starves-beside-full-queue.md)
 - [Holes that could not fill kept other deleted flocks](promise-unfillable-holes-keep-other-deleted-flocks.md)
+- [An urgent small copy waited minutes after the link slowed](promise-urgent-small-copy-waits-minutes-after-link-slows.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [A boot set was reported late, or although it had not come](wrong-boot-set-is-reported-late-among-many-moves.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
@@ -750,6 +763,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A resize froze a guest that was writing UEFI variables](hang-resize-freezes-guest-that-writes-uefi-variables.md)
 - [`disk resize` froze a guest that had a read waiting](hang-resize-freezes-guest-with-waiting-read.md)
 - [A resize holds the whole guest while storage is stopped](hang-resize-holds-guest-while-storage-is-stopped.md) (open)
+- [Retries of one VM hold up its flock's schedule](hang-retries-of-one-vm-hold-up-its-flocks-schedule.md)
 - [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
 - [A guest's slow thaw hook was run for ever](hang-slow-thaw-hook-is-run-for-ever.md)
@@ -809,6 +823,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
 - [A restart left writes in an overlay behind](loss-restart-leaves-writes-in-libvirt-overlay.md)
+- [A retry takes a running guest from a host that is up, and starts a second one](loss-retry-takes-running-guest-whose-hypervisor-is-silent.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [A snapshot lacked the writes in libvirt's overlay](loss-snapshot-lacks-writes-in-libvirt-overlay.md)
@@ -844,6 +859,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A boot profile on a given-up node was dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
 - [A cancelled live move broke `virsh save`](promise-cancelled-live-move-breaks-virsh-save.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
+- [A console loses its recent output when its log is shortened](promise-console-loses-recent-output-when-its-log-is-shortened.md)
+- [A console types a repeated write again after a drain](promise-console-types-repeated-write-again-after-drain.md)
 - [A cut between two steps starts `--force --timeout` again](promise-cut-between-steps-restarts-forced-timeout.md)
 - [A passing disk error failed a libvirt guest's live move](promise-disk-error-fails-live-move-of-libvirt-guest.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
@@ -875,6 +892,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
 - [A hooked guest that was given up ran on](promise-given-up-hooked-guest-runs-on.md)
 - [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
+- [A guest from a template boots its seed disk](promise-guest-from-template-boots-its-seed-disk.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A guest waited for a piece that borrowed from itself](promise-guest-waits-for-piece-that-borrows-from-itself.md)
 - [A QEMU that had lost its monitor outlived a forced stop](promise-guest-without-monitor-outlives-forced-stop.md)
@@ -962,6 +980,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An agent's restart during a launch left its VMs off](wrong-agent-restart-in-a-launch-leaves-vm-off.md)
 - [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
+- [A console skips bytes when its log is shortened](wrong-console-skips-bytes-when-its-log-is-shortened.md)
+- [`console --until` succeeds without typing its input](wrong-console-until-succeeds-without-typing-its-input.md)
 - [A cut-off host answered reads with stale data](wrong-cut-off-host-reads-stale-data-after-restart.md)
 - [A dead host's flocks showed as running](wrong-dead-hosts-flocks-show-as-running.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
@@ -974,19 +994,21 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [A dry run was ready for a guest whose move is always refused](wrong-evacuation-dry-run-is-ready-under-overlay.md)
 - [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
+- [A failed restart drops a VM that awaits its turn](wrong-failed-restart-drops-vm-that-awaits-its-turn.md)
 - [A failed restart recorded the flock as stopped](wrong-failed-restart-records-flock-as-stopped.md)
 - [A failed `stop` made a waiting VM forget whom it waits for](wrong-failed-stop-forgets-what-a-vm-waits-for.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A failed stop left a socket refusing its clients](wrong-failed-stop-leaves-socket-refusing-clients.md)
 - [A failover booted a guest that had powered itself off](wrong-failover-boots-guest-that-powered-off.md)
 - [A failover left off a guest that had died before its agent restarted](wrong-failover-leaves-off-guest-that-died-before-agent-restarted.md)
-- [A flock that was stopped on a full site shows as running for good](wrong-flock-stopped-on-full-site-stays-running.md) (open)
+- [A flock that was stopped on a full site stayed running](wrong-flock-stopped-on-full-site-stays-running.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [A guest that was booted again beside a reader could not stay off](wrong-guest-revived-beside-a-reader-cannot-power-off.md)
 - [A guest that had lost its monitor booted again after its power-off](wrong-guest-without-monitor-boots-after-power-off.md)
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An idle turn called a copy fresh while its guest wrote to an overlay](wrong-idle-turn-calls-copy-fresh-under-overlay.md)
 - [A late report of a retired site stops a running flock](wrong-late-report-of-retired-site-stops-running-flock.md)
+- [`launch` gives a hooked VM to a host without hooks](wrong-launch-goes-to-host-without-hooks.md)
 - [`launch` started nothing for a hooked guest that had powered off under 0.6.0](wrong-launch-leaves-hooked-guest-of-last-release-off.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [A libvirt guest did not get its UUID](wrong-libvirt-guest-does-not-get-its-uuid.md)
@@ -998,6 +1020,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
+- [A move forgets a VM that is owed its start](wrong-move-forgets-vm-that-did-not-start.md)
 - [A move booted a stopped VM that was owed a launch](wrong-move-keep-stopped-boots-vm-that-is-owed-a-launch.md)
 - [A move stopped its guests for hosts that had no room](wrong-move-stops-guests-for-hosts-that-have-no-room.md)
 - [Nodes behind one firewall all counted as up](wrong-node-that-only-dials-out-counts-as-up.md)
@@ -1009,13 +1032,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [A restart went to a host that could not start the guest](wrong-restart-goes-to-host-without-hooks.md)
 - [One failed start left a VM down for good](wrong-restart-that-fails-leaves-vm-down-and-status-ok.md)
+- [A restore leaves a hooked guest running if its agent was down](wrong-restore-leaves-hooked-guest-of-a-stopped-agent-running.md)
+- [A restored catalog boots a VM by itself](wrong-restored-catalog-boots-vm-by-itself.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A saved and restored domain showed as off](wrong-saved-and-restored-domain-shows-as-off.md)
 - [A second launch took a domain without disks for its guest](wrong-second-launch-takes-diskless-domain-for-its-guest.md)
 - [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
+- [A start that failed after a host's reboot left `status` ok](wrong-start-that-fails-after-a-reboot-leaves-status-ok.md)
 - [`status` forgot a VM that was given up once its flock moved](wrong-status-forgets-given-up-vm-when-its-flock-moves.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
+- [A VM that was stopped starts again by itself](wrong-stopped-vm-starts-again-by-itself.md)
 - [An upgrade during a stop booted a guest that had shut down](wrong-upgrade-during-stop-boots-guest.md)
+- [A VM that does not start after its host's reboot leaves `status` healthy](wrong-vm-that-does-not-start-after-reboot-leaves-status-ok.md)
 - [A host that woke answered reads with stale data](wrong-woken-host-answers-read-with-stale-data.md)
 - [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)
 
@@ -1042,6 +1070,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Many small journals took the reserve](hang-many-small-journals-take-the-reserve.md)
 - [Many written disks used up a node's descriptors](hang-many-written-disks-use-up-storage-descriptors.md)
 - [A guest's own write could not be read beside a patch that had not come](hang-own-writes-beside-unarrived-patch-are-unreadable.md)
+- [Reads stop when most voters of a small site are down](hang-reads-stop-when-most-voters-of-a-small-site-are-down.md) (open)
 - [Importing again does not mend an arriving flock that was updated](hang-reimport-does-not-mend-an-arriving-update.md)
 - [Short folded journals kept an empty site full](hang-short-folded-journals-keep-empty-site-full.md)
 - [A site that 0.8.0 filled with journals stays full](hang-site-that-last-release-filled-with-journals-stays-full.md)
@@ -1095,7 +1124,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site of two forgot flushed writes when one node was lost](loss-two-node-site-forgets-flushed-writes-when-one-node-is-lost.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
+- [A cutover leaves a guest off whose backing file has moved](promise-cutover-leaves-guest-off-whose-backing-file-has-moved.md)
 - [A cutover reboots a guest without its hot-plugged disk](promise-cutover-reboots-guest-without-its-hot-plugged-disk.md)
+- [A cutover refuses a guest with an empty CD drive](promise-cutover-refuses-guest-with-empty-cd-drive.md)
 - [`disk add` advised a key that it could not take](promise-disk-add-advises-a-key-that-it-cannot-take.md)
 - [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
@@ -1233,7 +1264,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move waited for a lost chunk that the guest had overwritten](hang-move-waits-for-lost-chunk-that-was-overwritten.md)
 - [An old bad sector stopped imports once another node was down](hang-old-bad-sector-stops-imports-with-a-node-down.md)
 - [One failed sync stopped a store until its node restarted](hang-one-failed-sync-stops-store-until-restart.md)
-- [A passing full disk takes a storage node down until it is restarted](hang-passing-full-disk-takes-node-down-for-good.md) (open)
+- [A disk that was full for a moment took its node down for good](hang-passing-full-disk-takes-node-down-for-good.md)
 - [Repair fills a site that is too small](hang-repair-fills-site-that-is-too-small.md)
 - [The repair of a stray journal kept a restored flock from launching](hang-repair-of-stray-journal-wedges-restored-flock.md)
 - [Repair overfills a lost node's rack mate](hang-repair-overfills-lost-nodes-rack-mate.md)
@@ -1275,6 +1306,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A last copy was lost with its file under `gaps/`](loss-last-copy-goes-with-its-file-under-gaps.md)
 - [A lock was forgotten after a passing full disk](loss-lock-is-forgotten-after-passing-full-disk.md)
 - [A node deleted packs that were put back](loss-node-deletes-packs-that-are-put-back.md)
+- [A node deleted a whole pack that replaced a short copy](loss-node-deletes-whole-pack-that-replaces-a-short-copy.md)
 - [A node saved snapshots in a store that had been replaced](loss-node-saves-snapshots-in-store-that-was-replaced.md)
 - [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A rack that never stopped confirmed after a restore](loss-rack-that-never-stopped-confirms-after-restore.md)
@@ -1287,6 +1319,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored site swept what filled holes that it had passed on](loss-restored-site-sweeps-what-fills-holes-that-it-passed-on.md)
 - [A restored stand-in was never gathered again](loss-restored-stand-in-is-never-gathered-again.md)
+- [The old deletions in returned packs took a new snapshot](loss-returned-packs-old-deletions-take-new-snapshot.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A site never filled holes from its own stand-in](loss-site-never-fills-holes-from-its-own-stand-in.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
@@ -1357,6 +1390,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 ## Tenants
 
 - [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
+- [A plan of empty steps takes a gigabyte of a link node's memory](crash-plan-of-empty-steps-takes-a-gigabyte-of-link-nodes-memory.md)
 - [A refused body takes a gigabyte of a link node's memory](crash-refused-body-takes-a-gigabyte-of-link-nodes-memory.md)
 - [A simulation panicked after its last check](flaky-simulation-panics-as-it-ends.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
@@ -1408,6 +1442,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A check's verdict writes to the admin's terminal](leak-verdict-of-a-check-writes-to-admins-terminal.md)
 - [A VM that waited for its turn booted on a revoked network](leak-waiting-vm-boots-on-revoked-network.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [The first launch of an old template loses it to earlier backups](loss-first-launch-of-old-template-loses-it-to-earlier-backups.md)
 - [A full quota left moved writes to the destination alone](loss-full-quota-leaves-moved-writes-to-destination-alone.md)
 - [An idle flock's fresh copy was not locked](loss-idle-flocks-fresh-copy-is-not-locked.md)
 - [A newer backup ended a project's lock early](loss-newer-backup-ends-projects-lock-early.md)
@@ -1437,6 +1472,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A project can fill the site by overwriting its disk](promise-project-fills-the-site-by-overwriting.md)
 - [A project can fill the site with copies that it has deleted](promise-project-fills-the-site-with-deleted-copies.md)
 - [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
+- [A project fills the site with served snapshots](promise-project-fills-the-site-with-served-snapshots.md)
 - [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
 - [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
 - [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
@@ -1448,6 +1484,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [Two sites draw one MAC address for two flocks](promise-two-sites-draw-one-mac-address-for-two-flocks.md)
+- [User data that cloud-init ignores is taken](promise-user-data-that-cloud-init-ignores-is-taken.md)
+- [The VMs from a template share a host name](promise-vms-from-template-share-a-host-name.md)
 - [Writes of zeros got a project slowed](promise-writes-of-zeros-slow-their-project.md)
 - [The web page's faults, W2 to W9](web-page.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
@@ -1461,3 +1500,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
 - [`lock --until 10M` locked for ten months](wrong-lock-takes-capital-m-for-months.md)
 - [The repeat of a finished import was refused once its network was revoked](wrong-repeat-of-done-import-is-refused-once-network-is-revoked.md)
+- [A restore bills time in which VMs were stopped](wrong-restore-bills-time-in-which-vms-were-stopped.md)
+- [Usage and quotas leave out a VM's files](wrong-usage-and-quota-leave-out-a-vms-files.md)
+- [Usage leaves out a snapshot's scattered writes](wrong-usage-leaves-out-a-snapshots-scattered-writes.md)
+- [`usage` left out the memory of a live move that ended early](wrong-usage-leaves-out-memory-of-live-move-that-ends-early.md)
+- [`usage` left out what an interrupted wave had sent](wrong-usage-leaves-out-what-an-interrupted-wave-sent.md)
+- [Two sites' usage differed when a wave's answer was lost](wrong-usage-of-two-sites-differs-when-a-waves-answer-is-lost.md)
+- [Usage reports more snapshot bytes than were ever kept](wrong-usage-reports-more-snapshot-bytes-than-were-ever-kept.md)
